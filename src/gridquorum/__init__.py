@@ -1,0 +1,1 @@
+"""District energy scheduling by exchange ADMM on a Byzantine-fault-tolerant ledger."""

@@ -1,0 +1,1 @@
+"""Simplex with stable leaders, as a pure state machine that knows nothing of energy."""

@@ -1,0 +1,1 @@
+"""The replicated state machine: admission, exchange, metering, demand response and settlement."""

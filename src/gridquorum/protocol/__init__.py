@@ -1,0 +1,1 @@
+"""Entries, blocks, certificates and genesis; their canonical encoding, hashes and signatures."""

@@ -1,0 +1,1 @@
+"""Scenarios, simulated buildings and meters, the launcher, faults and adversaries."""

@@ -1,0 +1,1 @@
+"""A site's agent, devices and local solver."""

@@ -1,0 +1,1 @@
+"""The write-ahead log, the block archive and snapshots."""

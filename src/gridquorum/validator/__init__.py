@@ -1,0 +1,1 @@
+"""The validator: joins consensus, market, storage and network; relays, syncs and serves reads."""
