@@ -1,0 +1,187 @@
+"""A site's private description: its connection limits and its devices.
+
+Power is in kW, energy in kWh and cost in the district's currency. Positive power is draw from the
+district. Every number has a finite range, so decoding also refuses NaN and infinity.
+"""
+
+import datetime
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+MAX_POWER_KW = 2_000_000.0  # Power travels as int32 W.
+MAX_MAGNITUDE = 1e9
+MAX_DEVICE_COUNT = 64
+
+Market = Literal["electricity", "heat"]
+Name = Annotated[str, Meta(min_length=1, max_length=128)]
+Number = Annotated[float, Meta(ge=-MAX_MAGNITUDE, le=MAX_MAGNITUDE)]
+NonNegative = Annotated[float, Meta(ge=0, le=MAX_MAGNITUDE)]
+Positive = Annotated[float, Meta(gt=0, le=MAX_MAGNITUDE)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+PowerKw = Annotated[float, Meta(ge=0, le=MAX_POWER_KW)]
+Series = Number | Name
+"""A constant, or the name of a forecast column."""
+
+
+class _Device(msgspec.Struct, frozen=True, kw_only=True, tag_field="type", forbid_unknown_fields=True):
+    @property
+    def type_name(self) -> str:
+        """The value of the `type` key, such as "heat_pump"."""
+        return str(self.__struct_config__.tag)
+
+
+class FixedLoad(_Device, frozen=True, tag="fixed_load"):
+    market: Market
+    profile: Series
+    scale_kw: Number
+
+
+class CurtailableLoad(_Device, frozen=True, tag="curtailable_load"):
+    market: Market
+    profile: Series
+    scale_kw: NonNegative
+    min_fraction: Fraction
+    cost_per_kwh: Number
+    quadratic_cost: NonNegative = 0.0
+
+
+class ShiftableLoad(_Device, frozen=True, tag="shiftable_load"):
+    """Receives `energy_kwh` in each daily window. Equal start and end times mean a 24-hour window."""
+
+    market: Market
+    energy_kwh: NonNegative
+    max_kw: PowerKw
+    window_start: datetime.time
+    window_end: datetime.time
+
+    def __post_init__(self) -> None:
+        for key, time in (("window_start", self.window_start), ("window_end", self.window_end)):
+            if time.tzinfo is not None or time.minute % 15 or time.second or time.microsecond:
+                raise ValueError(f"`{key}` = {time} must be a local time on a 15-minute boundary")
+
+
+class Pv(_Device, frozen=True, tag="pv"):
+    profile: Series
+    peak_kw: PowerKw
+
+
+class Storage(_Device, frozen=True, tag="storage"):
+    market: Market
+    capacity_kwh: NonNegative
+    max_kw: PowerKw
+    initial_kwh: NonNegative
+    efficiency: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    loss_per_hour: Fraction = 0.0
+    cost_per_kwh: NonNegative = 0.0
+
+    def __post_init__(self) -> None:
+        if self.initial_kwh > self.capacity_kwh:
+            raise ValueError(
+                f"`initial_kwh` = {self.initial_kwh:g} exceeds `capacity_kwh` = {self.capacity_kwh:g}"
+            )
+
+
+class Generator(_Device, frozen=True, tag="generator"):
+    market: Market
+    max_kw: PowerKw
+    cost_per_kwh: Series
+    min_kw: PowerKw = 0.0
+    quadratic_cost: NonNegative = 0.0
+    ramp_kw: NonNegative | None = None
+
+    def __post_init__(self) -> None:
+        _check_output_range(self.min_kw, self.max_kw)
+
+
+class Chp(_Device, frozen=True, tag="chp"):
+    """Combined heat and power; the limits and costs refer to the electric output."""
+
+    max_kw: PowerKw
+    cost_per_kwh: Series
+    heat_to_power_ratio: NonNegative
+    min_kw: PowerKw = 0.0
+    quadratic_cost: NonNegative = 0.0
+    ramp_kw: NonNegative | None = None
+
+    def __post_init__(self) -> None:
+        _check_output_range(self.min_kw, self.max_kw)
+
+
+class HeatPump(_Device, frozen=True, tag="heat_pump"):
+    max_kw: PowerKw
+    cop: Positive | Name
+
+
+class ThermalZone(_Device, frozen=True, tag="thermal_zone"):
+    market: Market
+    max_kw: PowerKw
+    gain: Number
+    capacitance_kwh_per_k: Positive
+    conductance_kw_per_k: NonNegative
+    ambient_c: Series
+    initial_c: Number
+    min_c: Series
+    max_c: Series
+    violation_cost: NonNegative
+
+
+class HeatDump(_Device, frozen=True, tag="heat_dump"):
+    max_kw: PowerKw
+    cost_per_kwh: Number = 0.0
+
+
+class Grid(_Device, frozen=True, tag="grid"):
+    max_import_kw: PowerKw
+    max_export_kw: PowerKw
+    import_price: Series
+    export_price: Series
+    rescheduling_cost_per_kwh: NonNegative = 0.03
+
+
+Device = (
+    FixedLoad
+    | CurtailableLoad
+    | ShiftableLoad
+    | Pv
+    | Storage
+    | Generator
+    | Chp
+    | HeatPump
+    | ThermalZone
+    | HeatDump
+    | Grid
+)
+
+
+class ConnectionLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    max_draw_kw: PowerKw = 0.0
+    max_supply_kw: PowerKw = 0.0
+
+    @property
+    def lower_w(self) -> int:
+        return -round(self.max_supply_kw * 1000)
+
+    @property
+    def upper_w(self) -> int:
+        return round(self.max_draw_kw * 1000)
+
+
+class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    id: Name
+    kind: str = ""
+    feeder: Name | None = None
+    electricity: ConnectionLimits = ConnectionLimits()
+    heat: ConnectionLimits = ConnectionLimits()
+    devices: Annotated[tuple[Device, ...], Meta(max_length=MAX_DEVICE_COUNT)] = ()
+
+    @property
+    def limits(self) -> tuple[ConnectionLimits, ConnectionLimits]:
+        """The connection limits in market order."""
+        return (self.electricity, self.heat)
+
+
+def _check_output_range(min_kw: float, max_kw: float) -> None:
+    if min_kw > max_kw:
+        raise ValueError(f"`min_kw` = {min_kw:g} exceeds `max_kw` = {max_kw:g}")
