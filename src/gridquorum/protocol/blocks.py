@@ -1,0 +1,113 @@
+"""Batches, headers and blocks."""
+
+from functools import cached_property
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, hash_record
+from gridquorum.protocol.entries import Entry, EntryBytes, parse_entry
+from gridquorum.protocol.merkle import Document, MerkleTree
+from gridquorum.protocol.outcome import Outcome
+from gridquorum.protocol.votes import Certificate
+
+MAX_BATCH_ENTRY_COUNT: Final = 256
+MAX_BLOCK_BATCH_COUNT: Final = 1024
+
+BatchDigests = Annotated[tuple[Digest, ...], Meta(max_length=MAX_BLOCK_BATCH_COUNT)]
+
+
+class Batch(Record, frozen=True, dict=True):
+    """Entries that one relay collected."""
+
+    relay: Index
+    # Distinguishes batches with equal entries, such as a resent reading.
+    sequence: Counter
+    entry_bytes: Annotated[tuple[EntryBytes, ...], Meta(min_length=1, max_length=MAX_BATCH_ENTRY_COUNT)]
+    # The entries whose signatures are invalid. Voters check this, so that execution need not.
+    forged_indexes: Annotated[tuple[Index, ...], Meta(max_length=MAX_BATCH_ENTRY_COUNT)] = ()
+
+    @cached_property
+    def entries(self) -> tuple[Entry, ...]:
+        """Raises DecodeError if an entry is malformed."""
+        return tuple(map(parse_entry, self.entry_bytes))
+
+    @cached_property
+    def digest(self) -> Digest:
+        entry_digests = [entry.digest for entry in self.entries]
+        return hash_record(b"batch", (self.relay, self.sequence, entry_digests, self.forged_indexes))
+
+
+Batches = Annotated[tuple[Batch, ...], Meta(max_length=MAX_BLOCK_BATCH_COUNT)]
+
+
+class Context(Record, frozen=True):
+    """What the leader chooses for a block, besides its batches. Height 0 is the genesis."""
+
+    epoch: Counter
+    view: Counter
+    height: Counter
+    parent_view: Counter
+    parent_digest: Digest
+    time_ms: Counter
+    closes_round: bool
+
+
+class Header(Record, frozen=True, dict=True):
+    """What validators sign and every reader gets: a block's position, its content and its result."""
+
+    context: Context
+    batches_digest: Digest
+    entries_root: Digest
+    state_root: Digest
+    # Whether state_root is the hash of the whole encoded state, against which a snapshot can be checked.
+    is_checkpoint: bool
+    document_roots: tuple[Digest, ...]
+    outcome_bytes: bytes
+
+    @cached_property
+    def digest(self) -> Digest:
+        return hash_record(b"header", self)
+
+    @cached_property
+    def outcome(self) -> Outcome:
+        return decode(self.outcome_bytes, Outcome)
+
+
+class Block(Record, frozen=True, tag=3, dict=True):
+    header: Header
+    batches: Batches
+
+    @cached_property
+    def entries(self) -> tuple[Entry, ...]:
+        return tuple(entry for batch in self.batches for entry in batch.entries)
+
+    @cached_property
+    def entry_tree(self) -> MerkleTree:
+        return build_entry_tree(self.batches)
+
+    def matches_header(self) -> bool:
+        """Raises DecodeError if an entry is malformed."""
+        return hash_batches(self.batches) == self.header.batches_digest
+
+
+class FinalizedBlock(Record, frozen=True):
+    """A block as the ledger stores it, with the leaves of the documents that its execution produced."""
+
+    block: Block
+    documents: tuple[tuple[bytes, ...], ...]
+    # None if the block was finalized through a descendant. Not part of the block's identity.
+    certificate: Certificate | None
+
+    def matches_header(self) -> bool:
+        """Raises DecodeError if an entry is malformed."""
+        roots = tuple(Document(leaves).root for leaves in self.documents)
+        return self.block.matches_header() and roots == self.block.header.document_roots
+
+
+def hash_batches(batches: tuple[Batch, ...]) -> Digest:
+    return hash_record(b"batches", [batch.digest for batch in batches])
+
+
+def build_entry_tree(batches: tuple[Batch, ...]) -> MerkleTree:
+    return MerkleTree([entry.digest for batch in batches for entry in batch.entries])

@@ -1,0 +1,86 @@
+"""Messages between a client and a validator."""
+
+from enum import IntEnum
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from gridquorum.protocol.blocks import Batches
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record
+from gridquorum.protocol.entries import EntryBytes
+from gridquorum.protocol.merkle import Inclusion, Path
+from gridquorum.protocol.proofs import Proof
+
+MAX_CLIENT_MESSAGE_SIZE: Final = 16 * 1024
+
+
+class Subscribe(Record, frozen=True, tag=1):
+    """Ask for a site's updates; answered at once with the latest one.
+
+    A relay pushes every update. A standby pushes one only if the site seems not to have got it.
+    """
+
+    site: Index
+    is_relay: bool
+
+
+class Submit(Record, frozen=True, tag=2):
+    entry: EntryBytes
+
+
+class Query(IntEnum):
+    HEADER = 0
+    BLOCK = 1
+    SCHEDULE = 2
+    OWN_ENTRIES = 3
+
+
+class Read(Record, frozen=True, tag=3):
+    request_id: Counter
+    query: Query
+    # None asks for the validator's latest height.
+    height: Counter | None
+
+
+ClientMessage = Subscribe | Submit | Read
+
+
+class Receipt(Record, frozen=True):
+    """An entry's position in a block. The block's outcome says whether it was rejected."""
+
+    entry_digest: Digest
+    path: Path
+
+
+class Update(Record, frozen=True, tag=1):
+    proof: Proof
+    # Under the open solve's requests_root.
+    request: Inclusion | None
+    # Under the root of the schedule in force; sent when it has changed.
+    schedule_row: Inclusion | None
+    # For entries of this block that were submitted on this connection.
+    receipts: tuple[Receipt, ...]
+
+
+class Refusal(Record, frozen=True, tag=2):
+    """The relay will not pass an entry on."""
+
+    entry_digest: Digest
+    cause: Annotated[str, Meta(max_length=512)]
+
+
+class ReadResult(Record, frozen=True, tag=3):
+    request_id: Counter
+    proof: Proof
+    batches: Batches = ()
+    schedule_leaves: tuple[bytes, ...] = ()
+    entries: tuple[Inclusion, ...] = ()
+
+
+class ReadFailure(Record, frozen=True, tag=4):
+    request_id: Counter
+    latest_height: Counter
+    cause: Annotated[str, Meta(max_length=512)]
+
+
+ServerMessage = Update | Refusal | ReadResult | ReadFailure

@@ -1,0 +1,48 @@
+"""Entries: the signed payloads that the ledger orders.
+
+An entry's bytes are the signer's public key, the signature and the encoded payload. Naming the key makes
+a signature checkable without any ledger state; whether that key may sign the payload is the market's rule.
+"""
+
+from typing import Annotated, Final
+
+import msgspec
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import Digest, PublicKey, decode_union, encode
+from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.keys import Purpose, SigningKey, is_signature_valid
+from gridquorum.protocol.merkle import hash_leaf
+from gridquorum.protocol.payloads import Payload
+
+MAX_ENTRY_SIZE: Final = 4096
+_SIGNATURE_OFFSET: Final = 32
+_PAYLOAD_OFFSET: Final = 96
+
+EntryBytes = Annotated[bytes, Meta(max_length=MAX_ENTRY_SIZE)]
+
+
+class Entry(msgspec.Struct, frozen=True, gc=False):
+    """An entry's bytes with their parsed form. Parsing does not check the signature."""
+
+    data: bytes
+    digest: Digest
+    public_key: PublicKey
+    payload: Payload
+
+    def is_signature_valid(self, district: Digest) -> bool:
+        signature, message = self.data[_SIGNATURE_OFFSET:_PAYLOAD_OFFSET], self.data[_PAYLOAD_OFFSET:]
+        return is_signature_valid(self.public_key, signature, district, Purpose.ENTRY, message)
+
+
+def sign_entry(payload: Payload, key: SigningKey, district: Digest) -> Entry:
+    message = encode(payload)
+    data = key.public_key + key.sign(district, Purpose.ENTRY, message) + message
+    return Entry(data, hash_leaf(data), key.public_key, payload)
+
+
+def parse_entry(data: bytes) -> Entry:
+    if len(data) > MAX_ENTRY_SIZE:
+        raise DecodeError(f"entry has {len(data)} bytes; the limit is {MAX_ENTRY_SIZE}")
+    payload = decode_union(data[_PAYLOAD_OFFSET:], Payload)
+    return Entry(data, hash_leaf(data), data[:_SIGNATURE_OFFSET], payload)

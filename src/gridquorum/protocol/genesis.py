@@ -1,0 +1,98 @@
+"""The genesis: the founders' public cards and the market's parameters. Its digest identifies the district."""
+
+from functools import cached_property
+from typing import Annotated, TypeVar
+
+from msgspec import Meta, structs
+
+from gridquorum.protocol.encoding import (
+    ZERO_DIGEST,
+    Counter,
+    Digest,
+    Index,
+    Name,
+    PublicKey,
+    Record,
+    Signature,
+    encode,
+    hash_record,
+)
+from gridquorum.protocol.keys import SIGNATURE_SIZE, Purpose, SigningKey, is_signature_valid
+from gridquorum.protocol.parameters import MarketParameters
+
+_UNSIGNED = bytes(SIGNATURE_SIZE)
+
+
+class Bounds(Record, frozen=True):
+    """A connection's limits in one market."""
+
+    max_draw_w: Index
+    max_supply_w: Index
+
+
+class ValidatorCard(Record, frozen=True):
+    name: Name
+    owner_key: PublicKey
+    signing_key: PublicKey
+    tls_key: PublicKey
+    host: Annotated[str, Meta(max_length=253)]
+    port: Annotated[int, Meta(ge=1, le=65535)]
+    signature: Signature = _UNSIGNED
+
+
+class MeterCard(Record, frozen=True):
+    """A meter with four registers: draw and supply in each market."""
+
+    serial: Name
+    key: PublicKey
+    rating_w: tuple[Counter, Counter]
+
+
+class SiteCard(Record, frozen=True):
+    site_id: Name
+    owner_key: PublicKey
+    bidding_key: PublicKey
+    meter: MeterCard
+    feeder: Name | None
+    is_grid_connection: bool
+    bounds: tuple[Bounds, Bounds]
+    signature: Signature = _UNSIGNED
+
+
+class FeederCard(Record, frozen=True):
+    feeder: Name
+    owner_key: PublicKey
+    check_meter: MeterCard
+    signature: Signature = _UNSIGNED
+
+
+CardT = TypeVar("CardT", ValidatorCard, SiteCard, FeederCard)
+
+
+def _encode_unsigned(card: CardT) -> bytes:
+    return encode((type(card).__name__, structs.replace(card, signature=_UNSIGNED)))
+
+
+def sign_card(card: CardT, owner_key: SigningKey) -> CardT:
+    # Cards exist before the district does, so their signatures cannot bind its fingerprint.
+    return structs.replace(card, signature=owner_key.sign(ZERO_DIGEST, Purpose.CARD, _encode_unsigned(card)))
+
+
+def is_card_signed(card: CardT) -> bool:
+    message = _encode_unsigned(card)
+    return is_signature_valid(card.owner_key, card.signature, ZERO_DIGEST, Purpose.CARD, message)
+
+
+class Genesis(Record, frozen=True, dict=True):
+    name: Name
+    # The first interval of the first plan; its solve starts in the interval before.
+    first_interval: Counter
+    validators: tuple[ValidatorCard, ...]
+    sites: tuple[SiteCard, ...]
+    feeders: tuple[FeederCard, ...]
+    auditor_keys: tuple[PublicKey, ...]
+    parameters: MarketParameters
+
+    @cached_property
+    def fingerprint(self) -> Digest:
+        return hash_record(b"genesis", self)

@@ -1,0 +1,48 @@
+"""Ed25519 keys and signatures.
+
+Libraries disagree on Ed25519's edge cases, and validators that disagree on a signature would split, so
+libsodium is the only verifier.
+"""
+
+import os
+from enum import Enum
+
+from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
+from nacl.exceptions import BadSignatureError
+
+from gridquorum.protocol.encoding import Digest, PublicKey, Signature
+
+SEED_SIZE = 32
+SIGNATURE_SIZE = 64
+
+
+class Purpose(bytes, Enum):
+    """What a signature is for. All values have one length, so the signed bytes parse one way."""
+
+    CARD = b"gridquorum/1/card"
+    ENTRY = b"gridquorum/1/ntry"
+    VOTE = b"gridquorum/1/vote"
+    HANDSHAKE = b"gridquorum/1/auth"
+
+
+class SigningKey:
+    def __init__(self, seed: bytes) -> None:
+        self.seed = seed
+        self.public_key, self._secret_key = crypto_sign_seed_keypair(seed)
+
+    @classmethod
+    def generate(cls) -> "SigningKey":
+        return cls(os.urandom(SEED_SIZE))
+
+    def sign(self, district: Digest, purpose: Purpose, message: bytes) -> Signature:
+        return crypto_sign(purpose + district + message, self._secret_key)[:SIGNATURE_SIZE]
+
+
+def is_signature_valid(
+    public_key: PublicKey, signature: Signature, district: Digest, purpose: Purpose, message: bytes
+) -> bool:
+    try:
+        crypto_sign_open(signature + purpose + district + message, public_key)
+    except BadSignatureError:
+        return False
+    return True

@@ -1,0 +1,77 @@
+"""Merkle trees, by which a reader checks its own entry, request or row without seeing the others."""
+
+from collections.abc import Iterable
+from hashlib import sha256
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import DIGEST_SIZE, ZERO_DIGEST, Digest, Index, Record
+
+# A wide tree needs a seventh of the inner hashes of a binary one, for proofs under 1 KB at 400 leaves.
+FANOUT: Final = 8
+MAX_DEPTH: Final = 8
+_GROUP_SIZE: Final = FANOUT * DIGEST_SIZE
+
+
+class Path(Record, frozen=True):
+    """For each level from the leaves up, the concatenated digests of a node and its siblings."""
+
+    index: Index
+    groups: Annotated[tuple[bytes, ...], Meta(max_length=MAX_DEPTH)]
+
+    def proves(self, leaf_digest: Digest, root: Digest) -> bool:
+        node, index = leaf_digest, self.index
+        for group in self.groups:
+            index, position = divmod(index, FANOUT)
+            if group[position * DIGEST_SIZE : (position + 1) * DIGEST_SIZE] != node:
+                return False
+            node = _hash_group(group)
+        return index == 0 and node == root
+
+
+class Inclusion(Record, frozen=True):
+    leaf: bytes
+    path: Path
+
+    def proves(self, root: Digest) -> bool:
+        return self.path.proves(hash_leaf(self.leaf), root)
+
+
+def hash_leaf(leaf: bytes) -> Digest:
+    return sha256(b"\x00" + leaf).digest()
+
+
+def _hash_group(group: bytes) -> Digest:
+    return sha256(b"\x01" + group).digest()
+
+
+class MerkleTree:
+    def __init__(self, leaf_digests: Iterable[Digest]) -> None:
+        level = b"".join(leaf_digests)
+        self._levels: list[bytes] = []
+        while len(level) > DIGEST_SIZE:
+            self._levels.append(level)
+            offsets = range(0, len(level), _GROUP_SIZE)
+            level = b"".join([_hash_group(level[offset : offset + _GROUP_SIZE]) for offset in offsets])
+        self.root: Digest = level or ZERO_DIGEST
+
+    def get_path(self, index: int) -> Path:
+        groups = []
+        node_index = index
+        for level in self._levels:
+            node_index //= FANOUT
+            groups.append(level[node_index * _GROUP_SIZE : (node_index + 1) * _GROUP_SIZE])
+        return Path(index, tuple(groups))
+
+
+class Document:
+    """A sequence of leaves with its tree: a round's requests, a schedule, an interval's bills."""
+
+    def __init__(self, leaves: Iterable[bytes]) -> None:
+        self.leaves = tuple(leaves)
+        self._tree = MerkleTree(map(hash_leaf, self.leaves))
+        self.root = self._tree.root
+
+    def get_inclusion(self, index: int) -> Inclusion:
+        return Inclusion(self.leaves[index], self._tree.get_path(index))

@@ -1,0 +1,110 @@
+"""The public result of a block, and the documents that it commits to."""
+
+from enum import IntEnum
+
+from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
+
+
+class Trigger(IntEnum):
+    ROLL = 0
+    DRIFT = 1
+
+
+class Reason(IntEnum):
+    """Why an entry was rejected at commit."""
+
+    BAD_SIGNATURE = 0
+    WRONG_KEY = 1
+    WRONG_SOLVE = 2
+    WRONG_ROUND = 3
+    REPLAY = 4
+    OUT_OF_BOUNDS = 5
+    NON_CONVEX = 6
+    EQUIVOCATION = 7
+    # An identical entry is already on the ledger, so the sender may treat this one as saved.
+    DUPLICATE = 8
+
+
+class Rejection(Record, frozen=True):
+    entry_index: Index
+    site: Index | None
+    reason: Reason
+
+
+class Flag(Record, frozen=True):
+    site: Index | None
+    rule: Name
+
+
+class OpenSolve(Record, frozen=True):
+    solve: Counter
+    trigger: Trigger
+    first_interval: Counter
+    # The round that sites are to answer now, counted from 1.
+    round: Counter
+    is_closing: bool
+    max_imbalance_w: Counter
+    shift_w: Vector32
+    # The root of a document with one encoded Request per site.
+    requests_root: Digest
+
+
+class SolveFailure(Record, frozen=True):
+    market: Index
+    interval: Counter
+    imbalance_w: int
+
+
+class SolveEnd(Record, frozen=True):
+    solve: Counter
+    trigger: Trigger
+    round_count: Counter
+    submission_count: Counter
+    max_imbalance_w: Counter
+    failure: SolveFailure | None
+
+
+class ScheduleReference(Record, frozen=True):
+    """The schedule in force: a document of the block at this height."""
+
+    solve: Counter
+    height: Counter
+    root: Digest
+
+
+class Outcome(Record, frozen=True):
+    # Of the open solve, or else of the schedule in force.
+    prices: Vector64
+    open_solve: OpenSolve | None
+    solve_end: SolveEnd | None
+    schedule: ScheduleReference | None
+    rejections: tuple[Rejection, ...]
+    flags: tuple[Flag, ...]
+
+
+class Request(Record, frozen=True):
+    """A site's private part of a round: its reference vector z, and its step d in W per currency/kWh."""
+
+    site: Index
+    # The latest round of this solve for which a bid of the site is on the ledger; 0 if none.
+    last_heard_round: Counter
+    reference_w: Vector32
+    step_w: Vector64
+
+
+class ScheduleSummary(Record, frozen=True):
+    """Leaf 0 of a schedule document. Leaf 1 + site is that site's ScheduleRow."""
+
+    solve: Counter
+    first_interval: Counter
+    prices: Vector64
+    # The sites' rows sum to this target within the tolerance.
+    shift_w: Vector32
+
+
+class ScheduleRow(Record, frozen=True):
+    site: Index
+    first_interval: Counter
+    # The round whose bid this is; 0 if the site is held.
+    round: Counter
+    power_w: Vector32

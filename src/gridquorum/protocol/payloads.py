@@ -1,0 +1,73 @@
+"""What sites, meters and validators write to the ledger."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record, Vector32
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.votes import Vote
+
+REGISTER_MODULUS = 1 << 32
+Register = Annotated[int, Meta(ge=0, lt=REGISTER_MODULUS)]
+
+
+class Bid(Record, frozen=True, tag=1):
+    """A site's answer to one round's request."""
+
+    site: Index
+    solve: Counter
+    round: Counter
+    power_w: Vector32
+
+
+class Fallback(Record, frozen=True, tag=2):
+    """The vector at which a silent site is held beyond its last schedule. It repeats daily."""
+
+    site: Index
+    sequence: Counter
+    first_interval: Counter
+    power_w: Vector32
+
+
+class BoundsChange(Record, frozen=True, tag=3):
+    """New bounds within the site's connection limits, valid from the next solve."""
+
+    site: Index
+    sequence: Counter
+    bounds: tuple[Bounds, Bounds]
+
+
+class SolveRequest(Record, frozen=True, tag=4):
+    """A site's inputs have changed, so it asks for a re-solve."""
+
+    site: Index
+    sequence: Counter
+
+
+class Reading(Record, frozen=True, tag=5):
+    """A meter's cumulative registers; the entry's key identifies the meter."""
+
+    sequence: Counter
+    time_ms: Counter
+    # Electricity drawn, electricity supplied, heat drawn, heat supplied.
+    registers_wh: tuple[Register, Register, Register, Register]
+    # The digest of this meter's previous entry.
+    previous_digest: Digest
+
+
+class Rejoin(Record, frozen=True, tag=6):
+    """A fresh nonce of a validator that lost its votes. Its finalization bounds the views of those votes."""
+
+    validator: Index
+    nonce: Digest
+
+
+class VoteEvidence(Record, frozen=True, tag=7):
+    """Two conflicting votes of one validator."""
+
+    first: Vote
+    second: Vote
+
+
+Payload = Bid | Fallback | BoundsChange | SolveRequest | Reading | Rejoin | VoteEvidence

@@ -1,0 +1,38 @@
+"""The proof that a header is final."""
+
+from itertools import pairwise
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
+
+MAX_PROOF_HEADER_COUNT: Final = 4096
+
+
+class Proof(Record, frozen=True):
+    """A header, the headers that link it to a descendant, and the finalization of the last of them."""
+
+    headers: Annotated[tuple[Header, ...], Meta(min_length=1, max_length=MAX_PROOF_HEADER_COUNT)]
+    certificate: Certificate
+
+    @property
+    def header(self) -> Header:
+        return self.headers[0]
+
+    def verify(self, committee: Committee) -> Header:
+        height = self.header.context.height
+        for parent, child in pairwise(self.headers):
+            if child.context.parent_digest != parent.digest:
+                raise VerificationError(f"the headers in the proof of height {height} are not linked")
+        if not is_finalization_of(self.certificate, self.headers[-1], committee):
+            raise VerificationError(f"the proof of height {height} has no valid finalization")
+        return self.header
+
+
+def is_finalization_of(certificate: Certificate, header: Header, committee: Committee) -> bool:
+    expected = Statement(VoteKind.FINALIZE, header.context.epoch, header.context.view, header.digest)
+    return certificate.statement == expected and committee.is_certificate_valid(certificate)

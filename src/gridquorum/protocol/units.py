@@ -1,0 +1,23 @@
+"""Markets, intervals and the fixed-point scales that every party shares."""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+MARKETS: Final = ("electricity", "heat")
+MARKET_COUNT: Final = len(MARKETS)
+ELECTRICITY: Final = 0
+HEAT: Final = 1
+
+# An interval number is Unix time divided by INTERVAL_MS, so clock changes never affect a plan.
+INTERVAL_MS: Final = 15 * 60 * 1000
+HORIZON: Final = 96
+VECTOR_SHAPE: Final = (MARKET_COUNT, HORIZON)
+
+# Prices are integers in 2^-24 currency/kWh.
+PRICE_BITS: Final = 24
+PRICE_SCALE: Final = 1 << PRICE_BITS
+
+Int32Array = NDArray[np.int32]
+Int64Array = NDArray[np.int64]

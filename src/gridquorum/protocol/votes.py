@@ -1,0 +1,89 @@
+"""Votes, the certificates that a quorum of them forms, and the committee that checks both."""
+
+from enum import IntEnum
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record, Signature, encode
+from gridquorum.protocol.genesis import Genesis, ValidatorCard
+from gridquorum.protocol.keys import Purpose, SigningKey, is_signature_valid
+
+MAX_VALIDATOR_COUNT: Final = 256
+
+
+class VoteKind(IntEnum):
+    NOTARIZE = 0
+    FINALIZE = 1
+    NULLIFY = 2
+
+
+class Statement(Record, frozen=True):
+    """What a vote signs. A nullify statement has the zero digest."""
+
+    kind: VoteKind
+    epoch: Counter
+    view: Counter
+    block_digest: Digest
+
+
+class Vote(Record, frozen=True, tag=1):
+    statement: Statement
+    signer: Index
+    signature: Signature
+
+    def conflicts_with(self, other: "Vote") -> bool:
+        """Whether no honest validator signs both votes."""
+        first, second = self.statement, other.statement
+        if (self.signer, first.epoch, first.view) != (other.signer, second.epoch, second.view):
+            return False
+        if first.kind == second.kind:
+            return first != second
+        return {first.kind, second.kind} == {VoteKind.FINALIZE, VoteKind.NULLIFY}
+
+
+class Certificate(Record, frozen=True, tag=2):
+    """A notarization, finalization or nullification: a quorum's signatures, in ascending order of signer."""
+
+    statement: Statement
+    signers: Annotated[tuple[Index, ...], Meta(max_length=MAX_VALIDATOR_COUNT)]
+    signatures: Annotated[tuple[Signature, ...], Meta(max_length=MAX_VALIDATOR_COUNT)]
+
+    def get_votes(self) -> list[Vote]:
+        return [Vote(self.statement, *pair) for pair in zip(self.signers, self.signatures, strict=True)]
+
+
+class Committee:
+    """The validators of one epoch."""
+
+    def __init__(self, district: Digest, epoch: int, cards: tuple[ValidatorCard, ...]) -> None:
+        self.district = district
+        self.epoch = epoch
+        self.cards = cards
+        self.size = len(cards)
+        self.max_faulty = (self.size - 1) // 3
+        # Not 2f + 1: two such quorums need not share an honest validator unless size = 3f + 1.
+        self.quorum = self.size - self.max_faulty
+
+    @classmethod
+    def from_genesis(cls, genesis: Genesis) -> "Committee":
+        return cls(genesis.fingerprint, 0, genesis.validators)
+
+    def sign_vote(self, statement: Statement, signer: int, key: SigningKey) -> Vote:
+        return Vote(statement, signer, key.sign(self.district, Purpose.VOTE, encode(statement)))
+
+    def is_vote_valid(self, vote: Vote) -> bool:
+        if vote.statement.epoch != self.epoch or vote.signer >= self.size:
+            return False
+        public_key = self.cards[vote.signer].signing_key
+        return is_signature_valid(
+            public_key, vote.signature, self.district, Purpose.VOTE, encode(vote.statement)
+        )
+
+    def is_certificate_valid(self, certificate: Certificate) -> bool:
+        signers = certificate.signers
+        return (
+            len(signers) == len(certificate.signatures) == self.quorum
+            and list(signers) == sorted(set(signers))
+            and all(map(self.is_vote_valid, certificate.get_votes()))
+        )
