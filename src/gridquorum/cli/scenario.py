@@ -1,0 +1,37 @@
+"""`gridquorum scenario`: generate and check scenario directories."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+MAX_PRINTED_WARNING_COUNT = 20
+
+app = typer.Typer(help="Generate and check scenarios of a simulated district.", no_args_is_help=True)
+
+
+@app.command("check")
+def check_scenario(
+    directory: Annotated[Path, typer.Argument(help="The directory that holds scenario.toml.")],
+) -> None:
+    """Check a scenario. Exit 0 if it is valid, or 2 with the file, the line or site, and the cause."""
+    from gridquorum.simulation.scenario import load_scenario
+    from gridquorum.site.profiles import format_interval
+
+    scenario = load_scenario(directory)
+    print_warnings(scenario.warnings)
+    coverage = f"first plan at {format_interval(scenario.start_interval)}"
+    if scenario.end_interval is not None:
+        coverage += f", profiles until {format_interval(scenario.end_interval)}"
+    device_count = sum(len(site.devices) for site in scenario.sites)
+    typer.echo(
+        f"{scenario.name}: valid; {len(scenario.sites):,} sites, {device_count:,} devices, "
+        f"{len(scenario.events):,} events, {coverage}"
+    )
+
+
+def print_warnings(warnings: tuple[str, ...]) -> None:
+    for warning in warnings[:MAX_PRINTED_WARNING_COUNT]:
+        typer.echo(f"warning: {warning}", err=True)
+    if len(warnings) > MAX_PRINTED_WARNING_COUNT:
+        typer.echo(f"warning: and {len(warnings) - MAX_PRINTED_WARNING_COUNT:,} more", err=True)

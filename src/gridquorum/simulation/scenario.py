@@ -1,0 +1,140 @@
+"""Loads and checks a scenario directory: `scenario.toml` and the profile files that it names."""
+
+import datetime
+import re
+from pathlib import Path
+from typing import Annotated
+from zoneinfo import ZoneInfo, available_timezones
+
+import msgspec
+from msgspec import Meta
+
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.events import DeviceOutage, Event
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.input_checks import SiteChecker, list_column_names
+from gridquorum.site.profiles import INTERVAL_SECONDS, read_profiles
+from gridquorum.site.specification import MAX_POWER_KW, Fraction, Grid, Name, SiteSpecification
+from gridquorum.site.toml_files import read_toml, suggest_name
+
+SCENARIO_FILE_NAME = "scenario.toml"
+MAX_SITE_COUNT = 20_000
+MAX_EVENT_COUNT = 100_000
+MAX_PROFILE_FILE_COUNT = 20_000
+DEMAND_RESPONSE_SITE_ID = "demand-response"
+
+# Identifiers become CSV cells, so none may begin like a spreadsheet formula, or hide a character.
+_UNSAFE_IDENTIFIER = re.compile(r"^[\s=+\-@.]|\s$|[\x00-\x1f\x7f-\x9f/\\]")
+
+
+class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The keys of `scenario.toml`."""
+
+    name: str = ""
+    start: Annotated[datetime.datetime, Meta(tz=True)]
+    timezone: Name
+    profiles: Annotated[tuple[str, ...], Meta(max_length=MAX_PROFILE_FILE_COUNT)] = ()
+    balance_tolerance_kw: Annotated[float, Meta(ge=0.001, le=MAX_POWER_KW)] = 10.0
+    seed: int = 0
+    forecast_error_fraction: Fraction = 0.0
+    meter_error_fraction: Fraction = 0.0
+    meter_noise_fraction: Fraction = 0.0
+    feeder_loss_fraction: Fraction = 0.0
+    sites: Annotated[tuple[SiteSpecification, ...], Meta(min_length=1, max_length=MAX_SITE_COUNT)]
+    events: Annotated[tuple[Event, ...], Meta(max_length=MAX_EVENT_COUNT)] = ()
+
+    @property
+    def start_interval(self) -> int:
+        """The first interval of the first plan."""
+        return int(self.start.timestamp()) // INTERVAL_SECONDS
+
+
+class Scenario(ScenarioFile, frozen=True, kw_only=True):
+    """A checked scenario. `forecast` begins at `start_interval` and has the columns that devices use."""
+
+    forecast: Forecast
+    end_interval: int | None = None
+    """The first interval that `forecast` lacks; None if every series is a constant."""
+    warnings: tuple[str, ...] = ()
+
+
+def load_scenario(directory: Path) -> Scenario:
+    """Return the scenario in `directory`, or raise an InputError that names the file and the cause."""
+    path = directory / SCENARIO_FILE_NAME
+    if directory.is_file():
+        raise InputError(f"{directory}: expected the directory that holds {SCENARIO_FILE_NAME}, not a file")
+    file = read_toml(path, ScenarioFile)
+    if file.start.timestamp() % INTERVAL_SECONDS or not 1971 <= file.start.year <= 9000:
+        raise InputError(
+            f"{path}, `start`: {file.start.isoformat()} must be on a 15-minute boundary "
+            "in the years 1971 to 9000"
+        )
+    timezone = _load_timezone(path, file.timezone)
+    _check_sites(path, file.sites)
+    _check_events(path, file)
+    profiles = read_profiles(
+        [directory / name for name in file.profiles],
+        list_column_names(file.sites),
+        timezone,
+        file.start_interval,
+        HORIZON,
+    )
+    checker = SiteChecker(path, profiles)
+    for site in file.sites:
+        checker.check_site(site)
+    file = msgspec.structs.replace(file, name=file.name or directory.resolve().name)
+    return Scenario(
+        **msgspec.structs.asdict(file),
+        forecast=profiles.forecast,
+        end_interval=profiles.end_interval if profiles.forecast.columns else None,
+        warnings=tuple(checker.warnings),
+    )
+
+
+def _load_timezone(path: Path, name: str) -> ZoneInfo:
+    try:
+        return ZoneInfo(name)
+    except (KeyError, ValueError, OSError):
+        suggestion = suggest_name(name, available_timezones())
+        raise InputError(f"{path}, `timezone`: {name!r} is not an IANA time zone{suggestion}") from None
+
+
+def _check_sites(path: Path, sites: tuple[SiteSpecification, ...]) -> None:
+    site_ids = set()
+    grid_site_id = None
+    for site in sites:
+        location = f"{path}, site {site.id!r}"
+        for key, identifier in (("id", site.id), ("feeder", site.feeder or "")):
+            if _UNSAFE_IDENTIFIER.search(identifier):
+                raise InputError(
+                    f"{location}: `{key}` must not begin with one of = + - @ . or a space, end with a space, "
+                    "or contain a slash or a control character"
+                )
+        if site.id == DEMAND_RESPONSE_SITE_ID:
+            raise InputError(f"{location}: schedules reserve this `id` for the balance target's shift")
+        if site.id in site_ids:
+            raise InputError(f"{location}: an earlier site has the same `id`")
+        site_ids.add(site.id)
+        if any(isinstance(device, Grid) for device in site.devices):
+            if grid_site_id is not None:
+                raise InputError(f"{location}: site {grid_site_id!r} is already the grid connection")
+            if site.feeder is not None:
+                raise InputError(f"{location}: the grid connection has no `feeder`; remove the key")
+            grid_site_id = site.id
+
+
+def _check_events(path: Path, file: ScenarioFile) -> None:
+    device_types = {site.id: {device.type_name for device in site.devices} for site in file.sites}
+    for number, event in enumerate(file.events, start=1):
+        location = f"{path}, event {number} ({event.type_name})"
+        for site_id in event.sites:
+            if site_id not in device_types:
+                raise InputError(f"{location}: unknown site {site_id!r}{suggest_name(site_id, device_types)}")
+        if isinstance(event, DeviceOutage):
+            present_types = set().union(*(device_types[site_id] for site_id in event.sites))
+            if event.device_type not in present_types:
+                raise InputError(
+                    f"{location}: none of its sites has a device of type {event.device_type!r}"
+                    f"{suggest_name(event.device_type, present_types)}"
+                )

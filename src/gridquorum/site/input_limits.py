@@ -1,0 +1,98 @@
+"""Finds an interval in which no setting of a site's devices respects its connection limits.
+
+Each device is taken at its most helpful power, whatever its state, so a violation found here is certain.
+"""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, get_args
+
+import numpy as np
+
+from gridquorum.site import specification as spec
+from gridquorum.site.forecast import FloatArray
+
+LIMIT_TOLERANCE_KW = 0.001
+
+
+class LimitViolation(NamedTuple):
+    problem: str
+    series: spec.Series
+    """The series of the device that contributes most."""
+    interval_index: int
+
+
+class _PowerRange(NamedTuple):
+    """A device draws between `lowest_kw * series` and `highest_kw * series` in one market."""
+
+    market: spec.Market
+    lowest_kw: float
+    highest_kw: float
+    series: spec.Series = 1.0
+
+
+def find_limit_violation(
+    site: spec.SiteSpecification,
+    get_range: Callable[[spec.Series], tuple[float, float]],
+    get_values: Callable[[spec.Series], FloatArray],
+) -> LimitViolation | None:
+    power_ranges = [power_range for device in site.devices for power_range in _list_power_ranges(device)]
+    for market, limits in zip(get_args(spec.Market), site.limits, strict=True):
+        ranges = [power_range for power_range in power_ranges if power_range.market == market]
+        for verb, limit_kw, terms in (
+            ("draw", limits.max_draw_kw, [(item.lowest_kw, item.series) for item in ranges]),
+            ("supply", limits.max_supply_kw, [(-item.highest_kw, item.series) for item in ranges]),
+        ):
+            # The columns' extremes settle most sites without a pass over the intervals.
+            bound_kw = sum(max(factor * value for value in get_range(series)) for factor, series in terms)
+            if bound_kw <= limit_kw + LIMIT_TOLERANCE_KW:
+                continue
+            powers_kw = np.array([factor * get_values(series) for factor, series in terms])
+            indexes = np.flatnonzero(powers_kw.sum(axis=0) > limit_kw + LIMIT_TOLERANCE_KW)
+            if indexes.size:
+                power_kw = powers_kw[:, indexes[0]]
+                problem = _describe_violation(market, verb, limit_kw, power_kw)
+                return LimitViolation(problem, terms[power_kw.argmax()][1], int(indexes[0]))
+    return None
+
+
+def _describe_violation(market: str, verb: str, limit_kw: float, power_kw: FloatArray) -> str:
+    forced_kw, offset_kw = power_kw[power_kw > 0].sum(), -power_kw[power_kw < 0].sum()
+    offset = f", and its other devices offset at most {_format_kw(offset_kw)}" if offset_kw else ""
+    hint = "; a load's power is `scale_kw` times its profile, so a profile in kW needs `scale_kw` = 1"
+    return (
+        f"the site would {verb} {_format_kw(forced_kw)} of {market} against a limit of "
+        f"{_format_kw(limit_kw)} (`{market}.max_{verb}_kw`){offset}"
+        f"{hint if verb == 'draw' and limit_kw else ''}"
+    )
+
+
+def _format_kw(power_kw: float) -> str:
+    return f"{power_kw:,.3f}".rstrip("0").rstrip(".") + " kW"
+
+
+def _list_power_ranges(device: spec.Device) -> Iterator[_PowerRange]:
+    match device:
+        case spec.FixedLoad():
+            yield _PowerRange(device.market, device.scale_kw, device.scale_kw, device.profile)
+        case spec.CurtailableLoad():
+            lowest_kw = device.min_fraction * device.scale_kw
+            yield _PowerRange(device.market, lowest_kw, device.scale_kw, device.profile)
+        case spec.ShiftableLoad() | spec.ThermalZone():
+            yield _PowerRange(device.market, 0.0, device.max_kw)
+        case spec.Pv():
+            yield _PowerRange("electricity", -device.peak_kw, 0.0, device.profile)
+        case spec.Storage():
+            yield _PowerRange(device.market, -device.max_kw, device.max_kw)
+        case spec.Generator():
+            yield _PowerRange(device.market, -device.max_kw, -device.min_kw)
+        case spec.Chp():
+            ratio = device.heat_to_power_ratio
+            yield _PowerRange("electricity", -device.max_kw, -device.min_kw)
+            yield _PowerRange("heat", -ratio * device.max_kw, -ratio * device.min_kw)
+        case spec.HeatPump():
+            yield _PowerRange("electricity", 0.0, device.max_kw)
+            yield _PowerRange("heat", -device.max_kw, 0.0, device.cop)
+        case spec.HeatDump():
+            yield _PowerRange("heat", 0.0, device.max_kw)
+        case spec.Grid():
+            yield _PowerRange("electricity", -device.max_import_kw, device.max_export_kw)

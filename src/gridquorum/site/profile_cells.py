@@ -1,0 +1,84 @@
+"""Parses the cells of a profile file. A ValueError's message says what is wrong with the cell."""
+
+import datetime
+import re
+import unicodedata
+from zoneinfo import ZoneInfo
+
+from gridquorum.site.specification import MAX_MAGNITUDE
+
+MAX_QUOTED_LENGTH = 40
+
+_YEAR_FIRST_DATE = re.compile(r"^(\d{4})[/.](\d\d)[/.](\d\d)")
+_UTC_SUFFIX = re.compile(r" ?(UTC|GMT)$")
+_YEAR_LAST_DATE = re.compile(r"\d\d?[/.-]\d\d?[/.-]\d\d(\d\d)?\b")
+_UNSIGNED_NUMBER = re.compile(r"(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
+_MARK_NAMES = {".": "point", ",": "comma"}
+# A mark that cannot be a thousands separator: not three digits after it, or no valid group before it.
+_CERTAIN_DECIMAL_MARK = re.compile(r"[.,](?:(?=\d)(?!\d{3}(?!\d))|(?<=\d{4}.)|(?<=(?<![\d.,])0.))")
+# Thousands separators count only where they cannot be a decimal mark.
+_GROUPED_INTEGER_PART = {
+    ".": re.compile(r"[1-9]\d{0,2}((,\d{3})+(?=\.)|([ ']\d{3})+)"),
+    ",": re.compile(r"[1-9]\d{0,2}((\.\d{3})+(?=,)|([ ']\d{3})+)"),
+}
+
+
+def quote_cell(cell: str) -> str:
+    return repr(cell if len(cell) <= MAX_QUOTED_LENGTH else cell[:MAX_QUOTED_LENGTH] + "...")
+
+
+def parse_timestamp(cell: str, timezone: ZoneInfo) -> datetime.datetime:
+    """Parse ISO 8601. The offset may be omitted only where local time in `timezone` equals UTC."""
+    text = _UTC_SUFFIX.sub("Z", _YEAR_FIRST_DATE.sub(r"\1-\2-\3", cell.strip().upper()))
+    try:
+        timestamp = datetime.datetime.fromisoformat(text)
+    except ValueError:
+        cause = "does not begin with the year" if _YEAR_LAST_DATE.match(text) else "is not a timestamp"
+        raise ValueError(
+            f"{quote_cell(cell)} {cause}; write ISO 8601 with an offset, such as 2027-01-11T07:30:00Z"
+        ) from None
+    if timestamp.tzinfo is not None:
+        return timestamp
+    if any(timestamp.replace(tzinfo=timezone, fold=fold).utcoffset() for fold in (0, 1)):
+        raise ValueError(
+            f"{quote_cell(cell)} has no offset, so it could be UTC or {timezone} time; "
+            "append Z or an offset such as +01:00"
+        )
+    return timestamp.replace(tzinfo=datetime.UTC)
+
+
+def find_decimal_mark(text: str) -> str | None:
+    """Return the first point or comma in `text` that can only be a decimal mark."""
+    match = _CERTAIN_DECIMAL_MARK.search(text)
+    return match.group() if match else None
+
+
+def parse_number(cell: str, decimal_mark: str | None) -> float:
+    """Parse a number as a spreadsheet formats it. `decimal_mark` is None if the file does not settle it."""
+    text = unicodedata.normalize("NFKC", cell).replace("\N{MINUS SIGN}", "-")
+    # A cent sign changes the scale, so it is refused with every other unit.
+    text = "".join(char for char in text if char not in "$€£¥").strip()
+    if not text:
+        raise ValueError("the cell is empty")
+    sign = -1 if text.startswith("-") else 1
+    divisor = 100 if text.endswith("%") else 1
+    text = (text[1:] if text[0] in "+-" else text).removesuffix("%").strip()
+    if decimal_mark and (match := _GROUPED_INTEGER_PART[decimal_mark].match(text)):
+        text = re.sub(r"\D", "", match.group()) + text[match.end() :]
+    if not _UNSIGNED_NUMBER.fullmatch(text.replace(",", ".")):
+        raise ValueError(f"{quote_cell(cell)} is not a number")
+    for mark, mark_name in _MARK_NAMES.items():
+        if mark in text and decimal_mark is None:
+            raise ValueError(
+                f"the {mark_name} in {quote_cell(cell)} could be a decimal mark or a thousands separator; "
+                "remove the separator or add a fourth decimal"
+            )
+        if mark in text and decimal_mark and mark != decimal_mark:
+            raise ValueError(
+                f"{quote_cell(cell)} has a {mark_name}, but the file's decimal mark is a "
+                f"{_MARK_NAMES[decimal_mark]}; use one decimal mark and no thousands separator"
+            )
+    value = sign * float(text.replace(",", ".")) / divisor
+    if abs(value) > MAX_MAGNITUDE:
+        raise ValueError(f"{quote_cell(cell)} exceeds the largest magnitude, {MAX_MAGNITUDE:g}")
+    return value
