@@ -1,0 +1,82 @@
+"""The interface between a device's physics and the planner.
+
+Programs use kW for power and currency/kWh for cost, so their objective is the cost divided by the
+interval's length. Energy is in kW-intervals, which keeps all coefficients near 1.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import ClassVar, Generic, NamedTuple, TypeVar
+
+import numpy as np
+
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.solver.program import ProgramBuilder, Values
+from gridquorum.site.specification import Device, Series
+
+INTERVAL_HOURS = INTERVAL_MS / 3_600_000
+ENERGY_SHORTFALL_PENALTY = 1.0
+MIN_REPORTED_SHORTFALL_KWH = 1e-3
+
+DeviceT = TypeVar("DeviceT", bound=Device, covariant=True)
+State = float | None
+"""Stored kWh, degrees Celsius, the last output in kW or a window's delivered kWh; None if there is none."""
+
+
+class Coupling(NamedTuple):
+    """The device draws `factor` times its control with the index `control` from `market`."""
+
+    control: int
+    market: int
+    factor: Values
+
+
+@dataclass(eq=False)
+class PlanContext:
+    """What the devices share while one plan's program is built."""
+
+    forecast: Forecast
+    first_interval: int
+    builder: ProgramBuilder = field(default_factory=ProgramBuilder)
+    warnings: list[str] = field(default_factory=list)
+
+    def get_series(self, series: Series) -> FloatArray:
+        return self.forecast.get_series(series, self.first_interval, HORIZON)
+
+
+class DeviceModel(Generic[DeviceT]):
+    control_names: ClassVar[tuple[str, ...]] = ("power_kw",)
+
+    def __init__(self, device: DeviceT, start_interval: int) -> None:
+        self.device = device
+        self.start_interval = start_interval
+
+    def get_initial_state(self) -> State:
+        return None
+
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        raise NotImplementedError
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int | FloatArray]:
+        """Add the constraints and costs. Return each control's variable, or its values if it is fixed."""
+        raise NotImplementedError
+
+    def advance_state(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
+    ) -> State:
+        """Return the state at the end of `interval`, given the state at its start."""
+        return None
+
+
+def create_first_interval_values(value: float) -> FloatArray:
+    """Return a right side that carries the state before the plan into its first interval."""
+    values = np.zeros(HORIZON)
+    values[0] = value
+    return values
+
+
+def require_state(state: State) -> float:
+    if state is None:
+        raise ValueError("`state` is None for a device that always has a state")
+    return state

@@ -1,0 +1,71 @@
+"""Devices whose intervals are independent of each other."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS
+from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State
+from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.specification import CurtailableLoad, FixedLoad, Grid, HeatDump, HeatPump, Pv
+
+
+class FixedLoadModel(DeviceModel[FixedLoad]):
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        return [Coupling(0, MARKETS.index(self.device.market), 1.0)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[FloatArray]:
+        return [self.device.scale_kw * context.get_series(self.device.profile)]
+
+
+class CurtailableLoadModel(DeviceModel[CurtailableLoad]):
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        return [Coupling(0, MARKETS.index(self.device.market), 1.0)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        load = self.device
+        demand_kw = load.scale_kw * context.get_series(load.profile)
+        lower_kw = np.minimum(load.min_fraction * demand_kw, demand_kw)
+        # The curtailment cost, expanded in the served power and without its constant term.
+        cost = -load.cost_per_kwh - 2 * load.quadratic_cost * demand_kw
+        return [context.builder.add_variable(lower_kw, demand_kw, cost, 2 * load.quadratic_cost)]
+
+
+class PvModel(DeviceModel[Pv]):
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        return [Coupling(0, ELECTRICITY, -1.0)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        available_kw = self.device.peak_kw * context.get_series(self.device.profile)
+        return [context.builder.add_variable(0.0, np.maximum(available_kw, 0.0))]
+
+
+class HeatPumpModel(DeviceModel[HeatPump]):
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        cop = forecast.get_series(self.device.cop, first_interval, count)
+        return [Coupling(0, ELECTRICITY, 1.0), Coupling(0, HEAT, -cop)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        return [context.builder.add_variable(0.0, self.device.max_kw)]
+
+
+class HeatDumpModel(DeviceModel[HeatDump]):
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        return [Coupling(0, HEAT, 1.0)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        return [context.builder.add_variable(0.0, self.device.max_kw, self.device.cost_per_kwh)]
+
+
+class GridModel(DeviceModel[Grid]):
+    control_names = ("import_kw", "export_kw")
+
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        return [Coupling(0, ELECTRICITY, -1.0), Coupling(1, ELECTRICITY, 1.0)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        grid, builder = self.device, context.builder
+        return [
+            builder.add_variable(0.0, grid.max_import_kw, context.get_series(grid.import_price)),
+            builder.add_variable(0.0, grid.max_export_kw, -context.get_series(grid.export_price)),
+        ]

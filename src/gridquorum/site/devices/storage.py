@@ -1,0 +1,86 @@
+"""Batteries and heat stores. The state is the stored energy in kWh."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from gridquorum.protocol.units import HORIZON, MARKETS
+from gridquorum.site.devices.model import (
+    ENERGY_SHORTFALL_PENALTY,
+    INTERVAL_HOURS,
+    MIN_REPORTED_SHORTFALL_KWH,
+    Coupling,
+    DeviceModel,
+    PlanContext,
+    State,
+    create_first_interval_values,
+    require_state,
+)
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.solver.program import Relaxation, Term
+from gridquorum.site.specification import Storage
+
+_LAST_INTERVAL_MASK = np.arange(HORIZON) == HORIZON - 1
+
+
+class StorageModel(DeviceModel[Storage]):
+    control_names = ("charge_kw", "discharge_kw")
+
+    def __init__(self, device: Storage, start_interval: int) -> None:
+        super().__init__(device, start_interval)
+        self._retention = 1 - device.loss_per_hour * INTERVAL_HOURS
+        self._charge_gain = device.efficiency
+        self._discharge_gain = -1 / device.efficiency
+        self._retention_sum = sum(self._retention**age for age in range(HORIZON))
+
+    def get_initial_state(self) -> State:
+        return self.device.initial_kwh
+
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        market = MARKETS.index(self.device.market)
+        return [Coupling(0, market, 1.0), Coupling(1, market, -1.0)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        store, builder = self.device, context.builder
+        stored_kwh = self._clip_energy(require_state(state))
+        charge = builder.add_variable(0.0, np.inf, store.cost_per_kwh)
+        discharge = builder.add_variable(0.0, np.inf, store.cost_per_kwh)
+        unused = builder.add_variable(0.0, np.inf)
+        builder.add_row([Term(charge, 1.0), Term(discharge, 1.0), Term(unused, 1.0)], store.max_kw)
+
+        final_kwh = self._compute_final_level(context, stored_kwh)
+        energy = builder.add_variable(
+            _LAST_INTERVAL_MASK * (final_kwh / INTERVAL_HOURS), store.capacity_kwh / INTERVAL_HOURS
+        )
+        builder.add_row(
+            [
+                Term(energy, 1.0),
+                Term(energy, -self._retention, lag=1),
+                Term(charge, -self._charge_gain),
+                Term(discharge, -self._discharge_gain),
+            ],
+            create_first_interval_values(self._retention * stored_kwh / INTERVAL_HOURS),
+            Relaxation("the storage's final level", _LAST_INTERVAL_MASK, ENERGY_SHORTFALL_PENALTY),
+        )
+        return [charge, discharge]
+
+    def advance_state(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
+    ) -> State:
+        inflow_kw = self._charge_gain * controls_kw[0] + self._discharge_gain * controls_kw[1]
+        return self._clip_energy(self._retention * require_state(state) + INTERVAL_HOURS * inflow_kw)
+
+    def _clip_energy(self, energy_kwh: float) -> float:
+        return min(max(energy_kwh, 0.0), self.device.capacity_kwh)
+
+    def _compute_final_level(self, context: PlanContext, stored_kwh: float) -> float:
+        """Return `initial_kwh`, or the level after charging at full power throughout if that is lower."""
+        store = self.device
+        step_kwh = INTERVAL_HOURS * self._charge_gain * store.max_kw
+        reachable_kwh = self._retention**HORIZON * stored_kwh + self._retention_sum * step_kwh
+        if reachable_kwh < store.initial_kwh - MIN_REPORTED_SHORTFALL_KWH:
+            context.warnings.append(
+                f"storage can reach only {reachable_kwh:.3f} kWh by the plan's end, "
+                f"not `initial_kwh` = {store.initial_kwh:g}"
+            )
+        return min(reachable_kwh, store.initial_kwh)

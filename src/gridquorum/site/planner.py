@@ -1,0 +1,141 @@
+"""A site's private planner: it builds each solve's problem and carries device state between plans."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridquorum.protocol.units import HORIZON
+from gridquorum.site.devices import create_model
+from gridquorum.site.devices.model import PlanContext, State
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.problem import DeviceInput, IntegerArray, LocalPlan, LocalProblem, Rescheduling
+from gridquorum.site.specification import SiteSpecification
+from gridquorum.site.timeline import DeviceTimeline, SetPoint
+
+__all__ = ["LocalPlan", "LocalProblem", "SetPoint", "SitePlanner"]
+
+HISTORY_INTERVAL_COUNT = HORIZON  # How long before the newest plan's start intervals stay accessible.
+FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
+
+
+class _PricedRow(NamedTuple):
+    first_interval: int
+    power_w: IntegerArray
+    prices: IntegerArray
+
+
+class SitePlanner:
+    """Intervals for which no plan was adopted follow the fallback plan.
+
+    Assign `forecast` to use newer forecasts in later problems.
+    """
+
+    def __init__(self, specification: SiteSpecification, forecast: Forecast, start_interval: int) -> None:
+        self.specification = specification
+        self.forecast = forecast
+        self._timelines = [
+            DeviceTimeline(create_model(device, start_interval)) for device in specification.devices
+        ]
+        self._first_interval = self._end_interval = start_interval  # The range that has set-points.
+        self._last_priced_row: _PricedRow | None = None
+
+    def create_problem(
+        self,
+        first_interval: int,
+        shifted_mask: NDArray[np.bool_] | None = None,
+        scheduled_w: IntegerArray | None = None,
+    ) -> LocalProblem:
+        """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
+
+        `shifted_mask` marks the intervals whose target is shifted. `scheduled_w` is the site's row in the
+        schedule in force. Both begin at `first_interval`, and only a grid connection uses them.
+        """
+        devices = [
+            DeviceInput(timeline.model, state, timeline.is_in_service)
+            for timeline, state in zip(self._timelines, self.project_states(first_interval), strict=True)
+        ]
+        rescheduling = None
+        if shifted_mask is not None and scheduled_w is not None:
+            rescheduling = Rescheduling(shifted_mask, scheduled_w)
+        return LocalProblem(
+            self.specification, PlanContext(self.forecast, first_interval), devices, rescheduling
+        )
+
+    def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
+        """Put the set-points of `plan` in force from `first_interval` on."""
+        if first_interval != plan.problem.first_interval:
+            raise ValueError(
+                f"`first_interval` = {first_interval}, but the plan's is {plan.problem.first_interval}"
+            )
+        self._cover_intervals(first_interval)
+        self._set_controls(plan)
+        if plan.prices is not None:
+            self._last_priced_row = _PricedRow(first_interval, plan.power_w, plan.prices.copy())
+        if (history_start := first_interval - HISTORY_INTERVAL_COUNT) > self._first_interval:
+            for timeline in self._timelines:
+                timeline.discard_history(self.forecast, history_start)
+            self._first_interval = history_start
+
+    def adopt_row(
+        self, first_interval: int, power_w: IntegerArray, prices: IntegerArray | None = None
+    ) -> LocalPlan:
+        """Adopt and return the feasible plan nearest to a published row. `prices` improve later fallbacks."""
+        plan = self.create_problem(first_interval).find_nearest_plan(power_w)
+        self.adopt_plan(first_interval, plan)
+        if prices is not None:
+            self._last_priced_row = _PricedRow(first_interval, plan.power_w, prices.copy())
+        return plan
+
+    def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
+        """Return the standing vector at which the site is held while it is silent."""
+        return self._plan_fallback(first_interval).power_w
+
+    def get_set_points(self, interval: int) -> list[SetPoint]:
+        """Return the set-points in force, in the order of the specification's devices."""
+        self._check_interval(interval)
+        self._cover_intervals(interval + 1)
+        return [timeline.get_set_point(self.forecast, interval) for timeline in self._timelines]
+
+    def project_states(self, interval: int) -> list[State]:
+        """Return each device's state at the start of `interval`, along the set-points in force."""
+        self._cover_intervals(interval)
+        return [timeline.project_state(self.forecast, interval) for timeline in self._timelines]
+
+    def record_state(self, device_index: int, interval: int, state: float) -> None:
+        """Record a device's measured `State` at the start of `interval`."""
+        self._check_interval(interval)
+        if not np.isfinite(state):
+            raise ValueError(f"`state` = {state} of device {device_index} is not finite")
+        self._timelines[device_index].record_state(interval, state)
+
+    def set_outage(self, device_type: str, interval: int, is_out_of_service: bool) -> None:
+        """Take the devices of a type such as "chp" out of service from `interval` on, or restore them."""
+        for timeline in self._timelines:
+            if timeline.model.device.type_name == device_type:
+                timeline.set_service(interval, not is_out_of_service)
+
+    def _plan_fallback(self, first_interval: int) -> LocalPlan:
+        """Answer the last published prices by time of day, near the last row; without them, self-schedule."""
+        problem = self.create_problem(first_interval)
+        row = self._last_priced_row
+        if row is None:
+            return problem.find_self_schedule()
+        columns = (np.arange(HORIZON) + first_interval - row.first_interval) % HORIZON
+        step_w = np.tile(problem.width_w * FALLBACK_STEP_PER_WIDTH, HORIZON).astype(np.int64)
+        return problem.solve_step(row.power_w[:, columns], step_w, row.prices[:, columns])
+
+    def _cover_intervals(self, end_interval: int) -> None:
+        """Ensure that every interval before `end_interval` has set-points."""
+        self._check_interval(end_interval)
+        while self._end_interval < end_interval:
+            self._set_controls(self._plan_fallback(self._end_interval))
+
+    def _set_controls(self, plan: LocalPlan) -> None:
+        for timeline, controls_kw in zip(self._timelines, plan.get_controls(), strict=True):
+            timeline.set_controls(plan.problem.first_interval, controls_kw)
+        self._end_interval = plan.problem.first_interval + HORIZON
+
+    def _check_interval(self, interval: int) -> None:
+        if interval < self._first_interval:
+            raise ValueError(f"`interval` = {interval} precedes the planner's first, {self._first_interval}")

@@ -1,0 +1,194 @@
+"""One solve's frozen inputs, and the proximal step that the site answers each round with."""
+
+import logging
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, MARKETS, PRICE_SCALE
+from gridquorum.site.devices.model import DeviceModel, PlanContext, State
+from gridquorum.site.forecast import FloatArray
+from gridquorum.site.solver.program import Relaxation, Term
+from gridquorum.site.solver.sequence import SequenceSolver
+from gridquorum.site.specification import Device, Grid, SiteSpecification
+
+logger = logging.getLogger(__name__)
+
+W_PER_KW = 1000.0
+CONNECTION_PENALTY = 1e3  # A device's energy requirement gives way before the connection limit does.
+TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less than its rounding.
+SELF_SCHEDULE_STEP_PER_WIDTH = 1024.0  # Costs above 0.001 per kWh outweigh the smoothing.
+_ALL_INTERVALS_MASK = np.ones(HORIZON, dtype=bool)
+
+IntegerArray = NDArray[np.int64] | NDArray[np.int32]
+
+
+class DeviceInput(NamedTuple):
+    model: DeviceModel[Device]
+    state: State
+    is_in_service: bool
+
+
+class Rescheduling(NamedTuple):
+    """The intervals whose target is shifted, and the site's row in force, aligned with the plan."""
+
+    mask: NDArray[np.bool_]
+    scheduled_w: IntegerArray
+
+
+@dataclass(frozen=True, eq=False)
+class LocalPlan:
+    """`power_w` is the site's vector. `prices` are those that it answers, if any. The rest is private."""
+
+    power_w: NDArray[np.int32]
+    prices: IntegerArray | None
+    problem: "LocalProblem"
+    values: FloatArray
+
+    def get_controls(self) -> list[FloatArray]:
+        """Return each device's set-points in kW, with one row for each of its `control_names`."""
+        variables = self.values.reshape(-1, HORIZON)
+        return [
+            np.array([variables[control] if isinstance(control, int) else control for control in controls])
+            for controls in self.problem.controls
+        ]
+
+
+class LocalProblem:
+    def __init__(
+        self,
+        specification: SiteSpecification,
+        context: PlanContext,
+        devices: Sequence[DeviceInput],
+        rescheduling: Rescheduling | None = None,
+    ) -> None:
+        self.first_interval = context.first_interval
+        self.warnings = context.warnings
+        self.controls: list[Sequence[int | FloatArray]] = []
+        self._site_id = specification.id
+        limits_w = np.array([(limits.lower_w, limits.upper_w) for limits in specification.limits])
+        self.width_w = np.diff(limits_w).astype(np.float64)
+
+        fixed_kw, terms = self._add_devices(context, devices)
+        self._fixed_power_w = (
+            np.rint(fixed_kw * W_PER_KW).clip(limits_w[:, :1], limits_w[:, 1:]).astype(np.int32)
+        )
+        markets = [market for market in range(MARKET_COUNT) if terms[market]]
+        exchanges = {}
+        for market, name in enumerate(MARKETS):
+            description = f"the {name} connection limit"
+            if market in markets:
+                exchanges[market] = context.builder.add_variable(*(limits_w[market] / W_PER_KW))
+                relaxation = Relaxation(description, _ALL_INTERVALS_MASK, CONNECTION_PENALTY)
+                context.builder.add_row(
+                    [Term(exchanges[market], 1.0), *terms[market]], fixed_kw[market], relaxation
+                )
+            elif np.abs(fixed_kw[market] * W_PER_KW - self._fixed_power_w[market]).max() > 1:
+                self.warnings.append(_describe_relaxation(description))
+        if rescheduling is not None and ELECTRICITY in exchanges:
+            _add_rescheduling_cost(context, devices, exchanges[ELECTRICITY], rescheduling)
+        for warning in self.warnings:
+            logger.warning("site %s: %s", self._site_id, warning)
+
+        self._solver: SequenceSolver | None = None
+        if markets:
+            # With two markets, any subset of them is a slice, and so are their exchange variables.
+            self._markets = slice(markets[0], markets[-1] + 1)
+            self._exchanges = slice(exchanges[markets[0]] * HORIZON, (exchanges[markets[-1]] + 1) * HORIZON)
+            self._program = context.builder.build_program()
+            self._solver = SequenceSolver(self._program, self._report_relaxation)
+
+    def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
+        """Return the argmin over x of cost(x) / dt + prices . x + sum((x - reference_w)^2 / (2 step_w)).
+
+        The arrays have the shape (MARKET_COUNT, HORIZON). `step_w` is in W per currency/kWh, and is 0
+        only where the connection limits leave no choice. `prices` are in 1 / PRICE_SCALE currency/kWh.
+        """
+        return self._solve_proximal(reference_w, np.maximum(step_w, 1), prices)
+
+    def find_nearest_plan(self, power_w: IntegerArray) -> LocalPlan:
+        """Return the feasible plan nearest to `power_w`, with the cheapest set-points that deliver it."""
+        return self._solve_proximal(power_w, np.full(power_w.shape, TRACKING_STEP_W), None)
+
+    def find_self_schedule(self) -> LocalPlan:
+        """Return a smooth plan that serves the site's own loads and earns nothing from the markets."""
+        shape = (MARKET_COUNT, HORIZON)
+        step_w = np.broadcast_to(np.maximum(self.width_w, 1.0) * SELF_SCHEDULE_STEP_PER_WIDTH, shape)
+        return self._solve_proximal(np.zeros(shape, dtype=np.int64), step_w, None, may_earn=False)
+
+    def _solve_proximal(
+        self,
+        reference_w: IntegerArray,
+        step_w: IntegerArray | FloatArray,
+        prices: IntegerArray | None,
+        may_earn: bool = True,
+    ) -> LocalPlan:
+        power_w = self._fixed_power_w.copy()
+        if self._solver is None:
+            return LocalPlan(power_w, prices, self, np.empty(0))
+        markets, exchanges = self._markets, self._exchanges
+        cost, curvature = self._program.cost.copy(), self._program.curvature.copy()
+        if not may_earn:
+            for variable in self._grid_variables:
+                cost[variable * HORIZON : (variable + 1) * HORIZON] = 0.0
+        inverse_step = 1.0 / step_w[markets].ravel()
+        curvature[exchanges] = inverse_step * W_PER_KW
+        cost[exchanges] = reference_w[markets].ravel() * -inverse_step
+        if prices is not None:
+            cost[exchanges] += prices[markets].ravel() * (1 / PRICE_SCALE)
+        values = self._solver.solve_program(cost, curvature)
+        # The values are within their bounds, and the bounds are whole watts.
+        power_w[markets] = np.rint(values[exchanges] * W_PER_KW).reshape(-1, HORIZON)
+        return LocalPlan(power_w, prices, self, values)
+
+    def _add_devices(
+        self, context: PlanContext, devices: Sequence[DeviceInput]
+    ) -> tuple[FloatArray, list[list[Term]]]:
+        """Return each market's fixed draw, and its variable draw as terms with the opposite sign."""
+        fixed_kw = np.zeros((MARKET_COUNT, HORIZON))
+        terms: list[list[Term]] = [[] for _ in MARKETS]
+        self._grid_variables: list[int] = []
+        for model, state, is_in_service in devices:
+            if not is_in_service:
+                self.controls.append([np.zeros(HORIZON)] * len(model.control_names))
+                continue
+            controls = model.add_controls(context, state)
+            self.controls.append(controls)
+            for index, market, factor in model.get_couplings(context.forecast, self.first_interval, HORIZON):
+                control = controls[index]
+                if not isinstance(control, int):
+                    fixed_kw[market] += factor * control
+                    continue
+                terms[market].append(Term(control, -factor))
+                if isinstance(model.device, Grid):
+                    self._grid_variables.append(control)
+        return fixed_kw, terms
+
+    def _report_relaxation(self, description: str) -> None:
+        self.warnings.append(_describe_relaxation(description))
+        logger.warning("site %s: %s", self._site_id, self.warnings[-1])
+
+
+def _describe_relaxation(description: str) -> str:
+    return f"{description} cannot be met; the plan is the nearest one within the connection limits"
+
+
+def _add_rescheduling_cost(
+    context: PlanContext, devices: Sequence[DeviceInput], exchange: int, rescheduling: Rescheduling
+) -> None:
+    """Charge a grid connection for leaving its row in force, so that other sites repay the drift."""
+    costs = [
+        model.device.rescheduling_cost_per_kwh
+        for model, _, is_in_service in devices
+        if is_in_service and isinstance(model.device, Grid)
+    ]
+    if not costs or not rescheduling.mask.any():
+        return
+    cost = np.where(rescheduling.mask, min(costs), 0.0)
+    increase = context.builder.add_variable(np.where(rescheduling.mask, 0.0, -np.inf), np.inf, cost)
+    decrease = context.builder.add_variable(0.0, np.where(rescheduling.mask, np.inf, 0.0), cost)
+    terms = [Term(exchange, 1.0), Term(increase, -1.0), Term(decrease, 1.0)]
+    context.builder.add_row(terms, rescheduling.scheduled_w[ELECTRICITY] / W_PER_KW)

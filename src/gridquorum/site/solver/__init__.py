@@ -1,0 +1,1 @@
+"""Quadratic programs over the planning horizon, and their solvers. Nothing here knows of devices."""

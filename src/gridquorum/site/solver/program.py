@@ -1,0 +1,110 @@
+"""A separable quadratic program whose rows link only consecutive intervals.
+
+    minimise    sum(cost * v + curvature * v^2 / 2)
+    subject to  matrix @ v = right_side,  lower <= v <= upper
+
+Variables and rows are declared once for the whole horizon. Variable `j` in interval `t` has the index
+`j * HORIZON + t`. Row `r` has the index `t * row_count + r`, which makes `matrix @ matrix.T` banded.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.sparse import csc_array
+
+from gridquorum.protocol.units import HORIZON
+from gridquorum.site.forecast import FloatArray
+
+MAX_CACHED_PATTERN_COUNT = 256
+
+Values = float | FloatArray
+"""One value per interval, or the same value for all."""
+
+
+class Term(NamedTuple):
+    """`coefficient * variable[t - lag]`. A term with `lag` = 1 is absent from the first interval."""
+
+    variable: int
+    coefficient: Values
+    lag: int = 0
+
+
+class Relaxation(NamedTuple):
+    """Lets a row's right side move in the intervals of `mask` if the program is infeasible."""
+
+    description: str
+    mask: NDArray[np.bool_]
+    penalty: float
+
+
+@dataclass(frozen=True, eq=False)
+class Program:
+    lower: FloatArray
+    upper: FloatArray
+    cost: FloatArray
+    curvature: FloatArray
+    matrix: csc_array
+    right_side: FloatArray
+    relaxations: Sequence[Relaxation | None]
+
+    @property
+    def row_count(self) -> int:
+        """The number of rows in each interval."""
+        return len(self.relaxations)
+
+
+class ProgramBuilder:
+    def __init__(self) -> None:
+        self._variables: list[tuple[Values, Values, Values, Values]] = []
+        self._terms: list[tuple[int, Term]] = []
+        self._right_sides: list[Values] = []
+        self._relaxations: list[Relaxation | None] = []
+
+    def add_variable(self, lower: Values, upper: Values, cost: Values = 0.0, curvature: Values = 0.0) -> int:
+        self._variables.append((lower, upper, cost, curvature))
+        return len(self._variables) - 1
+
+    def add_row(
+        self, terms: Sequence[Term], right_side: Values, relaxation: Relaxation | None = None
+    ) -> None:
+        self._terms.extend((len(self._right_sides), term) for term in terms)
+        self._right_sides.append(right_side)
+        self._relaxations.append(relaxation)
+
+    def build_program(self) -> Program:
+        lower, upper, cost, curvature = (
+            _stack_values([variable[field] for variable in self._variables]).ravel() for field in range(4)
+        )
+        row_count = len(self._right_sides)
+        structure = tuple((row, term.variable, term.lag) for row, term in self._terms)
+        order, indices, pointers = _compute_pattern(structure, row_count, len(self._variables))
+        coefficients = _stack_values([term.coefficient for _, term in self._terms]).ravel()
+        matrix = csc_array((coefficients[order], indices, pointers), shape=(row_count * HORIZON, len(cost)))
+        right_side = _stack_values(self._right_sides).T.ravel()
+        return Program(lower, upper, cost, curvature, matrix, right_side, self._relaxations)
+
+
+def _stack_values(rows: Sequence[Values]) -> FloatArray:
+    stacked = np.empty((len(rows), HORIZON))
+    for index, values in enumerate(rows):
+        stacked[index] = values
+    return stacked
+
+
+@lru_cache(MAX_CACHED_PATTERN_COUNT)
+def _compute_pattern(
+    structure: tuple[tuple[int, int, int], ...], row_count: int, variable_count: int
+) -> tuple[NDArray[np.intp], NDArray[np.int32], NDArray[np.int32]]:
+    """Return the order of the terms' coefficients in CSC storage, and the CSC indices and pointers."""
+    rows, variables, lags = np.array(structure, dtype=np.intp).reshape(-1, 3).T[:, :, None]
+    intervals = np.arange(HORIZON)
+    row_indices = (intervals * row_count + rows).ravel()
+    column_indices = (variables * HORIZON + intervals - lags).ravel()
+    present = np.flatnonzero(intervals >= lags)
+    order = present[np.lexsort((row_indices[present], column_indices[present]))]
+    pointers = np.searchsorted(column_indices[order], np.arange(variable_count * HORIZON + 1))
+    return order, row_indices[order].astype(np.int32), pointers.astype(np.int32)
