@@ -92,6 +92,8 @@ class Genesis(Record, frozen=True, dict=True):
     feeders: tuple[FeederCard, ...]
     auditor_keys: tuple[PublicKey, ...]
     parameters: MarketParameters
+    # Views per term. A leader resigns in the second half, so half a term must hold the longest solve.
+    term_length: Annotated[int, Meta(ge=1, le=1 << 20)] = 4096
 
     @cached_property
     def fingerprint(self) -> Digest:

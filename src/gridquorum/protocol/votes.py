@@ -56,10 +56,13 @@ class Certificate(Record, frozen=True, tag=2):
 class Committee:
     """The validators of one epoch."""
 
-    def __init__(self, district: Digest, epoch: int, cards: tuple[ValidatorCard, ...]) -> None:
+    def __init__(
+        self, district: Digest, epoch: int, cards: tuple[ValidatorCard, ...], term_length: int
+    ) -> None:
         self.district = district
         self.epoch = epoch
         self.cards = cards
+        self.term_length = term_length
         self.size = len(cards)
         self.max_faulty = (self.size - 1) // 3
         # Not 2f + 1: two such quorums need not share an honest validator unless size = 3f + 1.
@@ -67,7 +70,19 @@ class Committee:
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> "Committee":
-        return cls(genesis.fingerprint, 0, genesis.validators)
+        return cls(genesis.fingerprint, 0, genesis.validators, genesis.term_length)
+
+    def get_term(self, view: int) -> int:
+        return view // self.term_length
+
+    def get_next_term_start(self, view: int) -> int:
+        return (self.get_term(view) + 1) * self.term_length
+
+    def is_term_start(self, view: int) -> bool:
+        return view % self.term_length == 0
+
+    def get_leader(self, view: int) -> int:
+        return self.get_term(view) % self.size
 
     def sign_vote(self, statement: Statement, signer: int, key: SigningKey) -> Vote:
         return Vote(statement, signer, key.sign(self.district, Purpose.VOTE, encode(statement)))

@@ -1,0 +1,69 @@
+"""Decides when a leader is too slow. Times are arguments, in milliseconds on a monotonic clock.
+
+The yardstick is what a block should cost: this validator's own work on it, plus round trips to a quorum.
+A leader controls neither. It fails by missing the timeout once, or by a lateness that adds up to the timeout
+over several blocks, which removes a leader that stays just under it.
+"""
+
+from typing import Final
+
+MIN_TIMEOUT_MS: Final = 300.0
+MIN_ALLOWANCE_MS: Final = 10.0
+MAX_SCALE: Final = 64
+# Consecutive punctual blocks that show that the timeouts are long enough.
+HEALTHY_BLOCK_COUNT: Final = 8
+_WORK_DECAY: Final = 0.9
+
+
+class Pacemaker:
+    def __init__(self, max_faulty: int) -> None:
+        self.round_trip_ms = 0.0
+        self._max_faulty = max_faulty
+        self._work_ms = 0.0
+        self._scale = 1
+        self._failed_term_count = 0
+        self._punctual_block_count = 0
+        self._lateness_ms = 0.0
+        self._due_ms: float | None = None
+
+    @property
+    def allowance_ms(self) -> float:
+        """How long after it is due an honest leader's block is finalized, with slack."""
+        return self._scale * (MIN_ALLOWANCE_MS + 1.5 * self._work_ms + 3 * self.round_trip_ms)
+
+    @property
+    def timeout_ms(self) -> float:
+        return max(self._scale * MIN_TIMEOUT_MS, 4 * self.allowance_ms)
+
+    def get_deadline_ms(self) -> float | None:
+        """When the leader has failed, unless a block is finalized first."""
+        if self._lateness_ms > self.timeout_ms:
+            return 0.0
+        return None if self._due_ms is None else self._due_ms + self.timeout_ms
+
+    def expect_block(self, now_ms: float) -> None:
+        if self._due_ms is None:
+            self._due_ms = now_ms
+
+    def record_block(self, now_ms: float, work_ms: float) -> None:
+        """A block was finalized; this validator spent work_ms executing and syncing it."""
+        self._work_ms = max(work_ms, self._work_ms * _WORK_DECAY)
+        delay_ms = 0.0 if self._due_ms is None else now_ms - self._due_ms
+        self._due_ms = None
+        # One block cannot exhaust the account: that case is the timeout's, whose complaint is withdrawn.
+        excess_ms = min(delay_ms - self.allowance_ms, self.timeout_ms / 2)
+        self._lateness_ms = min(max(self._lateness_ms + excess_ms, 0.0), 2 * self.timeout_ms)
+        self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
+        if self._punctual_block_count >= HEALTHY_BLOCK_COUNT:
+            self._punctual_block_count = self._failed_term_count = 0
+            self._scale = max(self._scale // 2, 1)
+
+    def start_term(self) -> None:
+        self._due_ms = None
+        self._lateness_ms = 0.0
+        self._punctual_block_count = 0
+        self._failed_term_count += 1
+        # More than f leaders in a row include an honest one, so the timeouts were too short.
+        if self._failed_term_count > self._max_faulty:
+            self._failed_term_count = 0
+            self._scale = min(self._scale * 2, MAX_SCALE)
