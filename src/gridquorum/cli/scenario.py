@@ -10,8 +10,23 @@ MAX_PRINTED_WARNING_COUNT = 20
 app = typer.Typer(help="Generate and check scenarios of a simulated district.", no_args_is_help=True)
 
 
+@app.command("generate")
+def run_generate(
+    directory: Annotated[Path, typer.Argument(help="Where to write scenario.toml and profiles.csv.")],
+    site_count: Annotated[int, typer.Option("--sites", help="Sites, including the grid connection.")] = 400,
+    season: Annotated[str, typer.Option(help="winter, spring, summer or autumn.")] = "winter",
+    day_count: Annotated[int, typer.Option("--days", help="Days that can be simulated.")] = 3,
+    seed: Annotated[int, typer.Option(help="The same seed gives the same district.")] = 1,
+) -> None:
+    """Generate a district. Existing files are never overwritten."""
+    from gridquorum.simulation.generator import generate_scenario
+
+    generate_scenario(directory, site_count, season.lower(), day_count, seed)
+    typer.echo(f"Wrote a {site_count:,}-site, {day_count}-day {season.lower()} scenario to {directory}")
+
+
 @app.command("check")
-def check_scenario(
+def run_check(
     directory: Annotated[Path, typer.Argument(help="The directory that holds scenario.toml.")],
 ) -> None:
     """Check a scenario. Exit 0 if it is valid, or 2 with the file, the line or site, and the cause."""

@@ -21,7 +21,7 @@ class LimitViolation(NamedTuple):
     interval_index: int
 
 
-class _PowerRange(NamedTuple):
+class PowerRange(NamedTuple):
     """A device draws between `lowest_kw * series` and `highest_kw * series` in one market."""
 
     market: spec.Market
@@ -35,7 +35,7 @@ def find_limit_violation(
     get_range: Callable[[spec.Series], tuple[float, float]],
     get_values: Callable[[spec.Series], FloatArray],
 ) -> LimitViolation | None:
-    power_ranges = [power_range for device in site.devices for power_range in _list_power_ranges(device)]
+    power_ranges = [power_range for device in site.devices for power_range in list_power_ranges(device)]
     for market, limits in zip(get_args(spec.Market), site.limits, strict=True):
         ranges = [power_range for power_range in power_ranges if power_range.market == market]
         for verb, limit_kw, terms in (
@@ -70,29 +70,29 @@ def _format_kw(power_kw: float) -> str:
     return f"{power_kw:,.3f}".rstrip("0").rstrip(".") + " kW"
 
 
-def _list_power_ranges(device: spec.Device) -> Iterator[_PowerRange]:
+def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
     match device:
         case spec.FixedLoad():
-            yield _PowerRange(device.market, device.scale_kw, device.scale_kw, device.profile)
+            yield PowerRange(device.market, device.scale_kw, device.scale_kw, device.profile)
         case spec.CurtailableLoad():
             lowest_kw = device.min_fraction * device.scale_kw
-            yield _PowerRange(device.market, lowest_kw, device.scale_kw, device.profile)
+            yield PowerRange(device.market, lowest_kw, device.scale_kw, device.profile)
         case spec.ShiftableLoad() | spec.ThermalZone():
-            yield _PowerRange(device.market, 0.0, device.max_kw)
+            yield PowerRange(device.market, 0.0, device.max_kw)
         case spec.Pv():
-            yield _PowerRange("electricity", -device.peak_kw, 0.0, device.profile)
+            yield PowerRange("electricity", -device.peak_kw, 0.0, device.profile)
         case spec.Storage():
-            yield _PowerRange(device.market, -device.max_kw, device.max_kw)
+            yield PowerRange(device.market, -device.max_kw, device.max_kw)
         case spec.Generator():
-            yield _PowerRange(device.market, -device.max_kw, -device.min_kw)
+            yield PowerRange(device.market, -device.max_kw, -device.min_kw)
         case spec.Chp():
             ratio = device.heat_to_power_ratio
-            yield _PowerRange("electricity", -device.max_kw, -device.min_kw)
-            yield _PowerRange("heat", -ratio * device.max_kw, -ratio * device.min_kw)
+            yield PowerRange("electricity", -device.max_kw, -device.min_kw)
+            yield PowerRange("heat", -ratio * device.max_kw, -ratio * device.min_kw)
         case spec.HeatPump():
-            yield _PowerRange("electricity", 0.0, device.max_kw)
-            yield _PowerRange("heat", -device.max_kw, 0.0, device.cop)
+            yield PowerRange("electricity", 0.0, device.max_kw)
+            yield PowerRange("heat", -device.max_kw, 0.0, device.cop)
         case spec.HeatDump():
-            yield _PowerRange("heat", 0.0, device.max_kw)
+            yield PowerRange("heat", 0.0, device.max_kw)
         case spec.Grid():
-            yield _PowerRange("electricity", -device.max_import_kw, device.max_export_kw)
+            yield PowerRange("electricity", -device.max_import_kw, device.max_export_kw)
