@@ -20,7 +20,8 @@ class Subscribe(Record, frozen=True, tag=1):
     A relay pushes every update. A standby pushes one only if the site seems not to have got it.
     """
 
-    site: Index
+    # None for an observer, which gets every block's update without a request or a row.
+    site: Index | None
     is_relay: bool
 
 

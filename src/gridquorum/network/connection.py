@@ -1,0 +1,194 @@
+"""Length-prefixed frames over TLS.
+
+TLS runs here on memory buffers instead of in the event loop's TLS transport. That transport hides a
+connection until its TLS handshake ends, so unauthenticated connections could not be counted or evicted.
+"""
+
+import asyncio
+import socket
+import ssl
+from struct import Struct
+from typing import Final, cast
+
+from gridquorum.network.interfaces import Handler, Limits
+from gridquorum.network.rate_limiter import RateLimiter
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.errors import DecodeError
+
+HANDSHAKE_TIMEOUT_S: Final = 10.0
+# Bytes received before authentication, TLS records included.
+MAX_HANDSHAKE_SIZE: Final = 16 * 1024
+HANDSHAKE_LIMITS: Final = Limits(
+    max_frame_size=1024, bytes_per_second=1 << 20, frames_per_second=16, max_send_buffer_size=16 * 1024
+)
+# The kernel closes a connection whose data or keepalive probes stay unacknowledged this long.
+ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 4000
+# Only the dialer can reconnect, so only it needs to notice a dead peer quickly.
+DIALER_KEEPALIVE_S: Final = 1
+LISTENER_KEEPALIVE_S: Final = 30
+
+_LENGTH: Final = Struct(">I")
+_TLS_RECORD_SIZE: Final = 16 * 1024
+# A memory BIO never shrinks, so a large frame passes through it in chunks.
+_SEND_CHUNK_SIZE: Final = 128 * 1024
+
+
+class TlsConnection(asyncio.Protocol):
+    """Its first handler is the handshake, which is connected when TLS is up and which calls `attach`.
+
+    That handler's `handle_disconnect` is also called if TLS never comes up.
+    """
+
+    _transport: asyncio.Transport
+
+    def __init__(self, context: ssl.SSLContext, is_server: bool, handshake: Handler) -> None:
+        self.remote_key: PublicKey = b""
+        self.close_cause = "the remote end closed the connection"
+        self._loop = asyncio.get_running_loop()
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.session = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
+        self._handler = handshake
+        self._rate_limiter = RateLimiter(HANDSHAKE_LIMITS)
+        self._plaintext = bytearray()
+        self._handshake_size = 0
+        self._is_tls_up = self._is_paused = self._is_closed = False
+        self._timer: asyncio.TimerHandle | None = None
+
+    def attach(self, remote_key: PublicKey, rate_limiter: RateLimiter, handler: Handler) -> None:
+        """End the handshake and pass the connection to `handler`."""
+        self._cancel_timer()
+        self.remote_key, self._rate_limiter, self._handler = remote_key, rate_limiter, handler
+        handler.handle_connect(self)
+
+    def send(self, frame: bytes) -> None:
+        transport = self._transport
+        if self._is_closed or transport.is_closing():
+            return
+        if transport.get_write_buffer_size() > self._rate_limiter.limits.max_send_buffer_size:
+            self.close("the send buffer exceeds `max_send_buffer_size`")
+            return
+        data = _LENGTH.pack(len(frame)) + frame
+        if len(data) <= _SEND_CHUNK_SIZE:
+            self.session.write(data)
+            transport.write(self._outgoing.read())
+            return
+        view, chunks = memoryview(data), []
+        for offset in range(0, len(data), _SEND_CHUNK_SIZE):
+            self.session.write(view[offset : offset + _SEND_CHUNK_SIZE])
+            chunks.append(self._outgoing.read())
+        transport.writelines(chunks)
+
+    def close(self, cause: str = "closed locally") -> None:
+        if not self._is_closed:
+            self._is_closed, self.close_cause = True, cause
+            # The kernel still sends what it has accepted; waiting for more could take forever.
+            self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        # Above the high-water mark uvloop writes at once, not at the end of the loop's iteration.
+        self._transport.set_write_buffer_limits(high=0)
+        keepalive_s = LISTENER_KEEPALIVE_S if self.session.server_side else DIALER_KEEPALIVE_S
+        _configure_socket(transport.get_extra_info("socket"), keepalive_s)
+        self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close, "the handshake timed out")
+        self.data_received(b"")
+
+    def data_received(self, data: bytes) -> None:
+        self._incoming.write(data)
+        # Bytes are charged as ciphertext, so that padding and empty records are not free.
+        pause_s = self._rate_limiter.consume(len(data), 0)
+        self._process_input(pause_s)
+        if not self.remote_key:
+            self._handshake_size += len(data)
+            if self._handshake_size > MAX_HANDSHAKE_SIZE:
+                self.close(f"the handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if exc is not None and not self._is_closed:
+            self.close_cause = str(exc)
+        self._is_closed = True
+        self._cancel_timer()
+        self._plaintext.clear()
+        self._handler.handle_disconnect(self)
+
+    def _process_input(self, pause_s: float = 0.0) -> None:
+        try:
+            if not self._is_tls_up:
+                self._advance_tls_handshake()
+            if self._is_tls_up:
+                self._decrypt()
+                pause_s = max(pause_s, self._deliver_frames())
+        except DecodeError as error:
+            self.close(str(error))
+        except Exception as error:
+            # Reported here because a transport would discard an OSError, such as a handler's full disk.
+            self.close(repr(error))
+            self._loop.call_exception_handler({"message": "a connection handler failed", "exception": error})
+        if pause_s and self.remote_key and not self._is_closed:
+            self._is_paused = True
+            self._transport.pause_reading()
+            self._timer = self._loop.call_later(pause_s, self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        self._is_paused = False
+        self._process_input()
+        if not self._is_paused and not self._is_closed:
+            self._transport.resume_reading()
+
+    def _advance_tls_handshake(self) -> None:
+        try:
+            self.session.do_handshake()
+            self._is_tls_up = True
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError as error:
+            raise DecodeError(f"the TLS handshake failed: {error}") from error
+        self._transport.write(self._outgoing.read())
+        if self._is_tls_up:
+            self._handler.handle_connect(self)
+
+    def _decrypt(self) -> None:
+        try:
+            # Each read takes one whole record. Testing `pending` avoids an exception per message.
+            while self._incoming.pending:
+                plaintext = self.session.read(_TLS_RECORD_SIZE)
+                if not plaintext:
+                    raise DecodeError("the remote end closed the TLS session")
+                self._plaintext += plaintext
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError as error:
+            raise DecodeError(f"invalid TLS record: {error}") from error
+
+    def _deliver_frames(self) -> float:
+        """Deliver complete frames until the peer is over its rate, and return the seconds to pause."""
+        buffer, pause_s = self._plaintext, 0.0
+        while len(buffer) >= _LENGTH.size and not (pause_s or self._is_closed):
+            (frame_size,) = _LENGTH.unpack_from(buffer)
+            if frame_size > (max_frame_size := self._rate_limiter.limits.max_frame_size):
+                raise DecodeError(f"a frame has {frame_size} bytes; `max_frame_size` is {max_frame_size}")
+            if len(buffer) < (end := _LENGTH.size + frame_size):
+                break
+            frame = bytes(buffer[_LENGTH.size : end])
+            del buffer[:end]
+            self._handler.handle_frame(self, frame)
+            pause_s = self._rate_limiter.consume(0, 1)
+        return pause_s
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+
+def _configure_socket(tcp_socket: socket.socket, keepalive_s: int) -> None:
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    options = {
+        "TCP_NODELAY": 1,
+        "TCP_KEEPIDLE": keepalive_s,
+        "TCP_KEEPINTVL": 1,
+        "TCP_USER_TIMEOUT": ACKNOWLEDGEMENT_TIMEOUT_MS,
+    }
+    for name, value in options.items():
+        if hasattr(socket, name):  # Only Linux has all of them.
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

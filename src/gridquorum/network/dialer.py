@@ -1,0 +1,136 @@
+"""Connects to a validator, and reconnects."""
+
+import asyncio
+import logging
+import random
+from typing import Final
+
+from gridquorum.network.connection import TlsConnection
+from gridquorum.network.handshake import HandshakeError, Verdict, answer_challenge
+from gridquorum.network.interfaces import Connection, Handler, Limits
+from gridquorum.network.rate_limiter import RateLimiter
+from gridquorum.network.tls import get_client_context, get_server_key
+from gridquorum.protocol.encoding import Digest, decode
+from gridquorum.protocol.genesis import ValidatorCard
+from gridquorum.protocol.keys import SigningKey
+
+# Covers the kernel's first SYN retransmission, after 1 s. Its later ones back off more than a redial does.
+CONNECT_TIMEOUT_S: Final = 1.3
+MIN_BACKOFF_S: Final = 0.05
+MAX_BACKOFF_S: Final = 0.8
+# A connection that lasted this long resets the backoff.
+STABLE_CONNECTION_S: Final = 2.0
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class DialedConnection(TlsConnection):
+    """A connection that is its own handshake handler."""
+
+    def __init__(
+        self, card: ValidatorCard, key: SigningKey, district: Digest, limits: Limits, handler: Handler
+    ) -> None:
+        super().__init__(get_client_context(), is_server=False, handshake=self)
+        self._card, self._key, self._district = card, key, district
+        self._limits, self._final_handler = limits, handler
+        self._has_responded = False
+        self.is_mismatched = False
+        self.handshake_ended = asyncio.Event()
+        self.closed = asyncio.Event()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.handshake_ended.set()
+        self.closed.set()
+        super().connection_lost(exc)
+
+    def handle_connect(self, connection: Connection) -> None:
+        if (server_key := get_server_key(self.session)) != self._card.tls_key:
+            actual = server_key.hex() if server_key else "not an Ed25519 key"
+            self._reject(f"its TLS key is {actual}, expected {self._card.tls_key.hex()}")
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        if not self._has_responded:
+            self._has_responded = True
+            try:
+                self.send(answer_challenge(frame, self._key, self._district, self._card.tls_key))
+            except HandshakeError as error:
+                self._reject(str(error))
+        elif (cause := decode(frame, Verdict).refusal_cause) is not None:
+            self._reject(f"it refused the connection: {cause!r}")
+        else:
+            self.handshake_ended.set()
+            self.attach(self._card.tls_key, RateLimiter(self._limits), self._final_handler)
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        pass
+
+    def _reject(self, cause: str) -> None:
+        self.is_mismatched = True
+        self.close(cause)
+
+
+async def connect(
+    card: ValidatorCard, key: SigningKey, district: Digest, limits: Limits, handler: Handler
+) -> DialedConnection:
+    """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError."""
+    connection = DialedConnection(card, key, district, limits, handler)
+    name = f"validator {card.name!r} at {card.host}:{card.port}"
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await asyncio.get_running_loop().create_connection(lambda: connection, card.host, card.port)
+    except (OSError, UnicodeError) as error:  # UnicodeError: `host` is not a valid host name.
+        raise ConnectionError(f"{name}: {str(error) or 'the connection attempt timed out'}") from error
+    try:
+        await connection.handshake_ended.wait()
+    except asyncio.CancelledError:
+        connection.close()
+        raise
+    if not connection.remote_key:
+        error_type = HandshakeError if connection.is_mismatched else ConnectionError
+        raise error_type(f"{name}: {connection.close_cause}")
+    return connection
+
+
+class Dialer:
+    """Keeps one connection to a validator open. Create it inside a running event loop."""
+
+    def __init__(
+        self, card: ValidatorCard, key: SigningKey, district: Digest, limits: Limits, handler: Handler
+    ) -> None:
+        # Why the latest attempt failed; None before the first failure and while connected.
+        self.last_error: Exception | None = None
+        self._arguments = (card, key, district, limits, handler)
+        self._connection: DialedConnection | None = None
+        self._task = asyncio.get_running_loop().create_task(self._run())
+        self._task.add_done_callback(_report_failure)
+
+    def close(self) -> None:
+        self._task.cancel()
+        if self._connection is not None:
+            self._connection.close()
+
+    async def _run(self) -> None:
+        loop = asyncio.get_running_loop()
+        backoff_s = MIN_BACKOFF_S
+        while True:
+            start_s = loop.time()
+            try:
+                self._connection = await connect(*self._arguments)
+            except (HandshakeError, ConnectionError) as error:
+                if isinstance(error, HandshakeError) and not isinstance(self.last_error, HandshakeError):
+                    _logger.warning("%s", error)
+                self.last_error = error
+            else:
+                self.last_error = None
+                await self._connection.closed.wait()
+                self._connection = None
+                if loop.time() - start_s > STABLE_CONNECTION_S:
+                    start_s, backoff_s = loop.time(), MIN_BACKOFF_S
+            # An attempt that timed out has already waited.
+            await asyncio.sleep(start_s + backoff_s * random.uniform(0.5, 1) - loop.time())
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+
+
+def _report_failure(task: asyncio.Task[None]) -> None:
+    if not task.cancelled():
+        task.get_loop().call_exception_handler({"message": "a dialer failed", "exception": task.exception()})

@@ -1,0 +1,38 @@
+"""What the users of a connection see and implement."""
+
+from typing import NamedTuple, Protocol
+
+from gridquorum.protocol.encoding import PublicKey
+
+
+class Limits(NamedTuple):
+    """What the remote end may cost. The first three fields limit received frames."""
+
+    max_frame_size: int
+    bytes_per_second: int
+    frames_per_second: int
+    # A send that finds more unsent bytes than this closes the connection.
+    max_send_buffer_size: int
+
+
+class Connection(Protocol):
+    """Neither method calls the handler or raises, and both do nothing on a closed connection."""
+
+    # On a dialed connection, the validator's `tls_key`; on an accepted one, the key that the dialer proved.
+    remote_key: PublicKey
+
+    def send(self, frame: bytes) -> None: ...
+
+    def close(self) -> None:
+        """Stop delivering frames now. `handle_disconnect` follows in a later iteration of the loop."""
+
+
+class Handler(Protocol):
+    """A DecodeError closes the connection. Any other exception also goes to the loop's exception handler."""
+
+    def handle_connect(self, connection: Connection) -> None: ...
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None: ...
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        """Called exactly once for each `handle_connect`."""

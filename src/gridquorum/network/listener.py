@@ -1,0 +1,139 @@
+"""Accepts connections and authenticates their dialers."""
+
+import asyncio
+import os
+from collections.abc import Callable
+from typing import Final
+
+from gridquorum.network.connection import TlsConnection
+from gridquorum.network.handshake import Verdict, encode_challenge, verify_response
+from gridquorum.network.interfaces import Connection, Handler, Limits
+from gridquorum.network.rate_limiter import RateLimiter
+from gridquorum.network.tls import create_server_context
+from gridquorum.protocol.encoding import DIGEST_SIZE, Digest, PublicKey, encode
+from gridquorum.protocol.keys import SigningKey
+
+MAX_UNAUTHENTICATED_COUNT: Final = 2048
+MAX_CONNECTIONS_PER_KEY: Final = 8
+ACCEPT_BACKLOG: Final = 4096
+
+Authorize = Callable[[PublicKey], tuple[Limits, Handler] | None]
+
+
+class Listener:
+    """At a limit it evicts an old connection and never refuses a new one.
+
+    Refusing would let a stranger, or a member's own dead connections, lock that member out.
+    """
+
+    _server: asyncio.Server
+
+    def __init__(self, tls_key: SigningKey, district: Digest, authorize: Authorize) -> None:
+        self.context = create_server_context(tls_key)
+        self.public_key = tls_key.public_key
+        self.district = district
+        self._authorize = authorize
+        # Both map to connections in the order of their arrival.
+        self._unauthenticated: dict[str, list[TlsConnection]] = {}
+        self._authenticated: dict[PublicKey, list[TlsConnection]] = {}
+        self._unauthenticated_count = 0
+        # One per key, kept across connections, so that reconnecting gains no tokens.
+        self._rate_limiters: dict[PublicKey, RateLimiter] = {}
+
+    @property
+    def port(self) -> int:
+        return int(self._server.sockets[0].getsockname()[1])
+
+    async def start(self, host: str, port: int) -> None:
+        self._server = await asyncio.get_running_loop().create_server(
+            lambda: _AcceptedConnection(self), host, port, backlog=ACCEPT_BACKLOG, reuse_address=True
+        )
+
+    def close(self) -> None:
+        """Stop accepting, and close every accepted connection."""
+        self._server.close()
+        for connections in (*self._unauthenticated.values(), *self._authenticated.values()):
+            for connection in connections:
+                connection.close()
+
+    def register(self, connection: "_AcceptedConnection") -> None:
+        if self._unauthenticated_count >= MAX_UNAUTHENTICATED_COUNT:
+            # A flood from one address evicts only that address's connections.
+            address = max(self._unauthenticated, key=lambda address: len(self._unauthenticated[address]))
+            oldest = self._unauthenticated[address][0]
+            self._remove_unauthenticated(address, oldest)
+            oldest.close("too many unauthenticated connections")
+        self._unauthenticated.setdefault(connection.address, []).append(connection)
+        self._unauthenticated_count += 1
+        if not self._server.is_serving():
+            connection.close()
+
+    def unregister(self, connection: "_AcceptedConnection") -> None:
+        self._remove_unauthenticated(connection.address, connection)
+        if connection in (connections := self._authenticated.get(connection.remote_key, [])):
+            connections.remove(connection)
+
+    def admit(self, connection: "_AcceptedConnection", key: PublicKey | None) -> None:
+        grant = None if key is None else self._authorize(key)
+        if key is None or grant is None:
+            cause = "the signature is invalid" if key is None else f"key {key.hex()} is not a member's"
+            connection.send(encode(Verdict(cause)))
+            connection.close(cause)
+            return
+        limits, handler = grant
+        self._remove_unauthenticated(connection.address, connection)
+        connections = self._authenticated.setdefault(key, [])
+        connections.append(connection)
+        if len(connections) > MAX_CONNECTIONS_PER_KEY:
+            connections.pop(0).close("too many connections with one key")
+        if key not in self._rate_limiters or self._rate_limiters[key].limits != limits:
+            self._rate_limiters[key] = RateLimiter(limits)
+        connection.send(encode(Verdict(None)))
+        connection.attach(key, self._rate_limiters[key], handler)
+
+    def _remove_unauthenticated(self, address: str, connection: TlsConnection) -> None:
+        if connection in (connections := self._unauthenticated.get(address, [])):
+            connections.remove(connection)
+            self._unauthenticated_count -= 1
+            if not connections:
+                del self._unauthenticated[address]
+
+
+class _AcceptedConnection(TlsConnection):
+    """A connection that is its own handshake handler."""
+
+    def __init__(self, listener: Listener) -> None:
+        super().__init__(listener.context, is_server=True, handshake=self)
+        self.address = ""
+        self._listener = listener
+        self._nonce = os.urandom(DIGEST_SIZE)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        # A connection that was reset in the accept queue has no peer name.
+        if peer_name := transport.get_extra_info("peername"):
+            self.address = peer_name[0]
+        self._listener.register(self)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._listener.unregister(self)
+        super().connection_lost(exc)
+
+    def handle_connect(self, connection: Connection) -> None:
+        self.send(encode_challenge(self._listener.district, self._nonce))
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        listener = self._listener
+        listener.admit(self, verify_response(frame, listener.district, self._nonce, listener.public_key))
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        pass
+
+
+async def listen(
+    host: str, port: int, tls_key: SigningKey, district: Digest, authorize: Authorize
+) -> Listener:
+    """`authorize` gets a key that the dialer has proved, and returns None to refuse it."""
+    listener = Listener(tls_key, district, authorize)
+    await listener.start(host, port)
+    return listener

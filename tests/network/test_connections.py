@@ -1,0 +1,202 @@
+import asyncio
+import ssl
+
+import pytest
+import uvloop
+
+from gridquorum.network import Dialer, HandshakeError, Limits, connect, handshake, listen
+from gridquorum.network import connection as connection_module
+from gridquorum.network import listener as listener_module
+from gridquorum.network.rate_limiter import RateLimiter
+from gridquorum.network.tls import get_client_context
+from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.genesis import ValidatorCard
+from gridquorum.protocol.keys import SigningKey
+from tests.network.support import run_in_loop, wait_until
+
+DISTRICT = b"d" * 32
+TLS_KEY, MEMBER_KEY, OTHER_KEY = (SigningKey(bytes([index]) * 32) for index in range(3))
+LIMITS = Limits(1 << 20, 1 << 30, 1 << 20, 1 << 24)
+
+
+class RecordingHandler:
+    def __init__(self, error=None):
+        self.connections, self.frames, self.closed, self.error = [], [], [], error
+
+    def handle_connect(self, connection):
+        self.connections.append(connection)
+
+    def handle_frame(self, connection, frame):
+        self.frames.append(frame)
+        if self.error:
+            raise self.error
+
+    def handle_disconnect(self, connection):
+        self.closed.append(connection)
+
+
+async def start_server(handler, limits=LIMITS, port=0):
+    grants = {MEMBER_KEY.public_key: (limits, handler)}
+    listener = await listen("127.0.0.1", port, TLS_KEY, DISTRICT, grants.get)
+    return listener, ValidatorCard("v0", bytes(32), bytes(32), TLS_KEY.public_key, "127.0.0.1", listener.port)
+
+
+async def connect_member(card, handler=None, limits=LIMITS):
+    return await connect(card, MEMBER_KEY, DISTRICT, limits, handler or RecordingHandler())
+
+
+@pytest.mark.parametrize("run", [uvloop.run, asyncio.run])
+def test_frames_arrive_whole_and_in_order_in_both_directions(run):
+    async def exchange_frames():
+        server, client = RecordingHandler(), RecordingHandler()
+        listener, card = await start_server(server)
+        connection = await connect_member(card, client)
+        frames = [bytes([size % 251]) * size for size in (0, 1, 16_380, 16_381, 1 << 20, 5, 300_000)]
+        for frame in frames:
+            connection.send(frame)
+            server.connections[0].send(frame)
+        await wait_until(lambda: len(server.frames) == len(client.frames) == len(frames))
+        assert server.frames == client.frames == frames
+        assert server.connections[0].remote_key == MEMBER_KEY.public_key
+        assert connection.remote_key == TLS_KEY.public_key
+        listener.close()
+        await wait_until(lambda: client.closed == [connection] and server.closed == server.connections)
+
+    run(exchange_frames())
+
+
+@pytest.mark.parametrize("mismatch", ["TLS key", "district", "wire version", "not a member"])
+@run_in_loop
+async def test_mismatch_is_named_on_the_dialers_side(mismatch, monkeypatch):
+    server, client = RecordingHandler(), RecordingHandler()
+    _, card = await start_server(server)
+    if mismatch == "TLS key":
+        card = ValidatorCard("v0", bytes(32), bytes(32), OTHER_KEY.public_key, card.host, card.port)
+    if mismatch == "wire version":
+        monkeypatch.setattr(listener_module, "encode_challenge", lambda *_: b"\x00\x09another encoding")
+    key = OTHER_KEY if mismatch == "not a member" else MEMBER_KEY
+    with pytest.raises(HandshakeError, match=f"'v0' at 127.0.0.1.*{mismatch}"):
+        await connect(card, key, b"e" * 32 if mismatch == "district" else DISTRICT, LIMITS, client)
+    assert server.connections == client.connections == client.closed == []
+
+
+def test_response_is_valid_for_one_nonce_and_one_server():
+    nonce, server_key = b"n" * 32, TLS_KEY.public_key
+    challenge = handshake.encode_challenge(DISTRICT, nonce)
+    response = handshake.answer_challenge(challenge, MEMBER_KEY, DISTRICT, server_key)
+    assert handshake.verify_response(response, DISTRICT, nonce, server_key) == MEMBER_KEY.public_key
+    assert handshake.verify_response(response, DISTRICT, b"m" * 32, server_key) is None
+    assert handshake.verify_response(response, DISTRICT, nonce, OTHER_KEY.public_key) is None
+
+
+@pytest.mark.parametrize("error", [DecodeError("malformed"), OSError("disk full"), ValueError("bug")])
+@run_in_loop
+async def test_handler_error_closes_the_connection_and_only_decode_error_is_suppressed(error):
+    reported = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: reported.append(context["exception"]))
+    server = RecordingHandler(error)
+    connection = await connect_member((await start_server(server))[1])
+    connection.send(b"first")
+    connection.send(b"second")
+    await wait_until(lambda: server.closed)
+    assert server.frames == [b"first"]
+    assert reported == ([] if isinstance(error, DecodeError) else [error])
+
+
+@run_in_loop
+async def test_oversized_frame_closes_the_connection():
+    server = RecordingHandler()
+    connection = await connect_member((await start_server(server, LIMITS._replace(max_frame_size=10)))[1])
+    connection.send(bytes(10))
+    connection.send(bytes(11))
+    await wait_until(lambda: server.closed)
+    assert server.frames == [bytes(10)]
+
+
+def test_rate_limiter_returns_the_time_to_repay_its_debt(monkeypatch):
+    monkeypatch.setattr("time.monotonic", lambda: 100.0)
+    limiter = RateLimiter(Limits(0, bytes_per_second=1000, frames_per_second=10, max_send_buffer_size=0))
+    assert limiter.consume(1000, 10) == 0
+    assert limiter.consume(500, 0) == 0.5
+    assert limiter.consume(0, 20) == 2
+    monkeypatch.setattr("time.monotonic", lambda: 1000.0)
+    assert limiter.consume(0, 0) == 0
+    assert limiter.consume(3000, 0) == 2
+
+
+@run_in_loop
+async def test_peer_over_its_rate_is_paused_and_loses_nothing():
+    server = RecordingHandler()
+    connection = await connect_member((await start_server(server, LIMITS._replace(frames_per_second=500)))[1])
+    frames = [index.to_bytes(2) for index in range(600)]
+    for frame in frames:
+        connection.send(frame)
+    await wait_until(lambda: len(server.frames) == len(frames))
+    assert server.frames == frames
+
+
+@run_in_loop
+async def test_peer_that_does_not_read_is_disconnected():
+    server, client = RecordingHandler(), RecordingHandler()
+    _, card = await start_server(server, LIMITS._replace(max_send_buffer_size=1 << 16))
+    await connect_member(card, client)
+    for _ in range(64):
+        server.connections[0].send(bytes(1 << 20))
+    await wait_until(lambda: server.closed)
+    assert "max_send_buffer_size" in server.closed[0].close_cause
+
+
+@run_in_loop
+async def test_idle_strangers_are_evicted_and_a_member_connects(monkeypatch):
+    monkeypatch.setattr(listener_module, "MAX_UNAUTHENTICATED_COUNT", 4)
+    server = RecordingHandler()
+    _, card = await start_server(server)
+    strangers = [await asyncio.open_connection(card.host, card.port) for _ in range(10)]
+    await connect_member(card)
+    await wait_until(lambda: strangers[6][0].at_eof())
+    assert [reader.at_eof() for reader, _ in strangers] == [True] * 7 + [False] * 3
+    assert len(server.connections) == 1
+
+
+@pytest.mark.parametrize("data", [b"", b"GET / HTTP/1.1\r\n\r\n"])
+@run_in_loop
+async def test_silent_or_malformed_stranger_is_disconnected(data, monkeypatch):
+    monkeypatch.setattr(connection_module, "HANDSHAKE_TIMEOUT_S", 0.02)
+    _, card = await start_server(RecordingHandler())
+    reader, writer = await asyncio.open_connection(card.host, card.port)
+    writer.write(data)
+    assert await reader.read() == b""
+
+
+@run_in_loop
+async def test_tls_1_2_is_refused():
+    _, card = await start_server(RecordingHandler())
+    context = get_client_context.__wrapped__()
+    context.minimum_version = context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with pytest.raises(OSError):
+        await asyncio.open_connection(card.host, card.port, ssl=context)
+
+
+@run_in_loop
+async def test_new_connection_evicts_the_oldest_of_its_key():
+    server = RecordingHandler()
+    _, card = await start_server(server)
+    for _ in range(listener_module.MAX_CONNECTIONS_PER_KEY + 2):
+        await connect_member(card)
+    await wait_until(lambda: len(server.closed) == 2)
+    assert server.closed == server.connections[:2]
+
+
+@run_in_loop
+async def test_dialer_reconnects_after_a_server_restart_until_closed():
+    server, client = RecordingHandler(), RecordingHandler()
+    listener, card = await start_server(server)
+    dialer = Dialer(card, MEMBER_KEY, DISTRICT, LIMITS, client)
+    await wait_until(lambda: client.connections)
+    listener.close()
+    await wait_until(lambda: dialer.last_error)
+    await start_server(server, port=card.port)
+    await wait_until(lambda: len(client.connections) == 2)
+    dialer.close()
+    await wait_until(lambda: len(server.closed) == 2)
+    assert client.closed == client.connections
