@@ -1,0 +1,164 @@
+"""Creates every key of a simulated district, and its genesis."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import structs
+
+from gridquorum.protocol.encoding import hash_record
+from gridquorum.protocol.genesis import (
+    Bounds,
+    FeederCard,
+    Genesis,
+    MeterCard,
+    SiteCard,
+    ValidatorCard,
+    sign_card,
+)
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import MARKET_COUNT, MARKETS, Int64Array
+from gridquorum.simulation.events import LoadStep
+from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.specification import ConnectionLimits, Grid, SiteSpecification
+
+# Forecast errors can take a site past its connection limit, and its meter must still measure that.
+METER_RATING_FACTOR = 2
+
+
+@dataclass(frozen=True)
+class ValidatorKeys:
+    owner: SigningKey
+    signing: SigningKey
+    tls: SigningKey
+
+
+@dataclass(frozen=True)
+class SiteKeys:
+    owner: SigningKey
+    bidding: SigningKey
+    # Only the simulated meter may use this key.
+    meter: SigningKey
+
+
+@dataclass(frozen=True)
+class FeederKeys:
+    owner: SigningKey
+    check_meter: SigningKey
+
+
+@dataclass(frozen=True)
+class DistrictKeys:
+    """In the order of the genesis' cards."""
+
+    validators: tuple[ValidatorKeys, ...]
+    sites: tuple[SiteKeys, ...]
+    feeders: tuple[FeederKeys, ...]
+    auditor: SigningKey
+
+
+@dataclass(frozen=True)
+class District:
+    genesis: Genesis
+    keys: DistrictKeys
+
+
+def found_district(
+    scenario: Scenario,
+    addresses: Sequence[tuple[str, int]],
+    parameters: MarketParameters,
+    secret_seed: bytes,
+) -> District:
+    """Return the same district for the same arguments, with one validator per (host, port) in `addresses`.
+
+    Sites keep the scenario's order. The scenario's balance tolerance replaces the one in `parameters`.
+    """
+    feeder_names = sorted({site.feeder for site in scenario.sites if site.feeder is not None})
+    keys = _derive_keys(secret_seed, len(addresses), len(scenario.sites), len(feeder_names))
+    ratings_w = _compute_meter_ratings_w(scenario)
+    feeder_ratings_w: dict[str | None, Int64Array] = defaultdict(lambda: np.zeros(MARKET_COUNT, np.int64))
+    for site, rating_w in zip(scenario.sites, ratings_w, strict=True):
+        feeder_ratings_w[site.feeder] += rating_w
+    genesis = Genesis(
+        name=scenario.name[:128],
+        first_interval=scenario.start_interval,
+        validators=tuple(map(_create_validator_card, range(len(addresses)), addresses, keys.validators)),
+        sites=tuple(map(_create_site_card, scenario.sites, keys.sites, ratings_w)),
+        feeders=tuple(
+            _create_feeder_card(name, feeder_keys, feeder_ratings_w[name])
+            for name, feeder_keys in zip(feeder_names, keys.feeders, strict=True)
+        ),
+        auditor_keys=(keys.auditor.public_key,),
+        parameters=structs.replace(
+            parameters, balance_tolerance_w=round(scenario.balance_tolerance_kw * 1000)
+        ),
+    )
+    return District(genesis, keys)
+
+
+def _derive_keys(
+    secret_seed: bytes, validator_count: int, site_count: int, feeder_count: int
+) -> DistrictKeys:
+    def derive_keys(party: str, index: int, count: int) -> list[SigningKey]:
+        seeds = (hash_record(b"simulated key", (secret_seed, party, index, role)) for role in range(count))
+        return list(map(SigningKey, seeds))
+
+    return DistrictKeys(
+        validators=tuple(ValidatorKeys(*derive_keys("validator", i, 3)) for i in range(validator_count)),
+        sites=tuple(SiteKeys(*derive_keys("site", i, 3)) for i in range(site_count)),
+        feeders=tuple(FeederKeys(*derive_keys("feeder", i, 2)) for i in range(feeder_count)),
+        auditor=derive_keys("auditor", 0, 1)[0],
+    )
+
+
+def _compute_meter_ratings_w(scenario: Scenario) -> Int64Array:
+    """Size each site's meter for its connection and for the load steps that the scenario gives it."""
+    ratings_w = np.array(
+        [[max(limit.upper_w, -limit.lower_w) for limit in site.limits] for site in scenario.sites], np.int64
+    )
+    site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+    for event in scenario.events:
+        if isinstance(event, LoadStep):
+            indexes = [site_indexes[site_id] for site_id in event.sites]
+            ratings_w[indexes, MARKETS.index(event.market)] += round(abs(event.delta_kw) * 1000)
+    for index, site in enumerate(scenario.sites):
+        if _is_grid_connection(site):  # It absorbs the other sites' electricity, whatever its limits.
+            ratings_w[index, 0] = ratings_w[:, 0].sum()
+    return METER_RATING_FACTOR * ratings_w
+
+
+def _is_grid_connection(site: SiteSpecification) -> bool:
+    return any(isinstance(device, Grid) for device in site.devices)
+
+
+def _create_validator_card(index: int, address: tuple[str, int], keys: ValidatorKeys) -> ValidatorCard:
+    public_keys = (keys.owner.public_key, keys.signing.public_key, keys.tls.public_key)
+    return sign_card(ValidatorCard(f"validator-{index:02d}", *public_keys, *address), keys.owner)
+
+
+def _create_meter_card(key: SigningKey, rating_w: Int64Array) -> MeterCard:
+    return MeterCard(f"M-{key.public_key[:6].hex()}", key.public_key, (int(rating_w[0]), int(rating_w[1])))
+
+
+def _create_bounds(limits: ConnectionLimits) -> Bounds:
+    return Bounds(max_draw_w=limits.upper_w, max_supply_w=-limits.lower_w)
+
+
+def _create_site_card(site: SiteSpecification, keys: SiteKeys, rating_w: Int64Array) -> SiteCard:
+    card = SiteCard(
+        site_id=site.id,
+        owner_key=keys.owner.public_key,
+        bidding_key=keys.bidding.public_key,
+        meter=_create_meter_card(keys.meter, rating_w),
+        feeder=site.feeder,
+        is_grid_connection=_is_grid_connection(site),
+        bounds=(_create_bounds(site.electricity), _create_bounds(site.heat)),
+    )
+    return sign_card(card, keys.owner)
+
+
+def _create_feeder_card(name: str, keys: FeederKeys, rating_w: Int64Array) -> FeederCard:
+    card = FeederCard(name, keys.owner.public_key, _create_meter_card(keys.check_meter, rating_w))
+    return sign_card(card, keys.owner)
