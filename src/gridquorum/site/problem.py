@@ -99,7 +99,7 @@ class LocalProblem:
             self._markets = slice(markets[0], markets[-1] + 1)
             self._exchanges = slice(exchanges[markets[0]] * HORIZON, (exchanges[markets[-1]] + 1) * HORIZON)
             self._program = context.builder.build_program()
-            self._solver = SequenceSolver(self._program, self._report_relaxation)
+            self._solver = SequenceSolver(self._program, self._exchanges, self._report_relaxation)
 
     def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
         """Return the argmin over x of cost(x) / dt + prices . x + sum((x - reference_w)^2 / (2 step_w)).

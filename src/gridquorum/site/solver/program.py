@@ -41,6 +41,13 @@ class Relaxation(NamedTuple):
     penalty: float
 
 
+class Solution(NamedTuple):
+    """At the optimum, `cost + curvature * values = matrix.T @ multipliers` where no bound is active."""
+
+    values: FloatArray
+    multipliers: FloatArray
+
+
 @dataclass(frozen=True, eq=False)
 class Program:
     lower: FloatArray
@@ -55,6 +62,11 @@ class Program:
     def row_count(self) -> int:
         """The number of rows in each interval."""
         return len(self.relaxations)
+
+    def compute_unconstrained_guess(self) -> FloatArray:
+        """Return the minimiser without the rows for curved variables, and the value nearest 0 for others."""
+        minimiser = -self.cost / np.where(self.curvature > 0, self.curvature, np.inf)
+        return np.clip(minimiser, self.lower, self.upper)
 
 
 class ProgramBuilder:

@@ -1,0 +1,53 @@
+"""Solves a program from a cold start with PIQP: the slow, robust last resort."""
+
+import numpy as np
+import piqp
+from scipy.sparse import csc_array, csc_matrix
+
+from gridquorum.site.forecast import FloatArray
+from gridquorum.site.solver.program import Program, Solution
+
+TOLERANCE = 1e-12
+MAX_ITERATION_COUNT = 100
+MAX_ROW_ERROR = 1e-5  # 0.01 W
+
+
+def solve_with_piqp(program: Program) -> Solution:
+    """Return PIQP's last iterate, which `is_feasible` rejects if the program is infeasible.
+
+    The variables are shifted by a guess of the solution. Otherwise a large curvature makes
+    the objective so large that relative tolerances lose the last watts.
+    """
+    centre = program.compute_unconstrained_guess()
+    right_side = program.right_side - program.matrix @ centre
+    lower, upper = program.lower - centre, program.upper - centre
+    gradient = program.cost + program.curvature * centre
+    widths = upper - lower
+    scale = max(np.abs(right_side).max(), np.median(widths[widths < np.inf]), 1.0)
+    cost_scale = max(np.abs(gradient).mean(), 1e-6)
+
+    size = len(centre)
+    diagonal = np.arange(size + 1, dtype=np.int32)
+    hessian = csc_array(
+        (program.curvature * (scale / cost_scale), diagonal[:-1], diagonal), shape=(size, size)
+    )
+    solver = piqp.SparseSolver()
+    settings = solver.settings
+    settings.eps_abs = settings.eps_rel = TOLERANCE
+    settings.eps_duality_gap_abs = settings.eps_duality_gap_rel = TOLERANCE
+    settings.max_iter = MAX_ITERATION_COUNT
+    solver.setup(
+        P=csc_matrix(hessian),
+        c=gradient / cost_scale,
+        A=csc_matrix(program.matrix),
+        b=right_side / scale,
+        x_l=lower / scale,
+        x_u=upper / scale,
+    )
+    solver.solve()
+    values = np.clip(centre + scale * solver.result.x, program.lower, program.upper)
+    return Solution(values, -cost_scale * solver.result.y)
+
+
+def is_feasible(program: Program, values: FloatArray) -> bool:
+    return bool(np.abs(program.matrix @ values - program.right_side).max() <= MAX_ROW_ERROR)
