@@ -23,6 +23,7 @@ class Pacemaker:
         self._scale = 1
         self._failed_term_count = 0
         self._punctual_block_count = 0
+        self._quick_block_count = 0
         self._lateness_ms = 0.0
         self._due_ms: float | None = None
 
@@ -54,8 +55,11 @@ class Pacemaker:
         excess_ms = min(delay_ms - self.allowance_ms, self.timeout_ms / 2)
         self._lateness_ms = min(max(self._lateness_ms + excess_ms, 0.0), 2 * self.timeout_ms)
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
+        self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
         if self._punctual_block_count >= HEALTHY_BLOCK_COUNT:
-            self._punctual_block_count = self._failed_term_count = 0
+            self._failed_term_count = 0
+        if self._quick_block_count >= HEALTHY_BLOCK_COUNT:
+            self._quick_block_count = 0
             self._scale = max(self._scale // 2, 1)
 
     def start_term(self) -> None:

@@ -162,7 +162,7 @@ class Simplex:
         self._vote(VoteKind.NOTARIZE, block.digest)
 
     def certify(self, block: BlockId) -> None:
-        """The caller has executed a notarized block and its ancestors, and appended them to the log (rule 3)."""
+        """The caller has executed and logged a notarized block and its ancestors (rule 3)."""
         if block != self.get_notarized(block.view) or block.view < self.view:
             raise SafetyError(f"block of view {block.view} cannot be certified in view {self.view}")
         self.view = block.view

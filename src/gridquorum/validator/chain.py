@@ -1,0 +1,162 @@
+"""The finalized tip, and the tree of unfinalized blocks above it, each with its market state."""
+
+from collections.abc import Collection, Sequence
+from typing import Final
+
+from gridquorum import market
+from gridquorum.consensus.simplex import BlockId
+from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.errors import SafetyError, VerificationError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.votes import Certificate, Committee
+from gridquorum.storage.store import Store
+from gridquorum.validator.execution import ExecutedBlock, execute_batches, execute_genesis
+
+# Blocks that failed to be notarized in their view are kept for peers that may yet ask for them.
+MAX_ABANDONED_BLOCK_COUNT: Final = 16
+
+
+class Chain:
+    def __init__(self, genesis: Genesis, committee: Committee, store: Store) -> None:
+        self._genesis = genesis
+        self._committee = committee
+        self._store = store
+        self.tip = self._load_snapshot() or execute_genesis(genesis)
+        self._blocks = {
+            record.header.digest: record for record in store.recovered_records if isinstance(record, Block)
+        }
+        self._logged_digests = set(self._blocks)
+        self._executed: dict[Digest, ExecutedBlock] = {}
+        self._replay_store()
+
+    @property
+    def tip_id(self) -> BlockId:
+        return BlockId(self.tip.context.view, self.tip.header.digest)
+
+    @property
+    def height(self) -> int:
+        return self.tip.context.height
+
+    @property
+    def block_count(self) -> int:
+        return len(self._blocks)
+
+    def get_unfinalized_block(self, digest: Digest) -> Block | None:
+        return self._blocks.get(digest)
+
+    def add_block(self, block: Block) -> None:
+        """Keep a fetched block. The caller has checked that a quorum vouches for it."""
+        if block.header.context.height > self.height:
+            self._blocks.setdefault(block.header.digest, block)
+
+    def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
+        executed = execute_batches(self._committee, parent.state, context, batches)
+        self._blocks[executed.header.digest] = executed.block
+        self._executed[executed.header.digest] = executed
+        return executed
+
+    def find_missing_digest(self, digest: Digest) -> Digest | None:
+        """The highest block that is needed to link this one to the tip, if any could."""
+        while digest != self.tip.header.digest:
+            block = self._blocks.get(digest)
+            if block is None:
+                return digest
+            if block.header.context.height <= self.height + 1:
+                break
+            digest = block.header.context.parent_digest
+        return None
+
+    def resolve(self, digest: Digest) -> ExecutedBlock | None:
+        """Execute a block and its ancestors as needed; None unless they are all held and extend the tip."""
+        path = self._get_path(digest)
+        if path is None:
+            return None
+        executed = self.tip
+        for block in path:
+            executed = self._executed.get(block.header.digest) or self._reexecute(executed, block)
+        return executed
+
+    def append_to_log(self, digest: Digest) -> None:
+        """Append a resolved block and its ancestors, ahead of a vote that promises to hold them."""
+        for block in self._get_path(digest) or ():
+            if block.header.digest not in self._logged_digests:
+                self._logged_digests.add(block.header.digest)
+                self._store.append(block)
+
+    def commit(self, finalization: Certificate) -> list[ExecutedBlock]:
+        """Advance the tip, and return the newly finalized blocks; none if some are missing."""
+        digest = finalization.statement.block_digest
+        if self.resolve(digest) is None:
+            if self.find_missing_digest(digest) is None:
+                raise SafetyError(f"the block finalized in view {finalization.statement.view} is on a fork")
+            return []
+        committed = [self._executed[block.header.digest] for block in self._get_path(digest) or ()]
+        for executed in committed:
+            self.tip = executed
+            # The store is ahead while blocks behind a damaged one are fetched again.
+            if self.height > self._store.height:
+                documents = tuple(document.leaves for document in executed.documents)
+                certificate = finalization if executed is committed[-1] else None
+                self._store.commit(FinalizedBlock(executed.block, documents, certificate))
+                if executed.header.is_checkpoint:
+                    self._store.save_snapshot(self.height, market.encode_state(executed.state))
+        self._prune()
+        return committed
+
+    def install_snapshot(self, blocks: Sequence[FinalizedBlock], state_bytes: bytes) -> None:
+        """Jump to blocks[0], which the caller has proved final. A wrong state raises VerificationError."""
+        self.tip = self._restore(blocks[0].block, state_bytes)
+        if self.height > self._store.height:
+            self._store.install_snapshot(blocks, state_bytes)
+        self._replay_store()
+
+    def discard_abandoned(self, notarized_views: Collection[int]) -> None:
+        views = {digest: block.header.context.view for digest, block in self._blocks.items()}
+        parents = {block.header.context.parent_digest for block in self._blocks.values()}
+        abandoned = [key for key, view in views.items() if view not in notarized_views and key not in parents]
+        for digest in sorted(abandoned, key=views.__getitem__)[:-MAX_ABANDONED_BLOCK_COUNT]:
+            self._discard(digest)
+
+    def _get_path(self, digest: Digest) -> list[Block] | None:
+        path = []
+        while digest != self.tip.header.digest:
+            if digest not in self._blocks:
+                return None
+            path.append(self._blocks[digest])
+            digest = path[-1].header.context.parent_digest
+        return path[::-1]
+
+    def _reexecute(self, parent: ExecutedBlock, block: Block) -> ExecutedBlock:
+        executed = self.execute(parent, block.header.context, block.batches)
+        if executed.header != block.header:
+            raise SafetyError(f"the result at height {executed.context.height} differs from the signed one")
+        return executed
+
+    def _restore(self, block: Block, state_bytes: bytes) -> ExecutedBlock:
+        header: Header = block.header
+        if not header.is_checkpoint:
+            raise VerificationError(f"height {header.context.height} is not a checkpoint")
+        return ExecutedBlock(block, market.restore_state(self._genesis, state_bytes, header.state_root))
+
+    def _load_snapshot(self) -> ExecutedBlock | None:
+        snapshot = self._store.read_snapshot()
+        stored = self._store.read_block(snapshot[0]) if snapshot else None
+        return self._restore(stored.block, snapshot[1]) if snapshot and stored else None
+
+    def _replay_store(self) -> None:
+        self._prune()
+        while self.height < self._store.height and (stored := self._store.read_block(self.height + 1)):
+            self.tip = self._reexecute(self.tip, stored.block)
+            self._prune()
+
+    def _prune(self) -> None:
+        for digest, block in list(self._blocks.items()):
+            context = block.header.context
+            if context.height <= self.height or context.view <= self.tip.context.view:
+                self._discard(digest)
+
+    def _discard(self, digest: Digest) -> None:
+        del self._blocks[digest]
+        self._executed.pop(digest, None)
+        self._logged_digests.discard(digest)

@@ -1,0 +1,185 @@
+"""Serves clients: takes their entries, pushes finalized results, and answers reads."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Final, Protocol
+
+from gridquorum import market
+from gridquorum.protocol.client_messages import (
+    ClientMessage,
+    Read,
+    Receipt,
+    Refusal,
+    ServerMessage,
+    Submit,
+    Subscribe,
+    Update,
+)
+from gridquorum.protocol.encoding import Digest, PublicKey
+from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.merkle import Document, Inclusion
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Certificate
+from gridquorum.storage.store import Store
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.limits import BoundedMap
+from gridquorum.validator.pool import find_bidders
+from gridquorum.validator.reads import answer_read
+from gridquorum.validator.relay import Relay
+from gridquorum.validator.timer import Timer
+
+# A standby gives a site's relay this long to deliver a schedule.
+STANDBY_DELAY_MS: Final = 150.0
+MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
+
+
+class Client(Protocol):
+    @property
+    def remote_key(self) -> PublicKey: ...
+
+
+@dataclass(slots=True)
+class _Session:
+    subscription: Subscribe | None = None
+    # The height of the last schedule whose row this client was sent.
+    schedule_height: int = 0
+    awaited_digests: BoundedMap[Digest, None] = field(
+        default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
+    )
+
+
+class ClientService:
+    def __init__(
+        self,
+        genesis: Genesis,
+        chain: Chain,
+        store: Store,
+        relay: Relay,
+        send: Callable[[Client, ServerMessage], None],
+    ) -> None:
+        self._genesis = genesis
+        self._chain = chain
+        self._store = store
+        self._relay = relay
+        self._send = send
+        self._sessions: defaultdict[Client, _Session] = defaultdict(_Session)
+        self._schedule: Document | None = None
+        self._standby_deadline_ms: float | None = None
+
+    def receive(self, client: Client, message: ClientMessage, now_ms: float, tick: float) -> None:
+        """Raises DecodeError for a message that no correct client sends."""
+        state, session = self._chain.tip.state, self._sessions[client]
+        match message:
+            case Submit():
+                entry = parse_entry(message.entry)
+                if self._relay.submit(entry, client.remote_key, state, now_ms, tick):
+                    session.awaited_digests.put(entry.digest, None)
+                else:
+                    self._send(
+                        client, Refusal(entry.digest, "this key has submitted too many entries; retry")
+                    )
+            case Subscribe():
+                if message.site is not None and state.roster.get_site(client.remote_key) != message.site:
+                    raise DecodeError(f"the connection's key does not belong to site {message.site}")
+                session.subscription = message
+                self._update_relayed_sites()
+                self._push_tip([client])
+            case Read():
+                self._send(
+                    client, answer_read(message, client.remote_key, self._store, state.roster, self._genesis)
+                )
+
+    def disconnect(self, client: Client) -> None:
+        if self._sessions.pop(client, None):
+            self._update_relayed_sites()
+
+    def announce(self, blocks: Sequence[ExecutedBlock], finalization: Certificate, now_ms: float) -> None:
+        """Push newly finalized blocks."""
+        for index, executed in enumerate(blocks if self._sessions else ()):
+            proof = Proof(tuple(descendant.header for descendant in blocks[index:]), finalization)
+            self._announce_block(executed, proof)
+            if executed.header.outcome.solve_end:
+                self._standby_deadline_ms = now_ms + STANDBY_DELAY_MS
+
+    def step(self, timer: Timer) -> None:
+        if self._standby_deadline_ms is not None and timer.has_passed(self._standby_deadline_ms):
+            self._standby_deadline_ms = None
+            schedule = self._chain.tip.header.outcome.schedule
+            self._push_tip(
+                [
+                    client
+                    for client, session in self._sessions.items()
+                    if session.subscription and schedule and session.schedule_height < schedule.height
+                ]
+            )
+
+    def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
+        outcome, closes_round = executed.header.outcome, executed.context.closes_round
+        is_news = bool(closes_round or outcome.solve_end or outcome.open_solve)
+        entry_indexes = {
+            entry.digest: index for index, entry in reversed(list(enumerate(executed.block.entries)))
+        }
+        standbys = []
+        for client, session in list(self._sessions.items()):
+            digests = [digest for digest in session.awaited_digests if digest in entry_indexes]
+            for digest in digests:
+                del session.awaited_digests[digest]
+            receipts = tuple(
+                Receipt(digest, executed.block.entry_tree.get_path(entry_indexes[digest]))
+                for digest in digests
+            )
+            subscription = session.subscription
+            if receipts or (
+                subscription and subscription.is_relay and (is_news or subscription.site is None)
+            ):
+                self._push(client, executed, proof, receipts)
+            elif subscription and not subscription.is_relay:
+                standbys.append((client, subscription.site))
+        if closes_round and outcome.open_solve and standbys:
+            closed_round = (outcome.open_solve.solve, outcome.open_solve.round - 1)
+            heard_sites: set[int] = set()
+            for batch in executed.block.batches:
+                heard_sites.update(find_bidders(batch, executed.state).get(closed_round, ()))
+            for client, site in standbys:
+                if site not in heard_sites:
+                    self._push(client, executed, proof, ())
+
+    def _push_tip(self, clients: Sequence[Client]) -> None:
+        if clients and self._chain.height and (proof := self._store.read_proof(self._chain.height)):
+            for client in clients:
+                self._push(client, self._chain.tip, proof, ())
+
+    def _push(
+        self, client: Client, executed: ExecutedBlock, proof: Proof, receipts: tuple[Receipt, ...]
+    ) -> None:
+        session = self._sessions[client]
+        request = row = None
+        if session.subscription and (site := session.subscription.site) is not None:
+            requests = market.get_requests(executed.state)
+            request = requests.get_inclusion(site) if requests and site < len(requests.leaves) else None
+            row = self._take_schedule_row(session, site, executed)
+        self._send(client, Update(proof, request, row, receipts))
+
+    def _take_schedule_row(self, session: _Session, site: int, executed: ExecutedBlock) -> Inclusion | None:
+        reference = executed.header.outcome.schedule
+        if reference is None or reference.height <= session.schedule_height:
+            return None
+        if reference.height == executed.context.height and executed.documents:
+            self._schedule = executed.documents[0]
+        elif self._schedule is None or self._schedule.root != reference.root:
+            documents = self._store.read_documents(reference.height)
+            self._schedule = Document(documents[0]) if documents else None
+        if self._schedule is None or 1 + site >= len(self._schedule.leaves):
+            return None
+        session.schedule_height = reference.height
+        return self._schedule.get_inclusion(1 + site)
+
+    def _update_relayed_sites(self) -> None:
+        subscriptions = (session.subscription for session in self._sessions.values())
+        self._relay.sites = {
+            item.site for item in subscriptions if item and item.is_relay and item.site is not None
+        }

@@ -1,0 +1,204 @@
+"""Spreads batches, and decides which of them the leader may and must include.
+
+A leader may name a batch that a quorum has acknowledged, so a relay that withholds it from some validators
+delays no block. When a batch stays out of the ledger, each holder tells everyone. With f + 1 such reports an
+honest validator holds the batch and has checked it, so the leader fetches and names it. With a quorum of
+reports the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or relay can
+frame a leader this way, because it takes honest reports that the leader also receives.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+from gridquorum import market
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.collection import Collection
+from gridquorum.validator.limits import BoundedMap, Limits
+from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
+from gridquorum.validator.pool import BatchPool, PooledBatch, find_bidders, get_batch_size
+from gridquorum.validator.timer import Timer
+
+# Finalized blocks without a batch, after which it is reported; then the leader is; or else it is dropped.
+REPORT_BLOCK_COUNT: Final = 2
+CENSORSHIP_BLOCK_COUNT: Final = 3
+EXPIRY_BLOCK_COUNT: Final = 8
+# Without an open round, acknowledgements wait this long to share a message.
+ACKNOWLEDGEMENT_DELAY_MS: Final = 2.0
+
+
+class Dissemination:
+    def __init__(self, committee: Committee, index: int, limits: Limits, transport: PeerTransport) -> None:
+        self.pool = BatchPool(committee, limits.max_pool_bytes_per_relay)
+        self.collection: Collection | None = None
+        self._committee = committee
+        self._index = index
+        self._limits = limits
+        self._transport = transport
+        # Twice a relay's own burst, since its clock of ticks differs from this validator's.
+        self._budgets = [limits.create_relay_budget(burst_factor=2) for _ in range(committee.size)]
+        self._unacknowledged: list[Digest] = []
+        self._acknowledgement_deadline_ms = 0.0
+        self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
+        # Batches that a quorum has reported, with the blocks finalized since in this term.
+        self._obligations: dict[Digest, int] = {}
+
+    @property
+    def has_obligations(self) -> bool:
+        return bool(self._obligations)
+
+    @property
+    def is_leader_censoring(self) -> bool:
+        return any(count >= CENSORSHIP_BLOCK_COUNT for count in self._obligations.values())
+
+    def publish(self, batch: Batch, state: market.State, now_ms: float) -> None:
+        self._transport.broadcast(BatchMessage(batch))
+        self._add(batch, self._index, True, state, now_ms)
+
+    def receive(
+        self, sender: int, message: BatchMessage, state: market.State, now_ms: float, tick: float
+    ) -> None:
+        batch = message.batch
+        is_pushed = batch.relay == sender and self._budgets[sender].try_spend(len(batch.entry_bytes), tick)
+        if not (is_pushed or self._request_times_ms):
+            return
+        is_requested = self._request_times_ms.pop(batch.digest, None) is not None
+        if batch.digest in self.pool.batches or not (is_requested or is_pushed):
+            return
+        if is_requested or not self.pool.is_known(batch.digest):
+            is_authentic = self._are_signatures_as_declared(batch)
+            if is_authentic or is_requested:
+                self._add(batch, sender, is_authentic, state, now_ms)
+
+    def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> None:
+        due_digests = tuple(
+            digest
+            for digest in digests
+            if digest not in self._request_times_ms
+            or timer.has_passed(self._request_times_ms[digest] + retry_ms)
+        )
+        for digest in due_digests:
+            self._request_times_ms.put(digest, timer.now_ms)
+        for peer in peers if due_digests else ():
+            self._transport.send(peer, BatchRequest(due_digests))
+
+    def serve(self, peer: int, request: BatchRequest) -> int:
+        """Send the requested batches, and return their size."""
+        held = [
+            self.pool.batches[digest]
+            for digest in dict.fromkeys(request.digests)
+            if digest in self.pool.batches
+        ]
+        for pooled in held:
+            self._transport.send(peer, BatchMessage(pooled.batch))
+        return sum(pooled.size for pooled in held)
+
+    def resend(self, peer: int, leader: int) -> None:
+        """Repeat what a peer missed while it was disconnected."""
+        for pooled in self.pool.batches.values():
+            if pooled.source == self._index:
+                self._transport.send(peer, BatchMessage(pooled.batch))
+        if reported := [digest for digest in self.pool.batches if self._is_reported(digest)]:
+            self._transport.send(peer, Omission(tuple(reported[:MAX_BLOCK_BATCH_COUNT])))
+        if peer == leader:
+            self._repeat_acknowledgements()
+
+    def start_term(self) -> None:
+        self._obligations = dict.fromkeys(self._obligations, 0)
+        self._repeat_acknowledgements()
+
+    def record_block(self, batches: Sequence[Batch]) -> None:
+        self.pool.record_block(batches)
+        self._request_times_ms.clear()
+        for digest, pooled in list(self.pool.batches.items()):
+            if pooled.omission_count >= EXPIRY_BLOCK_COUNT and digest not in self.pool.omissions.attested:
+                self.pool.remove(digest)
+        self._obligations = {
+            key: count + 1 for key, count in self._obligations.items() if key in self.pool.batches
+        }
+
+    def open_round(self, open_round: market.OpenRound | None, now_ms: float) -> None:
+        if open_round is None:
+            self.collection = None
+        elif self.collection is None or self.collection.round_id != (open_round.solve, open_round.round):
+            self.collection = Collection(open_round, now_ms)
+            for pooled in self.pool.batches.values():
+                self.collection.add(pooled, now_ms)
+
+    def acknowledge(self, leader: int, timer: Timer) -> None:
+        """During a round, one message covers all its batches; otherwise the leader would receive n^2."""
+        if not self._unacknowledged:
+            return
+        if self.collection is None:
+            is_due = timer.has_passed(self._acknowledgement_deadline_ms)
+        else:
+            is_due = not self.collection.missing_sites or timer.has_passed(self.collection.window_end_ms)
+        if is_due:
+            digests = tuple(self.pool.select_unincluded(self._unacknowledged[:MAX_BLOCK_BATCH_COUNT]))
+            del self._unacknowledged[:MAX_BLOCK_BATCH_COUNT]
+            if leader == self._index:
+                self.pool.acknowledgements.add(leader, digests)
+            elif digests:
+                self._transport.send(leader, Acknowledgement(digests))
+
+    def report_omissions(self, idle_since_ms: float | None, timeout_ms: float, timer: Timer) -> None:
+        """idle_since_ms is when the leader became free to propose an idle block, if it is."""
+        overdue = []
+        for digest, pooled in self.pool.batches.items():
+            if self._is_reported(digest):
+                if len(self.pool.omissions.get_validators(digest)) >= self._committee.quorum:
+                    self._obligations.setdefault(digest, 0)
+            elif pooled.is_authentic and (
+                pooled.omission_count >= REPORT_BLOCK_COUNT
+                or (
+                    idle_since_ms is not None
+                    and timer.has_passed(max(idle_since_ms, pooled.arrival_ms) + timeout_ms)
+                )
+            ):
+                overdue.append(digest)
+        if overdue := overdue[:MAX_BLOCK_BATCH_COUNT]:
+            self.pool.omissions.add(self._index, overdue)
+            self._transport.broadcast(Omission(tuple(overdue)))
+            timer.wake_ms = timer.now_ms
+
+    def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
+        for digest in self.pool.omissions.attested:
+            if digest not in self.pool.batches:
+                reporters = sorted(self.pool.omissions.get_validators(digest) - {self._index})
+                self.request([digest], reporters, retry_ms, timer)
+
+    def select_batches(self) -> list[PooledBatch]:
+        """What the leader can name now, within a block's limits; reported batches come first."""
+        selected, size = [], 0
+        for digest in self.pool.omissions.attested | self.pool.acknowledgements.attested:
+            pooled = self.pool.batches.get(digest)
+            if pooled and pooled.is_authentic and size + pooled.size <= self._limits.max_block_bytes:
+                selected.append(pooled)
+                size += pooled.size
+        return selected[:MAX_BLOCK_BATCH_COUNT]
+
+    def _add(self, batch: Batch, source: int, is_authentic: bool, state: market.State, now_ms: float) -> None:
+        pooled = PooledBatch(
+            batch, source, get_batch_size(batch), is_authentic, find_bidders(batch, state), now_ms
+        )
+        self.pool.add(pooled)
+        if self.collection:
+            self.collection.add(pooled, now_ms)
+        if is_authentic:
+            if not self._unacknowledged:
+                self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
+            self._unacknowledged.append(batch.digest)
+
+    def _are_signatures_as_declared(self, batch: Batch) -> bool:
+        district = self._committee.district
+        forged = tuple(
+            index for index, entry in enumerate(batch.entries) if not entry.is_signature_valid(district)
+        )
+        return forged == batch.forged_indexes
+
+    def _repeat_acknowledgements(self) -> None:
+        self._unacknowledged = [digest for digest, pooled in self.pool.batches.items() if pooled.is_authentic]
+
+    def _is_reported(self, digest: Digest) -> bool:
+        return self._index in self.pool.omissions.get_validators(digest)

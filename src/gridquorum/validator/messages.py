@@ -1,0 +1,116 @@
+"""Messages between validators. The connection authenticates the sender."""
+
+from typing import Annotated, Final, Protocol
+
+from msgspec import Meta
+
+from gridquorum.protocol.blocks import Batch, BatchDigests, Block, Context, FinalizedBlock
+from gridquorum.protocol.encoding import Counter, Digest, Record
+from gridquorum.protocol.votes import Certificate, Vote
+
+MAX_SYNC_BLOCK_COUNT: Final = 1024
+MAX_SYNC_CERTIFICATE_COUNT: Final = 64
+MAX_SYNC_DIGEST_COUNT: Final = 4
+
+FinalizedBlocks = Annotated[tuple[FinalizedBlock, ...], Meta(max_length=MAX_SYNC_BLOCK_COUNT)]
+
+
+class Greeting(Record, frozen=True, tag=10):
+    """Opens a connection with the latest votes that the sender has seen from the receiver."""
+
+    votes: Annotated[tuple[Vote, ...], Meta(max_length=3)]
+
+
+class Status(Record, frozen=True, tag=11):
+    """Sent periodically, and at once when the complaint changes."""
+
+    height: Counter
+    view: Counter
+    # The term whose leader the sender wants replaced.
+    complaint_term: Counter | None
+    # The view from which the sender votes, if it has lost votes and rejoined.
+    voting_floor: Counter
+    # The sender's monotonic clock, and the receiver's last such value plus the time that it was held.
+    sent_us: Counter
+    echo_us: Counter | None
+
+
+class BatchMessage(Record, frozen=True, tag=12):
+    """A relay's own batch, or the answer to a BatchRequest."""
+
+    batch: Batch
+
+
+class BatchRequest(Record, frozen=True, tag=13):
+    digests: BatchDigests
+
+
+class Acknowledgement(Record, frozen=True, tag=14):
+    """Tells the leader that the sender holds these batches and has authenticated their entries."""
+
+    digests: BatchDigests
+
+
+class Omission(Record, frozen=True, tag=15):
+    """Tells everyone that the sender holds these batches, and that the leader has not included them."""
+
+    digests: BatchDigests
+
+
+class Proposal(Record, frozen=True, tag=16):
+    """A block without its result, so that the leader and its followers execute it at the same time."""
+
+    context: Context
+    batch_digests: BatchDigests
+
+
+class SyncRequest(Record, frozen=True, tag=17):
+    """Asks for finalized blocks above a height, certificates from a view on, and unfinalized blocks."""
+
+    height: Counter
+    first_view: Counter
+    block_digests: Annotated[tuple[Digest, ...], Meta(max_length=MAX_SYNC_DIGEST_COUNT)]
+
+
+class SyncResponse(Record, frozen=True, tag=18):
+    # Consecutive; the last one has a certificate.
+    finalized_blocks: FinalizedBlocks
+    # If set, the first finalized block is a checkpoint, and this is its encoded state.
+    snapshot: bytes | None
+    certificates: Annotated[tuple[Certificate, ...], Meta(max_length=MAX_SYNC_CERTIFICATE_COUNT)]
+    blocks: Annotated[tuple[Block, ...], Meta(max_length=MAX_SYNC_DIGEST_COUNT)]
+
+
+class HistoryRequest(Record, frozen=True, tag=19):
+    first_height: Counter
+    last_height: Counter
+
+
+class HistoryResponse(Record, frozen=True, tag=20):
+    """The highest blocks of the requested range, in ascending order."""
+
+    finalized_blocks: FinalizedBlocks
+
+
+PeerMessage = (
+    Vote
+    | Greeting
+    | Status
+    | BatchMessage
+    | BatchRequest
+    | Acknowledgement
+    | Omission
+    | Proposal
+    | SyncRequest
+    | SyncResponse
+    | HistoryRequest
+    | HistoryResponse
+)
+
+
+class PeerTransport(Protocol):
+    """Best-effort delivery to other validators."""
+
+    def send(self, peer: int, message: PeerMessage) -> None: ...
+
+    def broadcast(self, message: PeerMessage) -> None: ...

@@ -1,0 +1,325 @@
+"""A validator without sockets or threads: messages and time go in, and messages go out.
+
+Handlers only record what arrived. All decisions are taken in step, which the caller runs after any input and
+again at the time that it returns. The process and the deterministic simulator drive the same class.
+"""
+
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+from gridquorum import market
+from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.network.clock import Clock
+from gridquorum.protocol.blocks import Block
+from gridquorum.protocol.client_messages import ClientMessage, ServerMessage
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.entries import Entry, sign_entry
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import VoteEvidence
+from gridquorum.protocol.votes import Certificate, Committee, Vote, VoteKind
+from gridquorum.storage.store import Store
+from gridquorum.validator import messages
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.clients import Client, ClientService
+from gridquorum.validator.dissemination import Dissemination
+from gridquorum.validator.limits import TICK_MS, Budget, Limits
+from gridquorum.validator.messages import PeerMessage, PeerTransport
+from gridquorum.validator.oversight import Oversight
+from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
+from gridquorum.validator.proposals import Proposer, Voter
+from gridquorum.validator.recovery import Recovery
+from gridquorum.validator.relay import Relay
+from gridquorum.validator.stages import Stage, StageTimes
+from gridquorum.validator.sync import Backfill, CatchUp
+from gridquorum.validator.sync_server import answer_history_request, answer_sync_request, estimate_size
+from gridquorum.validator.timer import Timer
+
+# What one peer may fetch. Catching up needs more than a block per tick.
+SERVED_BLOCKS_PER_TICK: Final = 0.5
+SERVED_BLOCK_BURST: Final = 4
+MIN_REQUEST_COST_BYTES: Final = 16 * 1024
+
+
+class NodeStatus(NamedTuple):
+    height: int
+    view: int
+    leader: int
+    is_voting: bool
+    is_serving: bool
+    connected_peer_count: int
+
+
+class Node:
+    def __init__(
+        self,
+        genesis: Genesis,
+        index: int,
+        key: SigningKey,
+        store: Store,
+        clock: Clock,
+        transport: PeerTransport,
+        send_to_client: Callable[[Client, ServerMessage], None],
+        nonce: Digest,
+    ) -> None:
+        """The nonce must be fresh at every boot."""
+        self.genesis = genesis
+        self.index = index
+        self.store = store
+        self.committee = committee = Committee.from_genesis(genesis)
+        self.limits = limits = Limits(len(genesis.sites), committee.size)
+        self.chain = chain = Chain(genesis, committee, store)
+        records = [record for record in store.recovered_records if not isinstance(record, Block)]
+        self.simplex = simplex = Simplex(committee, index, key, chain.tip_id, records)
+        self.pacemaker = pacemaker = Pacemaker(committee.max_faulty)
+        self.peers = peers = Peers(committee, index)
+        self.recovery = Recovery(simplex, index, key, store, nonce)
+        self.relay = Relay(index, committee.district, limits)
+        self.dissemination = dissemination = Dissemination(committee, index, limits, transport)
+        self.proposer = Proposer(simplex, chain, dissemination)
+        self.voter = Voter(simplex, chain, dissemination, pacemaker, store, limits)
+        self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)
+        self.clients = ClientService(genesis, chain, store, self.relay, send_to_client)
+        self.stage_times = StageTimes(clock)
+        self._catch_up = CatchUp(index, simplex, chain, peers, pacemaker, transport, self._commit)
+        self._backfill = Backfill(index, committee, chain, store, peers, transport)
+        self._key = key
+        self._clock = clock
+        self._transport = transport
+        rate, burst = (
+            count * limits.max_block_bytes for count in (SERVED_BLOCKS_PER_TICK, SERVED_BLOCK_BURST)
+        )
+        self._serving_budgets = [Budget(rate, burst) for _ in range(committee.size)]
+        self._commit_count = 0
+        self._term = simplex.term
+        self._complaint_term: int | None = None
+        self._status_deadline_ms = 0.0
+        self._votes_at_last_status: list[Vote] = []
+        self._accused_validators: set[int] = set()
+        dissemination.open_round(market.get_open_round(chain.tip.state), clock.get_monotonic_ms())
+
+    def get_status(self) -> NodeStatus:
+        simplex, peer_count = self.simplex, len(self.peers.list_connected())
+        is_serving = self.recovery.is_ready
+        return NodeStatus(
+            self.chain.height, simplex.view, simplex.leader, simplex.is_voting, is_serving, peer_count
+        )
+
+    def connect_peer(self, peer: int) -> None:
+        self.peers.by_index[peer].is_connected = True
+        self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()
+        self._transport.send(peer, self._create_greeting(peer))
+        self._transport.send(peer, self._create_status(peer, now_ms))
+        for vote in self._list_unsettled_votes():
+            self._transport.send(peer, vote)
+        self.dissemination.resend(peer, self.simplex.leader)
+
+    def disconnect_peer(self, peer: int) -> None:
+        self.peers.by_index[peer].is_connected = False
+
+    def receive_from_peer(self, peer: int, message: PeerMessage) -> None:
+        """Raises DecodeError or VerificationError for a message that no honest validator sends."""
+        self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()
+        pool = self.dissemination.pool
+        match message:
+            case Vote():
+                if message.signer == peer:
+                    self.simplex.add_vote(message)
+            case messages.BatchMessage():
+                self.dissemination.receive(
+                    peer, message, self.chain.tip.state, now_ms, self._get_tick(now_ms)
+                )
+            case messages.Acknowledgement():
+                pool.acknowledgements.add(peer, pool.select_unincluded(message.digests))
+            case messages.Proposal():
+                self.stage_times.mark(Stage.PROPOSAL)
+                self.voter.receive(peer, message, now_ms)
+            case messages.Status():
+                self.peers.record_status(peer, message, now_ms)
+                self.simplex.set_complaint(peer, message.complaint_term)
+                self.oversight.record_voting_floor(peer, message.voting_floor, now_ms)
+            case messages.Omission():
+                pool.omissions.add(peer, pool.select_unincluded(message.digests))
+            case messages.Greeting():
+                self.recovery.receive_greeting(peer, message)
+            case messages.SyncResponse():
+                self._catch_up.receive(peer, message)
+                self.recovery.check_votes()
+            case messages.HistoryResponse():
+                self._backfill.receive(peer, message)
+            case _:
+                self._serve(peer, message, now_ms)
+
+    def receive_from_client(self, client: Client, message: ClientMessage) -> None:
+        """The caller admits clients only while get_status().is_serving holds."""
+        now_ms = self._clock.get_monotonic_ms()
+        self.clients.receive(client, message, now_ms, self._get_tick(now_ms))
+
+    def step(self) -> float:
+        """Act on all input so far, and return the monotonic time in ms at which to be called again."""
+        timer = Timer(self._clock)
+        self._follow_certificates()
+        if self.simplex.term != self._term:
+            self._start_term()
+        self._relay_entries(timer)
+        if self.recovery.is_ready:
+            self.dissemination.acknowledge(self.simplex.leader, timer)
+        if self.simplex.leader == self.index:
+            self._lead(timer)
+        with self.stage_times.measure_work():
+            has_executed = self.voter.execute_next(timer)
+        if has_executed:
+            self.stage_times.mark(Stage.EXECUTION)
+        self.voter.vote(timer)
+        self._report_status(timer)
+        if self._send_votes() or has_executed:
+            return timer.now_ms
+        self._catch_up.step(self.voter.is_lacking_ancestry, timer)
+        if self.dissemination.collection is None:
+            self._backfill.step(timer)
+        self.clients.step(timer)
+        return timer.wake_ms
+
+    def _follow_certificates(self) -> None:
+        simplex = self.simplex
+        if simplex.finalization and simplex.finalized.view > self.chain.tip.context.view:
+            self._commit(simplex.finalization)
+        for view in sorted(simplex.notarizations):
+            block = simplex.get_notarized(view)
+            if block and view >= simplex.view and self.chain.resolve(block.digest):
+                self.stage_times.mark(Stage.NOTARIZATION)
+                self.chain.append_to_log(block.digest)
+                simplex.certify(block)
+
+    def _commit(self, finalization: Certificate) -> None:
+        blocks = self.chain.commit(finalization)
+        now_ms = self._clock.get_monotonic_ms()
+        if blocks:
+            self.clients.announce(blocks, finalization, now_ms)
+            self.pacemaker.record_block(
+                now_ms, self.stage_times.finish_block(blocks[-1].context.closes_round)
+            )
+        for executed in blocks:
+            self._commit_count += 1
+            self.dissemination.record_block(executed.block.batches)
+            self.proposer.record_block(executed.context)
+            self.recovery.record_block(executed.block, finalization)
+        self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)
+
+    def _start_term(self) -> None:
+        self._term = self.simplex.term
+        self.pacemaker.start_term()
+        self.dissemination.start_term()
+        self.chain.discard_abandoned(self.simplex.notarizations)
+
+    def _relay_entries(self, timer: Timer) -> None:
+        if entry := self.recovery.take_rejoin_entry(timer):
+            self._submit_own_entry(entry)
+        if batch := self.relay.take_batch(self.dissemination.collection, timer, self._get_tick(timer.now_ms)):
+            self.stage_times.mark(Stage.BATCH)
+            self.dissemination.publish(batch, self.chain.tip.state, timer.now_ms)
+
+    def _lead(self, timer: Timer) -> None:
+        self.dissemination.fetch_omitted(self.pacemaker.timeout_ms / 2, timer)
+        if proposal := self.proposer.create_proposal(timer):
+            self._transport.broadcast(proposal)
+            self.stage_times.mark(Stage.PROPOSAL)
+            self.voter.receive(self.index, proposal, timer.now_ms)
+
+    def _send_votes(self) -> bool:
+        """The one place where new votes leave: append, sync, and only then send and count them."""
+        output = self.simplex.take_output()
+        for record in (*output.certificates, *output.votes):
+            self.store.append(record)
+        if output.votes:
+            with self.stage_times.measure_work():
+                self.store.sync()
+        for vote in output.votes:
+            self._transport.broadcast(vote)
+            self.simplex.add_vote(vote)
+            is_notarize = vote.statement.kind == VoteKind.NOTARIZE
+            self.stage_times.mark(Stage.NOTARIZE_VOTE if is_notarize else Stage.FINALIZE_VOTE)
+        for first, second in output.conflicts:
+            self._accuse(first, second)
+        return bool(output.votes or output.conflicts)
+
+    def _accuse(self, first: Vote, second: Vote) -> None:
+        if first.signer == self.simplex.leader:
+            self.voter.faulty_term = self.simplex.term
+        if first.signer not in self._accused_validators:
+            self._accused_validators.add(first.signer)
+            self._submit_own_entry(
+                sign_entry(VoteEvidence(first, second), self._key, self.committee.district)
+            )
+
+    def _submit_own_entry(self, entry: Entry) -> None:
+        now_ms = self._clock.get_monotonic_ms()
+        self.relay.submit(entry, self._key.public_key, self.chain.tip.state, now_ms, self._get_tick(now_ms))
+
+    def _report_status(self, timer: Timer) -> None:
+        has_complaint = self.oversight.has_complaint(self.voter.faulty_term, self.store.voting_floor, timer)
+        complaint_term = self.simplex.term if has_complaint else None
+        is_periodic = timer.has_passed(self._status_deadline_ms)
+        # A complaint about a past term needs no withdrawal.
+        is_changed = complaint_term != self._complaint_term and self.simplex.term in (
+            complaint_term,
+            self._complaint_term,
+        )
+        self._complaint_term = complaint_term
+        self.simplex.set_complaint(self.index, complaint_term)
+        if is_periodic or is_changed:
+            for peer in self.peers.list_connected():
+                self._transport.send(peer, self._create_status(peer, timer.now_ms))
+        if is_periodic:
+            self._status_deadline_ms = timer.now_ms + STATUS_INTERVAL_MS
+            timer.has_passed(self._status_deadline_ms)
+            self.pacemaker.round_trip_ms = self.peers.get_quorum_round_trip_ms()
+            votes = self._list_unsettled_votes()
+            for vote in votes:
+                if vote in self._votes_at_last_status:
+                    self._transport.broadcast(vote)
+            self._votes_at_last_status = votes
+
+    def _list_unsettled_votes(self) -> list[Vote]:
+        """Own votes that may still be needed. They come from the tally, which holds only synced ones."""
+        votes = self.simplex.tally.get_latest_votes(self.index)
+        return [vote for vote in votes if vote.statement.view > self.simplex.finalized.view]
+
+    def _create_greeting(self, peer: int) -> messages.Greeting:
+        return messages.Greeting(self.simplex.tally.get_latest_votes(peer))
+
+    def _create_status(self, peer: int, now_ms: float) -> messages.Status:
+        return messages.Status(
+            self.chain.height,
+            self.simplex.view,
+            self._complaint_term,
+            self.store.voting_floor or 0,
+            int(now_ms * 1000),
+            self.peers.get_echo_us(peer, now_ms),
+        )
+
+    def _serve(
+        self,
+        peer: int,
+        request: messages.BatchRequest | messages.SyncRequest | messages.HistoryRequest,
+        now_ms: float,
+    ) -> None:
+        budget = self._serving_budgets[peer]
+        if not budget.try_spend(MIN_REQUEST_COST_BYTES, self._get_tick(now_ms)):
+            return
+        response: messages.SyncResponse | messages.HistoryResponse
+        if isinstance(request, messages.BatchRequest):
+            budget.charge(self.dissemination.serve(peer, request))
+            return
+        if isinstance(request, messages.SyncRequest):
+            snapshot_lag = self.genesis.parameters.checkpoint_block_count
+            response = answer_sync_request(request, self.simplex, self.chain, self.store, snapshot_lag)
+            budget.charge(len(response.snapshot or b"") + estimate_size(response.blocks))
+        else:
+            response = answer_history_request(request, self.store)
+        budget.charge(estimate_size(finalized.block for finalized in response.finalized_blocks))
+        self._transport.send(peer, response)
+
+    def _get_tick(self, now_ms: float) -> float:
+        return self._commit_count + now_ms / TICK_MS

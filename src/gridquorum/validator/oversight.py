@@ -1,0 +1,84 @@
+"""Decides whether this validator wants the current leader replaced."""
+
+from collections import defaultdict
+from typing import Final
+
+from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.dissemination import Dissemination
+from gridquorum.validator.limits import Budget
+from gridquorum.validator.peers import Peers
+from gridquorum.validator.proposals import Proposer
+from gridquorum.validator.timer import Timer
+
+# A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
+REJOIN_INTERVAL_MS: Final = 600_000
+REJOIN_BURST: Final = 4
+
+
+class Oversight:
+    def __init__(
+        self,
+        index: int,
+        simplex: Simplex,
+        chain: Chain,
+        dissemination: Dissemination,
+        peers: Peers,
+        pacemaker: Pacemaker,
+        proposer: Proposer,
+    ) -> None:
+        self._index = index
+        self._simplex = simplex
+        self._chain = chain
+        self._dissemination = dissemination
+        self._peers = peers
+        self._pacemaker = pacemaker
+        self._proposer = proposer
+        self._rejoin_budgets: defaultdict[int, Budget] = defaultdict(
+            lambda: Budget(1 / REJOIN_INTERVAL_MS, REJOIN_BURST)
+        )
+        self._rejoin_term = -1
+
+    def record_voting_floor(self, peer: int, view: int, now_ms: float) -> None:
+        simplex = self._simplex
+        is_waiting = view == simplex.committee.get_next_term_start(simplex.view)
+        if (
+            is_waiting
+            and self._rejoin_term < simplex.term
+            and self._rejoin_budgets[peer].try_spend(1, now_ms)
+        ):
+            self._rejoin_term = simplex.term
+
+    def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
+        simplex, pacemaker = self._simplex, self._pacemaker
+        is_leader = simplex.leader == self._index
+        if voting_floor is None or voting_floor > simplex.view:
+            return is_leader
+        if simplex.finalized.view <= self._chain.tip.context.view:
+            self._watch_progress(timer)
+        if simplex.term == self._rejoin_term or self._is_rotation_due():
+            return True
+        if is_leader:
+            return False
+        deadline_ms = pacemaker.get_deadline_ms()
+        return (
+            simplex.term == faulty_term
+            or self._dissemination.is_leader_censoring
+            or self._peers.is_down(simplex.leader, pacemaker.timeout_ms, timer.now_ms)
+            or (deadline_ms is not None and timer.has_passed(deadline_ms))
+        )
+
+    def _watch_progress(self, timer: Timer) -> None:
+        idle_since_ms = self._proposer.get_idle_since_ms(timer)
+        self._dissemination.report_omissions(idle_since_ms, self._pacemaker.timeout_ms, timer)
+        vote = self._simplex.own_votes.get(VoteKind.NOTARIZE)
+        has_voted = vote is not None and vote.statement.view == self._simplex.view
+        if has_voted or self._proposer.is_block_due(timer):
+            self._pacemaker.expect_block(timer.now_ms)
+
+    def _is_rotation_due(self) -> bool:
+        """Between solves, a leader hands over while the rest of its term could still hold one."""
+        term_length = self._simplex.committee.term_length
+        return self._dissemination.collection is None and 2 * (self._simplex.view % term_length) > term_length

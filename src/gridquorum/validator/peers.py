@@ -1,0 +1,66 @@
+"""What this validator knows of the others: whether they are up, how far away, and how far ahead."""
+
+from dataclasses import dataclass
+from typing import Final
+
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.messages import Status
+
+STATUS_INTERVAL_MS: Final = 200.0
+_ROUND_TRIP_WEIGHT: Final = 0.25
+
+
+@dataclass(slots=True)
+class Peer:
+    is_connected: bool = False
+    heard_ms: float = float("-inf")
+    status: Status | None = None
+    status_ms: float = 0.0
+    round_trip_ms: float = 0.0
+
+
+class Peers:
+    def __init__(self, committee: Committee, index: int) -> None:
+        self._committee = committee
+        self.by_index = {peer: Peer() for peer in range(committee.size) if peer != index}
+
+    def list_connected(self) -> list[int]:
+        return [index for index, peer in self.by_index.items() if peer.is_connected]
+
+    def record_status(self, index: int, status: Status, now_ms: float) -> None:
+        peer = self.by_index[index]
+        peer.status, peer.status_ms = status, now_ms
+        if status.echo_us is not None:
+            sample_ms = max(now_ms - status.echo_us / 1000, 0.0)
+            # A pause of either side yields one huge sample, which must not stretch the timeouts for long.
+            sample_ms = min(sample_ms, 4 * peer.round_trip_ms + STATUS_INTERVAL_MS)
+            peer.round_trip_ms += _ROUND_TRIP_WEIGHT * (sample_ms - peer.round_trip_ms)
+
+    def get_echo_us(self, index: int, now_ms: float) -> int | None:
+        peer = self.by_index[index]
+        if peer.status is None:
+            return None
+        return min(peer.status.sent_us + int((now_ms - peer.status_ms) * 1000), (1 << 60) - 1)
+
+    def get_quorum_round_trip_ms(self) -> float:
+        """The round trip to the farthest of the nearest quorum, which f peers cannot inflate."""
+        round_trips_ms = sorted(peer.round_trip_ms for peer in self.by_index.values() if peer.is_connected)
+        return max(round_trips_ms[: self._committee.quorum - 1], default=0.0)
+
+    def is_down(self, index: int, timeout_ms: float, now_ms: float) -> bool:
+        """Whether a peer is unreachable although a quorum is, so that the fault is not this validator's."""
+        heard_after_ms = now_ms - STATUS_INTERVAL_MS - timeout_ms
+
+        def is_up(peer: Peer) -> bool:
+            return peer.is_connected and peer.heard_ms > heard_after_ms
+
+        if is_up(self.by_index[index]):
+            return False
+        return sum(map(is_up, self.by_index.values())) >= self._committee.quorum - 1
+
+    def list_ahead(self, height: int, view: int) -> list[int]:
+        return [
+            index
+            for index, peer in self.by_index.items()
+            if peer.status and (peer.status.height > height or peer.status.view > view)
+        ]

@@ -1,0 +1,262 @@
+"""Runs a Node on an event loop, with TLS connections, timers and a maintenance thread."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Final, cast
+
+from gridquorum import network
+from gridquorum.network import Clock, Connection
+from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ClientMessage, ServerMessage
+from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, decode_union, encode
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.storage.disk import FileDisk
+from gridquorum.storage.store import Store
+from gridquorum.validator.clients import Client
+from gridquorum.validator.messages import PeerMessage
+from gridquorum.validator.node import Node, NodeStatus
+
+PEER_BYTES_PER_SECOND: Final = 128 << 20
+PEER_FRAMES_PER_SECOND: Final = 1000
+CLIENT_BYTES_PER_SECOND: Final = 2 << 20
+CLIENT_FRAMES_PER_SECOND: Final = 4000
+CLIENT_SEND_BUFFER_BYTES: Final = 16 << 20
+MAINTENANCE_POLL_SECONDS: Final = 0.25
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class Statistics:
+    round_count: int
+    # Summed over those rounds.
+    stage_totals_ms: dict[str, float]
+    sent_bytes: int
+    received_bytes: int
+
+
+@dataclass
+class _Callbacks:
+    handle_connect: Callable[[Connection], None]
+    handle_frame: Callable[[Connection, bytes], None]
+    handle_disconnect: Callable[[Connection], None]
+
+
+def initialize_data_directory(genesis: Genesis, data_directory: Path) -> None:
+    """Prepare a validator's first boot. Running on an empty directory means that the disk was lost."""
+    disk = FileDisk(data_directory)
+    Store.create(disk, genesis.fingerprint)
+    disk.close()
+
+
+class ValidatorProcess:
+    def __init__(
+        self,
+        genesis: Genesis,
+        index: int,
+        signing_key: SigningKey,
+        tls_key: SigningKey,
+        data_directory: Path,
+        clock: Clock,
+        listen_host: str,
+    ) -> None:
+        self._disk = FileDisk(data_directory)
+        store = Store.open(self._disk, genesis.fingerprint)
+        self.node = self.create_node(genesis, index, signing_key, store, clock)
+        self._signing_key = signing_key
+        self._tls_key = tls_key
+        self._clock = clock
+        self._listen_host = listen_host
+        self._peer_connections: dict[int, Connection] = {}
+        self._client_connections: set[Connection] = set()
+        self._sent_bytes = self._received_bytes = 0
+        self._is_step_queued = False
+        self._wake_ms = float("inf")
+        self._wake_handle: asyncio.TimerHandle | None = None
+        self._failure: asyncio.Future[None] | None = None
+        frame_bytes = self.node.limits.max_peer_frame_bytes
+        self._peer_limits = network.Limits(
+            frame_bytes, PEER_BYTES_PER_SECOND, PEER_FRAMES_PER_SECOND, frame_bytes
+        )
+
+    def create_node(self, genesis: Genesis, index: int, key: SigningKey, store: Store, clock: Clock) -> Node:
+        return Node(genesis, index, key, store, clock, self, self._send_to_client, os.urandom(DIGEST_SIZE))
+
+    async def run(self) -> None:
+        """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
+        loop = asyncio.get_running_loop()
+        self._failure = loop.create_future()
+        loop.set_exception_handler(self._handle_exception)
+        node, district = self.node, self.node.committee.district
+        cards = node.committee.cards
+        listener = await network.listen(
+            self._listen_host, cards[node.index].port, self._tls_key, district, self._authorize
+        )
+        # Each pair shares one connection, which the higher index opens.
+        dialers = [
+            network.Dialer(
+                cards[peer], self._signing_key, district, self._peer_limits, self._create_peer_handler(peer)
+            )
+            for peer in range(node.index)
+        ]
+        self._queue_step()
+        try:
+            while not (await asyncio.wait([self._failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
+                await self._maintain_store()
+            self._failure.result()
+        finally:
+            self._failure.cancel()
+            for endpoint in (listener, *dialers):
+                endpoint.close()
+            self._disk.close()
+
+    def get_status(self) -> NodeStatus:
+        return self.node.get_status()
+
+    def get_statistics(self) -> Statistics:
+        stage_times = self.node.stage_times
+        totals_ms = {str(stage): total_ms for stage, total_ms in stage_times.totals_ms.items()}
+        return Statistics(stage_times.round_count, totals_ms, self._sent_bytes, self._received_bytes)
+
+    def notify_clock_change(self) -> None:
+        self._queue_step()
+
+    # The node's transport.
+
+    def send(self, peer: int, message: PeerMessage) -> None:
+        self.send_to_peer(peer, encode(message))
+
+    def broadcast(self, message: PeerMessage) -> None:
+        frame, size, index = encode(message), self.node.committee.size, self.node.index
+        # Each validator starts at its successor, so that no peer is everyone's last.
+        for offset in range(1, size):
+            self.send_to_peer((index + offset) % size, frame)
+
+    def send_to_peer(self, peer: int, frame: bytes) -> None:
+        if connection := self._peer_connections.get(peer):
+            self._sent_bytes += len(frame)
+            connection.send(frame)
+
+    def send_to_client(self, connection: Connection, message: ServerMessage) -> None:
+        frame = encode(message)
+        self._sent_bytes += len(frame)
+        connection.send(frame)
+
+    def receive_from_peer(self, peer: int, frame: bytes) -> None:
+        try:
+            self.node.receive_from_peer(peer, decode_union(frame, PeerMessage))
+        except VerificationError as error:
+            logger.warning("validator %d sent invalid data: %s", peer, error)
+
+    def receive_from_client(self, connection: Connection, frame: bytes) -> None:
+        self.node.receive_from_client(connection, decode_union(frame, ClientMessage))
+
+    def _send_to_client(self, client: Client, message: ServerMessage) -> None:
+        self.send_to_client(cast(Connection, client), message)
+
+    # Connections.
+
+    def _authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
+        node = self.node
+        for peer, card in enumerate(node.committee.cards):
+            if card.signing_key == key:
+                return (self._peer_limits, self._create_peer_handler(peer)) if peer > node.index else None
+        if not node.chain.tip.state.roster.is_member(key):
+            return None
+        limits = network.Limits(
+            MAX_CLIENT_MESSAGE_SIZE,
+            CLIENT_BYTES_PER_SECOND,
+            CLIENT_FRAMES_PER_SECOND,
+            CLIENT_SEND_BUFFER_BYTES,
+        )
+        return limits, _Callbacks(self._connect_client, self._handle_client_frame, self._disconnect_client)
+
+    def _create_peer_handler(self, peer: int) -> network.Handler:
+        def connect(connection: Connection) -> None:
+            if previous := self._peer_connections.get(peer):
+                previous.close()
+            self._peer_connections[peer] = connection
+            if self._is_running:
+                self.node.connect_peer(peer)
+                self._queue_step()
+
+        def handle_frame(connection: Connection, frame: bytes) -> None:
+            if self._is_running:
+                self._received_bytes += len(frame)
+                self._queue_step()
+                self.receive_from_peer(peer, frame)
+
+        def disconnect(connection: Connection) -> None:
+            if self._peer_connections.get(peer) is connection:
+                del self._peer_connections[peer]
+                self.node.disconnect_peer(peer)
+                self._queue_step()
+
+        return _Callbacks(connect, handle_frame, disconnect)
+
+    def _connect_client(self, connection: Connection) -> None:
+        if self.node.recovery.is_ready:
+            self._client_connections.add(connection)
+        else:
+            connection.close()
+
+    def _handle_client_frame(self, connection: Connection, frame: bytes) -> None:
+        if self._is_running and connection in self._client_connections:
+            self._received_bytes += len(frame)
+            self._queue_step()
+            self.receive_from_client(connection, frame)
+
+    def _disconnect_client(self, connection: Connection) -> None:
+        self._client_connections.discard(connection)
+        self.node.clients.disconnect(connection)
+
+    # Scheduling.
+
+    @property
+    def _is_running(self) -> bool:
+        return self._failure is not None and not self._failure.done()
+
+    def _queue_step(self) -> None:
+        """Step once after all sockets that are ready have been read."""
+        if self._is_running and not self._is_step_queued:
+            self._is_step_queued = True
+            asyncio.get_running_loop().call_soon(self._step)
+
+    def _step(self) -> None:
+        self._is_step_queued = False
+        if not self._is_running:
+            return
+        if not self.node.recovery.is_ready:
+            for connection in list(self._client_connections):
+                connection.close()
+        wake_ms = self.node.step()
+        delay_ms = wake_ms - self._clock.get_monotonic_ms()
+        if delay_ms <= 0:
+            self._queue_step()
+        elif wake_ms < self._wake_ms:
+            if self._wake_handle:
+                self._wake_handle.cancel()
+            self._wake_ms = wake_ms
+            self._wake_handle = asyncio.get_running_loop().call_later(max(delay_ms, 1) / 1000, self._wake)
+
+    def _wake(self) -> None:
+        self._wake_ms = float("inf")
+        self._queue_step()
+
+    async def _maintain_store(self) -> None:
+        # Between solves only: compression would compete with a round for the disk and the interpreter.
+        store = self.node.store
+        if self.node.dissemination.collection is None and (job := store.take_maintenance_job()):
+            await asyncio.to_thread(job.run)
+            store.finish_maintenance_job(job)
+
+    def _handle_exception(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if self._failure is not None and not self._failure.done() and "exception" in context:
+            self._failure.set_exception(context["exception"])
+        else:
+            loop.default_exception_handler(context)

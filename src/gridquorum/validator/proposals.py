@@ -1,0 +1,258 @@
+"""When the leader proposes which block, and when a follower votes for it.
+
+A block with entries, or one that closes a round, extends the finalized tip. Any other block is empty and
+opens a term, so however long finalization fails, an unfinalized chain holds one block's entries at most.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Final
+
+from gridquorum import market
+from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.simplex import BlockId, Simplex
+from gridquorum.protocol.blocks import Context
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.storage.store import Store
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.dissemination import Dissemination
+from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.limits import BoundedMap, Limits
+from gridquorum.validator.messages import Proposal
+from gridquorum.validator.pool import PooledBatch
+from gridquorum.validator.timer import Timer
+
+MAX_CLOCK_SKEW_MS: Final = 2000
+MAX_PROPOSALS_PER_LEADER: Final = 4
+# Outside solves, blocks come at this interval on average, which bounds the ledger's growth.
+IDLE_BLOCK_INTERVAL_MS: Final = 2000
+IDLE_BLOCK_BURST: Final = 8
+MIN_FETCH_DELAY_MS: Final = 5.0
+
+
+class Proposer:
+    """The leader's duty. Followers evaluate it too, to know when a block is overdue."""
+
+    def __init__(self, simplex: Simplex, chain: Chain, dissemination: Dissemination) -> None:
+        self._simplex = simplex
+        self._chain = chain
+        self._dissemination = dissemination
+        self._proposed_view = 0
+        self._idle_block_time_ms = 0
+        self._idle_since_ms: float | None = None
+
+    def record_block(self, context: Context) -> None:
+        self._idle_since_ms = None
+        if not context.closes_round:
+            earliest_ms = context.time_ms - IDLE_BLOCK_BURST * IDLE_BLOCK_INTERVAL_MS
+            self._idle_block_time_ms = max(self._idle_block_time_ms, earliest_ms) + IDLE_BLOCK_INTERVAL_MS
+            self._idle_block_time_ms = min(self._idle_block_time_ms, context.time_ms + IDLE_BLOCK_INTERVAL_MS)
+
+    def get_idle_since_ms(self, timer: Timer) -> float | None:
+        """Since when the leader has been free to propose a block outside a solve, if it is."""
+        if self._dissemination.collection or not timer.has_time_passed(self._idle_block_time_ms):
+            return None
+        if self._idle_since_ms is None:
+            self._idle_since_ms = timer.now_ms
+        return self._idle_since_ms
+
+    def is_block_due(self, timer: Timer) -> bool:
+        """Whether an honest leader would have proposed by now, whatever sites and relays do."""
+        if not self._simplex.can_extend(self._chain.tip_id):
+            return True
+        if collection := self._dissemination.collection:
+            return timer.has_passed(collection.proposal_deadline_ms)
+        is_entry_due = self._dissemination.has_obligations and self.get_idle_since_ms(timer) is not None
+        return is_entry_due or self._is_market_due(timer)
+
+    def create_proposal(self, timer: Timer) -> Proposal | None:
+        simplex, view = self._simplex, self._simplex.view
+        if view <= self._proposed_view or not simplex.can_vote(VoteKind.NOTARIZE):
+            return None
+        parents = (self._chain.resolve(parent.digest) for parent in simplex.list_parents())
+        parent = next(filter(None, parents), None)
+        batches: list[PooledBatch] | None = None
+        if parent is self._chain.tip:
+            batches = self._select_due_batches(timer)
+        elif simplex.committee.is_term_start(view):
+            batches = []
+        if parent is None or batches is None:
+            return None
+        self._proposed_view = view
+        context = Context(
+            simplex.committee.epoch,
+            view,
+            parent.context.height + 1,
+            parent.context.view,
+            parent.header.digest,
+            max(timer.time_ms, parent.context.time_ms + 1),
+            closes_round=parent is self._chain.tip and self._dissemination.collection is not None,
+        )
+        return Proposal(context, tuple(pooled.batch.digest for pooled in batches))
+
+    def _select_due_batches(self, timer: Timer) -> list[PooledBatch] | None:
+        batches = self._dissemination.select_batches()
+        if collection := self._dissemination.collection:
+            is_due = collection.is_covered_by(batches) or (
+                timer.has_passed(collection.window_end_ms)
+                and (
+                    len(batches) == len(self._dissemination.pool.batches)
+                    or timer.has_passed(collection.proposal_deadline_ms)
+                )
+            )
+        else:
+            is_due = self._is_market_due(timer) or (
+                bool(batches) and self.get_idle_since_ms(timer) is not None
+            )
+        return batches if is_due else None
+
+    def _is_market_due(self, timer: Timer) -> bool:
+        return timer.has_time_passed(market.get_due_time_ms(self._chain.tip.state))
+
+
+@dataclass(slots=True)
+class _Candidate:
+    proposal: Proposal
+    arrival_ms: float
+    batches: list[PooledBatch] | None = None
+    executed: ExecutedBlock | None = None
+
+
+class Voter:
+    """Executes proposals, and votes notarize for a valid one of the current view."""
+
+    def __init__(
+        self,
+        simplex: Simplex,
+        chain: Chain,
+        dissemination: Dissemination,
+        pacemaker: Pacemaker,
+        store: Store,
+        limits: Limits,
+    ) -> None:
+        # The latest term whose leader sent an invalid proposal, or two for one view.
+        self.faulty_term = -1
+        self._simplex = simplex
+        self._committee = simplex.committee
+        self._chain = chain
+        self._dissemination = dissemination
+        self._pacemaker = pacemaker
+        self._store = store
+        self._limits = limits
+        self._candidates: defaultdict[int, BoundedMap[int, _Candidate]] = defaultdict(
+            lambda: BoundedMap(MAX_PROPOSALS_PER_LEADER)
+        )
+
+    @property
+    def is_lacking_ancestry(self) -> bool:
+        """Whether the leader is ahead of the certificates and blocks that this validator holds."""
+        for view, candidate in self._candidates[self._simplex.leader].items():
+            if view >= self._simplex.view and candidate.executed is None:
+                return view > self._simplex.view or self._find_parent(candidate.proposal) is None
+        return False
+
+    def receive(self, sender: int, proposal: Proposal, now_ms: float) -> None:
+        context = proposal.context
+        if sender != self._committee.get_leader(context.view) or context.epoch != self._committee.epoch:
+            return
+        candidates = self._candidates[sender]
+        if context.view not in candidates:
+            candidates.put(context.view, _Candidate(proposal, now_ms))
+        elif candidates[context.view].proposal != proposal:
+            self._reject(context.view)
+
+    def execute_next(self, timer: Timer) -> bool:
+        """Execute one proposal. One of a past view saves fetching its block."""
+        candidates = self._candidates[self._simplex.leader]
+        for view, candidate in list(candidates.items()):
+            if view <= self._chain.tip.context.view or self._committee.get_term(view) < self._simplex.term:
+                del candidates[view]
+            elif (
+                view <= self._simplex.view and candidate.executed is None and self._execute(candidate, timer)
+            ):
+                return True
+        return False
+
+    def vote(self, timer: Timer) -> None:
+        simplex = self._simplex
+        candidate = self._candidates[simplex.leader].get(simplex.view)
+        if not (candidate and candidate.executed and simplex.can_vote(VoteKind.NOTARIZE)):
+            return
+        context, digest = candidate.executed.context, candidate.executed.header.digest
+        parent = BlockId(context.parent_view, context.parent_digest)
+        if (
+            simplex.can_extend(parent)
+            and timer.has_time_passed(context.time_ms - MAX_CLOCK_SKEW_MS)
+            and timer.time_ms <= context.time_ms + MAX_CLOCK_SKEW_MS
+            and all(pooled.is_authentic for pooled in candidate.batches or ())
+            and (not context.closes_round or self._may_close_round(candidate.batches or [], timer))
+            and self._chain.resolve(digest)
+        ):
+            self._chain.append_to_log(digest)
+            simplex.notarize(BlockId(context.view, digest), parent)
+
+    def _execute(self, candidate: _Candidate, timer: Timer) -> bool:
+        proposal = candidate.proposal
+        parent = self._find_parent(proposal)
+        if parent is None:
+            return False
+        if not self._is_well_formed(proposal, parent):
+            self._reject(proposal.context.view)
+            return False
+        candidate.batches = self._gather_batches(candidate, timer)
+        if candidate.batches is None:
+            return False
+        if sum(pooled.size for pooled in candidate.batches) > self._limits.max_block_bytes:
+            self._reject(proposal.context.view)
+            return False
+        batches = tuple(pooled.batch for pooled in candidate.batches)
+        self._store.stage_batches(batches)
+        candidate.executed = self._chain.execute(parent, proposal.context, batches)
+        return True
+
+    def _find_parent(self, proposal: Proposal) -> ExecutedBlock | None:
+        context = proposal.context
+        if context.parent_digest == self._chain.tip.header.digest:
+            return self._chain.tip
+        is_empty = not (proposal.batch_digests or context.closes_round)
+        parent = BlockId(context.parent_view, context.parent_digest)
+        if is_empty and self._committee.is_term_start(context.view) and self._simplex.can_extend(parent):
+            return self._chain.resolve(context.parent_digest)
+        return None
+
+    def _is_well_formed(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
+        context = proposal.context
+        # A new leader may not know that the parent is finalized, and then it must not close the round.
+        is_handover = self._committee.is_term_start(context.view) and not proposal.batch_digests
+        is_round_open = market.get_open_round(parent.state) is not None
+        return (
+            context.height == parent.context.height + 1
+            and context.parent_view == parent.context.view
+            and context.time_ms > parent.context.time_ms
+            and len(set(proposal.batch_digests)) == len(proposal.batch_digests)
+            and (context.closes_round == is_round_open or (is_handover and not context.closes_round))
+        )
+
+    def _gather_batches(self, candidate: _Candidate, timer: Timer) -> list[PooledBatch] | None:
+        pool, digests = self._dissemination.pool.batches, candidate.proposal.batch_digests
+        missing_digests = [digest for digest in digests if digest not in pool]
+        if not missing_digests:
+            return [pool[digest] for digest in digests]
+        # On a slow link the relay's own copy is still under way, and a fetch would load the leader's link.
+        collection = self._dissemination.collection
+        elapsed_ms = candidate.arrival_ms - collection.opened_ms if collection else 0.0
+        delay_ms = max(MIN_FETCH_DELAY_MS, min(elapsed_ms, self._pacemaker.timeout_ms) / 2)
+        if timer.has_passed(candidate.arrival_ms + delay_ms):
+            retry_ms = self._pacemaker.timeout_ms / 2
+            self._dissemination.request(missing_digests, [self._simplex.leader], retry_ms, timer)
+        return None
+
+    def _may_close_round(self, batches: list[PooledBatch], timer: Timer) -> bool:
+        collection = self._dissemination.collection
+        return collection is not None and (
+            collection.is_covered_by(batches) or timer.has_passed(collection.window_end_ms)
+        )
+
+    def _reject(self, view: int) -> None:
+        if self._committee.get_term(view) == self._simplex.term:
+            self.faulty_term = self._simplex.term

@@ -1,0 +1,101 @@
+"""Collects clients' entries into this validator's batches."""
+
+from collections import defaultdict
+from typing import Final, NamedTuple
+
+from gridquorum import market
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch
+from gridquorum.protocol.encoding import Digest, PublicKey
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.payloads import Bid
+from gridquorum.validator.collection import Collection
+from gridquorum.validator.limits import TICK_MS, Budget, Limits
+from gridquorum.validator.timer import Timer
+
+# The longest that an entry waits for others to share its batch.
+BATCH_DELAY_MS: Final = 10.0
+ENTRIES_PER_KEY_PER_TICK: Final = 3
+ENTRY_BURST_PER_KEY: Final = 64
+MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
+
+
+class _QueuedEntry(NamedTuple):
+    entry: Entry
+    is_forged: bool
+    charged_key: PublicKey
+
+
+class Relay:
+    def __init__(self, index: int, district: Digest, limits: Limits) -> None:
+        # The sites that use this validator as their relay.
+        self.sites: set[int] = set()
+        self._index = index
+        self._district = district
+        self._budget = limits.create_relay_budget(burst_factor=1)
+        self._key_budgets: defaultdict[PublicKey, Budget] = defaultdict(
+            lambda: Budget(ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY)
+        )
+        self._queue: dict[Digest, _QueuedEntry] = {}
+        self._queued_counts: defaultdict[PublicKey, int] = defaultdict(int)
+        self._deadline_ms = 0.0
+        self._latest_rounds: dict[int, tuple[int, int]] = {}
+        self._sequence = 0
+
+    def submit(
+        self, entry: Entry, sender_key: PublicKey, state: market.State, now_ms: float, tick: float
+    ) -> bool:
+        """Queue an entry, unless its key is over its rate. Invalid entries are rejected at commit."""
+        if entry.digest in self._queue:
+            return True
+        is_forged = not entry.is_signature_valid(self._district)
+        # Anyone can replay or garble an entry, which must not use up its signer's budget.
+        is_own = entry.public_key == sender_key or (not is_forged and market.is_pending(state, entry))
+        key = entry.public_key if is_own else sender_key
+        if self._queued_counts[key] >= MAX_QUEUED_ENTRIES_PER_KEY or not self._key_budgets[key].try_spend(
+            1, tick
+        ):
+            return False
+        if not self._queue:
+            self._deadline_ms = now_ms + BATCH_DELAY_MS
+        self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key)
+        self._queued_counts[key] += 1
+        bid = entry.payload
+        if isinstance(bid, Bid) and bid.site in self.sites and state.roster.get_site(key) == bid.site:
+            self._latest_rounds[bid.site] = (bid.solve, bid.round)
+        return True
+
+    def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> Batch | None:
+        if not self._queue or not (self._has_all_bids(collection) or timer.has_passed(self._deadline_ms)):
+            return None
+        count = min(len(self._queue), MAX_BATCH_ENTRY_COUNT, int(self._budget.get_level(tick)))
+        queued = self._select(count)
+        self._budget.charge(count)
+        for item in queued:
+            del self._queue[item.entry.digest]
+            self._queued_counts[item.charged_key] -= 1
+        if self._queue:
+            is_throttled = count < MAX_BATCH_ENTRY_COUNT
+            timer.wake_ms = min(timer.wake_ms, timer.now_ms + (TICK_MS if is_throttled else 0))
+        if not queued:
+            return None
+        # Starting from the clock keeps a restarted relay from repeating a sequence number.
+        self._sequence = max(self._sequence + 1, timer.time_ms)
+        forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
+        return Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
+
+    def _has_all_bids(self, collection: Collection | None) -> bool:
+        if collection is None or not (sites := self.sites & collection.awaited_sites):
+            return False
+        return all(self._latest_rounds.get(site) == collection.round_id for site in sites)
+
+    def _select(self, count: int) -> list[_QueuedEntry]:
+        """Take from each key in turn, so that a flooding client cannot starve the others."""
+        queued = list(self._queue.values())
+        if count == len(queued):
+            return queued
+        ranks = {}
+        taken_counts: defaultdict[PublicKey, int] = defaultdict(int)
+        for item in queued:
+            ranks[item.entry.digest] = taken_counts[item.charged_key]
+            taken_counts[item.charged_key] += 1
+        return sorted(queued, key=lambda item: ranks[item.entry.digest])[:count]

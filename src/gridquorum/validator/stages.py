@@ -1,0 +1,54 @@
+"""Where a round's time goes, as one validator sees it."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from enum import StrEnum
+
+from gridquorum.network.clock import Clock
+
+
+class Stage(StrEnum):
+    """Events of a round, in order. A stage's time is that since the previous event."""
+
+    BATCH = "bids_relayed"
+    PROPOSAL = "proposal_received"
+    EXECUTION = "executed"
+    NOTARIZE_VOTE = "notarize_sent"
+    NOTARIZATION = "notarized"
+    FINALIZE_VOTE = "finalize_sent"
+    FINALIZATION = "finalized"
+
+
+class StageTimes:
+    def __init__(self, clock: Clock) -> None:
+        self.round_count = 0
+        self.totals_ms = dict.fromkeys(Stage, 0.0)
+        self._clock = clock
+        self._start_ms = clock.get_monotonic_ms()
+        self._marks_ms: dict[Stage, float] = {}
+        self._work_ms = 0.0
+
+    def mark(self, stage: Stage) -> None:
+        if stage != Stage.BATCH or Stage.PROPOSAL not in self._marks_ms:
+            self._marks_ms[stage] = self._clock.get_monotonic_ms()
+
+    @contextmanager
+    def measure_work(self) -> Iterator[None]:
+        start_ms = self._clock.get_monotonic_ms()
+        yield
+        self._work_ms = max(self._work_ms, self._clock.get_monotonic_ms() - start_ms)
+
+    def finish_block(self, closes_round: bool) -> float:
+        """Add a round to the totals, and return an upper estimate of this validator's work on the block."""
+        self.mark(Stage.FINALIZATION)
+        previous_ms, self._start_ms = self._start_ms, self._marks_ms[Stage.FINALIZATION]
+        if closes_round:
+            self.round_count += 1
+            for stage in Stage:
+                mark_ms = max(self._marks_ms.get(stage, previous_ms), previous_ms)
+                self.totals_ms[stage] += mark_ms - previous_ms
+                previous_ms = mark_ms
+        self._marks_ms.clear()
+        # One execution and two syncs; a sum would count every failed view as well.
+        work_ms, self._work_ms = 3 * self._work_ms, 0.0
+        return work_ms

@@ -1,0 +1,235 @@
+"""Fetches what this validator lacks from one peer at a time, trusting nothing that it cannot prove."""
+
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.blocks import FinalizedBlock
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.proofs import is_finalization_of
+from gridquorum.protocol.votes import Certificate, Committee
+from gridquorum.storage.store import Store
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.messages import (
+    MAX_SYNC_DIGEST_COUNT,
+    HistoryRequest,
+    HistoryResponse,
+    PeerTransport,
+    SyncRequest,
+    SyncResponse,
+)
+from gridquorum.validator.peers import Peers
+from gridquorum.validator.timer import Timer
+
+MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
+HISTORY_TIMEOUT_MS: Final = 2000.0
+
+
+def verify_blocks(blocks: Sequence[FinalizedBlock], committee: Committee) -> None:
+    """Check that the blocks are linked, and that their bodies and certificates match their headers."""
+    for index, finalized in enumerate(blocks):
+        header = finalized.block.header
+        if index and header.context.parent_digest != blocks[index - 1].block.header.digest:
+            raise VerificationError(
+                f"the block at height {header.context.height} is not linked to its parent"
+            )
+        if finalized.certificate and not is_finalization_of(finalized.certificate, header, committee):
+            raise VerificationError(f"the certificate at height {header.context.height} is invalid")
+        if not finalized.block.matches_header():
+            raise VerificationError(f"the body at height {header.context.height} does not match its header")
+
+
+class _PeerRotation:
+    """Stays with a peer while it is useful, so that peers that lie or stall each cost one timeout."""
+
+    def __init__(self, index: int, size: int) -> None:
+        self.peer = index
+        self._size = size
+
+    def select(self, candidates: Sequence[int], keep_current: bool) -> int:
+        first = self.peer if keep_current else self.peer + 1
+        self.peer = min(candidates, key=lambda peer: (peer - first) % self._size)
+        return self.peer
+
+
+class CatchUp:
+    """Certificates, unfinalized blocks, and finalized blocks or a snapshot above the tip."""
+
+    def __init__(
+        self,
+        index: int,
+        simplex: Simplex,
+        chain: Chain,
+        peers: Peers,
+        pacemaker: Pacemaker,
+        transport: PeerTransport,
+        commit: Callable[[Certificate], None],
+    ) -> None:
+        self._simplex = simplex
+        self._chain = chain
+        self._peers = peers
+        self._pacemaker = pacemaker
+        self._transport = transport
+        self._commit = commit
+        self._rotation = _PeerRotation(index, simplex.committee.size)
+        self._position = (0, 0)
+        self._lacking_since_ms: float | None = None
+        self._response_deadline_ms: float | None = None
+        # Peers whose answer is still welcome; a large one may come after its timeout.
+        self._asked_peers: set[int] = set()
+        self._failure_count = 0
+        self._was_useful = False
+        self._first_view = 0
+
+    def step(self, is_lacking_ancestry: bool, timer: Timer) -> None:
+        simplex, pacemaker = self._simplex, self._pacemaker
+        position = (self._chain.height, simplex.view)
+        ahead = self._peers.list_ahead(*position)
+        missing_digests = self._list_missing_digests()
+        is_certain = bool(missing_digests) or is_lacking_ancestry or len(ahead) > simplex.committee.max_faulty
+        if position != self._position or not (is_certain or ahead):
+            self._position, self._lacking_since_ms, self._failure_count = position, None, 0
+        if not (is_certain or ahead):
+            self._was_useful = False
+            return
+        if self._response_deadline_ms is not None:
+            if not timer.has_passed(self._response_deadline_ms):
+                return
+            self._record_response(is_useful=False)
+        if self._lacking_since_ms is None:
+            self._lacking_since_ms = timer.now_ms
+        # What is lacking is usually on its way; a single peer's claim may be a lie.
+        delay_ms = pacemaker.allowance_ms if is_certain else pacemaker.timeout_ms
+        candidates = [peer for peer in ahead if self._peers.by_index[peer].is_connected]
+        if is_certain and len(candidates) <= simplex.committee.max_faulty:
+            candidates = self._peers.list_connected()
+        is_continuing = self._was_useful and is_certain
+        if candidates and (is_continuing or timer.has_passed(self._lacking_since_ms + delay_ms)):
+            peer = self._rotation.select(candidates, keep_current=self._was_useful)
+            # Slow links need longer for a snapshot, but f stalling peers in a row are no sign of that.
+            factor = 1 + self._failure_count // (simplex.committee.max_faulty + 1)
+            self._response_deadline_ms = timer.now_ms + min(
+                factor * pacemaker.timeout_ms, MAX_RESPONSE_TIMEOUT_MS
+            )
+            timer.has_passed(self._response_deadline_ms)
+            self._asked_peers.add(peer)
+            first_view = max(self._first_view, simplex.finalized.view + 1)
+            self._transport.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
+
+    def receive(self, peer: int, response: SyncResponse) -> None:
+        if peer not in self._asked_peers:
+            return
+        self._asked_peers.remove(peer)
+        before = self._summarize()
+        try:
+            self._apply(response)
+        finally:
+            is_useful = self._summarize() != before
+            if peer == self._rotation.peer:
+                self._record_response(is_useful)
+            # A useful response may be one page of the certificates.
+            views = [certificate.statement.view for certificate in response.certificates]
+            self._first_view = min(max(views, default=0), self._simplex.view) if is_useful else 0
+
+    def _apply(self, response: SyncResponse) -> None:
+        blocks = response.finalized_blocks
+        if blocks and blocks[-1].block.header.context.height > self._chain.height:
+            self._apply_finalized(blocks, response.snapshot)
+        for certificate in response.certificates:
+            self._simplex.add_certificate(certificate)
+        for block in response.blocks:
+            if block.header.digest in self._list_missing_digests() and block.matches_header():
+                self._chain.add_block(block)
+
+    def _apply_finalized(self, blocks: Sequence[FinalizedBlock], snapshot: bytes | None) -> None:
+        first_height = blocks[0].block.header.context.height
+        is_jump = first_height > self._chain.height + 1
+        if blocks[-1].certificate is None or (is_jump and snapshot is None):
+            raise VerificationError(f"the blocks from height {first_height} cannot be proved final")
+        verify_blocks(blocks, self._simplex.committee)
+        if is_jump and snapshot is not None:
+            if not all(finalized.matches_header() for finalized in blocks):
+                raise VerificationError(f"a document from height {first_height} on is invalid")
+            self._chain.install_snapshot(blocks, snapshot)
+        for finalized in blocks:
+            self._chain.add_block(finalized.block)
+            if finalized.certificate and finalized.block.header.context.height >= self._chain.height:
+                self._simplex.add_verified_certificate(finalized.certificate)
+                self._commit(finalized.certificate)
+
+    def _record_response(self, is_useful: bool) -> None:
+        self._response_deadline_ms = None
+        self._was_useful = is_useful
+        if not is_useful:
+            self._failure_count += 1
+            self._lacking_since_ms = None
+
+    def _summarize(self) -> tuple[object, ...]:
+        simplex = self._simplex
+        certificate_count = len(simplex.notarizations) + len(simplex.nullifications)
+        # A peer could feed a laggard the latest certificates forever and never a block.
+        is_behind = simplex.finalized != self._chain.tip_id
+        return (self._chain.height, self._chain.block_count, 0 if is_behind else certificate_count)
+
+    def _list_missing_digests(self) -> tuple[Digest, ...]:
+        simplex = self._simplex
+        targets = [simplex.finalized.digest] if simplex.finalized.view > self._chain.tip.context.view else []
+        for view in sorted(simplex.notarizations, reverse=True):
+            targets.append(simplex.notarizations[view].statement.block_digest)
+        missing_digests = dict.fromkeys(filter(None, map(self._chain.find_missing_digest, targets)))
+        return tuple(missing_digests)[:MAX_SYNC_DIGEST_COUNT]
+
+
+class Backfill:
+    """Blocks that a snapshot skipped or the disk damaged, checked against their child's hash."""
+
+    def __init__(
+        self,
+        index: int,
+        committee: Committee,
+        chain: Chain,
+        store: Store,
+        peers: Peers,
+        transport: PeerTransport,
+    ) -> None:
+        self._committee = committee
+        self._chain = chain
+        self._store = store
+        self._peers = peers
+        self._transport = transport
+        self._rotation = _PeerRotation(index, committee.size)
+        self._deadline_ms = 0.0
+        self._asked_peers: set[int] = set()
+        self._was_useful = False
+
+    def step(self, timer: Timer) -> None:
+        gap = self._store.get_gap()
+        if gap and timer.has_passed(self._deadline_ms) and (candidates := self._peers.list_connected()):
+            peer = self._rotation.select(candidates, keep_current=self._was_useful)
+            self._asked_peers.add(peer)
+            self._deadline_ms, self._was_useful = timer.now_ms + HISTORY_TIMEOUT_MS, False
+            self._transport.send(peer, HistoryRequest(gap[0], gap[-1]))
+
+    def receive(self, peer: int, response: HistoryResponse) -> None:
+        gap = self._store.get_gap()
+        if peer not in self._asked_peers or not gap:
+            return
+        self._asked_peers.remove(peer)
+        blocks = [item for item in response.finalized_blocks if item.block.header.context.height in gap]
+        if not blocks or blocks[-1].block.header.digest != self._get_expected_digest(gap[-1]):
+            return
+        verify_blocks(blocks, self._committee)
+        if not all(finalized.matches_header() for finalized in blocks):
+            raise VerificationError(f"a document up to height {gap[-1]} is invalid")
+        # Without this, a peer could strip every certificate, and no short proof of these heights would remain.
+        if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
+            self._store.fill_gap(blocks)
+            self._deadline_ms, self._was_useful = 0.0, True
+
+    def _get_expected_digest(self, height: int) -> Digest | None:
+        if height == self._chain.height:
+            return self._chain.tip.header.digest
+        child = self._store.read_header(height + 1)
+        return child.context.parent_digest if child else None

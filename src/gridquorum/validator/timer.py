@@ -1,0 +1,23 @@
+"""One step's view of time."""
+
+from gridquorum.network.clock import Clock
+
+
+class Timer:
+    """Answers whether deadlines have passed, and remembers the earliest that has not."""
+
+    def __init__(self, clock: Clock) -> None:
+        self.now_ms = clock.get_monotonic_ms()
+        self.time_ms = clock.get_time_ms()
+        self.wake_ms = float("inf")
+
+    def has_passed(self, deadline_ms: float) -> bool:
+        """The deadline is on the monotonic clock."""
+        if deadline_ms <= self.now_ms:
+            return True
+        self.wake_ms = min(self.wake_ms, deadline_ms)
+        return False
+
+    def has_time_passed(self, time_ms: int) -> bool:
+        """The time is on the wall clock, like a block's."""
+        return self.has_passed(self.now_ms + (time_ms - self.time_ms))
