@@ -1,0 +1,62 @@
+"""The physical effects of load steps, outages and phantom supply."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from gridquorum.protocol.outcome import ScheduleRow
+from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.buildings import Buildings, Disturbance
+from gridquorum.site.forecast import FloatArray
+from gridquorum.site.planner import SitePlanner
+
+
+class ExtraLoad(Disturbance):
+    def __init__(self, sites: list[int], market: int, delta_w: float) -> None:
+        self._sites, self._market, self._delta_w = sites, market, delta_w
+
+    def apply(self, power_w: FloatArray, interval: int) -> None:
+        power_w[self._sites, self._market] += self._delta_w
+
+
+class PhantomSupplier(Disturbance):
+    """Delivers none of its scheduled supply, and keeps running its fixed loads."""
+
+    def __init__(self, sites: list[int], buildings: Buildings) -> None:
+        self._sites, self._buildings = sites, buildings
+
+    def apply(self, power_w: FloatArray, interval: int) -> None:
+        scheduled_w = self._buildings.get_scheduled_w(interval)[self._sites]
+        load_w = np.maximum(self._buildings.compute_fixed_load_w(interval)[self._sites], 0)
+        power_w[self._sites] += np.where(scheduled_w < 0, load_w - scheduled_w, 0)
+
+
+class FailedDevices(Disturbance):
+    """Removes the devices' share of a site's row, until the site bids a row that is planned without them.
+
+    A row does not show its devices, so the share is that of the site's nearest plan to the row.
+    """
+
+    def __init__(self, site: int, device_type: str, buildings: Buildings, interval: int) -> None:
+        self._site = site
+        interval = max(interval, buildings.scenario.start_interval)
+        self._end_interval: int | None = None
+        scenario = buildings.scenario
+        intervals = range(interval, interval + HORIZON)
+        row_w = np.array([buildings.get_scheduled_w(index)[site] for index in intervals]).T
+        plan_start = min(interval, (scenario.end_interval or intervals.stop) - HORIZON)
+        planner = SitePlanner(scenario.sites[site], scenario.forecast, plan_start)
+        planner.adopt_row(plan_start, np.roll(row_w, interval - plan_start, axis=1).astype(np.int64))
+        self._lost_w = np.zeros((HORIZON, len(row_w)))
+        for index in range(plan_start, plan_start + HORIZON):
+            for set_point in planner.get_set_points(index):
+                if set_point.device.type_name == device_type:
+                    self._lost_w[index % HORIZON] += 1000 * np.array(set_point.draw_kw)
+
+    def apply(self, power_w: FloatArray, interval: int) -> None:
+        if self._end_interval is None or interval < self._end_interval:
+            power_w[self._site] -= self._lost_w[interval % HORIZON]
+
+    def observe_schedule(self, rows: Sequence[ScheduleRow], first_interval: int) -> None:
+        if self._end_interval is None and rows[self._site].round > 0:
+            self._end_interval = first_interval

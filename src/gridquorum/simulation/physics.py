@@ -1,0 +1,119 @@
+"""A whole district's physical side: buildings, feeders, the grid connection and every meter.
+
+It is deterministic in the scenario's seed and the calls that it gets, and has no clock or I/O.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from gridquorum.protocol.outcome import ScheduleRow
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS
+from gridquorum.simulation.buildings import Buildings, Disturbance
+from gridquorum.simulation.disturbances import ExtraLoad, FailedDevices, PhantomSupplier
+from gridquorum.simulation.events import DeviceOutage, Event, LoadStep, SiteAttack
+from gridquorum.simulation.founding import District
+from gridquorum.simulation.meter_adversaries import ForgedMeter, MeterAdversary, ReversedMeter, ScaledMeter
+from gridquorum.simulation.meters import READING_PERIOD_MS, DueReading, MeterFleet, SimulatedMeter
+from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.forecast import FloatArray
+
+
+class PhysicalDistrict:
+    """Call `advance` with the present time before any call that changes the district.
+
+    Metering begins at the scenario's `start`. Submit each meter's readings in order.
+    """
+
+    def __init__(
+        self, scenario: Scenario, district: District, reading_period_ms: int = READING_PERIOD_MS
+    ) -> None:
+        genesis, keys = district.genesis, district.keys
+        self.buildings = Buildings(scenario)
+        meter_keys = [site.meter for site in keys.sites] + [feeder.check_meter for feeder in keys.feeders]
+        self.meters = [SimulatedMeter(key, genesis.fingerprint) for key in meter_keys]
+        self._fleet = MeterFleet(scenario, self.meters, reading_period_ms)
+        self._scenario = scenario
+        self._site_keys = keys.sites
+        self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+        feeder_indexes = {card.feeder: index for index, card in enumerate(genesis.feeders)}
+        on_feeder = {i: feeder_indexes[card.feeder] for i, card in enumerate(genesis.sites) if card.feeder}
+        self._feeder_sites = np.array(list(on_feeder), np.intp)
+        self._site_feeders = np.array(list(on_feeder.values()), np.intp)
+        self._grid_sites = [index for index, card in enumerate(genesis.sites) if card.is_grid_connection]
+        self._start_ms = scenario.start_interval * INTERVAL_MS
+        self._time_ms = self._start_ms - 1
+        # By the event's identity: a scenario may have equal events.
+        self._disturbances: dict[int, list[Disturbance]] = {}
+        self._adversaries: dict[int, dict[int, MeterAdversary]] = {}
+
+    def advance(self, time_ms: int) -> list[DueReading]:
+        """Run until `time_ms`, and return the readings that became due, in order of time."""
+        readings = []
+        if self._time_ms < self._start_ms <= time_ms:
+            self._time_ms = self._start_ms
+            readings += self._fleet.read_all(self._start_ms)
+        while self._start_ms <= self._time_ms < time_ms:
+            interval = self._time_ms // INTERVAL_MS
+            end_ms = min(time_ms, (interval + 1) * INTERVAL_MS)
+            readings += self._fleet.measure(self.compute_power_w(), self._time_ms, end_ms)
+            self._time_ms = end_ms
+        return readings
+
+    def adopt_schedule(self, rows: Sequence[ScheduleRow]) -> None:
+        """Put a published schedule in force in the intervals that have not begun; `rows` is by site."""
+        self.buildings.adopt_schedule(rows, self._time_ms // INTERVAL_MS + 1)
+
+    def start_event(self, event: Event) -> None:
+        """Begin the event's physical effect, if it has one."""
+        sites = [self._site_indexes[site_id] for site_id in event.sites]
+        self._disturbances[id(event)] = self._create_disturbances(event, sites)
+        self.buildings.disturbances += self._disturbances[id(event)]
+        self._adversaries[id(event)] = {}
+        for site in sites:
+            if isinstance(event, SiteAttack) and (adversary := self._create_adversary(event, site)):
+                self._adversaries[id(event)][site] = adversary
+        for site, adversary in self._adversaries[id(event)].items():
+            self.meters[site].adversaries.append(adversary)
+
+    def end_event(self, event: Event) -> None:
+        """End the effect of the same object that `start_event` got."""
+        for disturbance in self._disturbances.pop(id(event)):
+            self.buildings.disturbances.remove(disturbance)
+        for site, adversary in self._adversaries.pop(id(event)).items():
+            self.meters[site].adversaries.remove(adversary)
+
+    def get_check_meter(self, feeder: int) -> SimulatedMeter:
+        """Append to its `adversaries` to make a feeder's check meter lie."""
+        return self.meters[len(self._site_keys) + feeder]
+
+    def compute_power_w(self) -> FloatArray:
+        """Return the true power through every meter now, by meter and market."""
+        sites_w = self.buildings.compute_power_w(self._time_ms // INTERVAL_MS)
+        members_w = sites_w[self._feeder_sites]
+        losses_w = self._scenario.feeder_loss_fraction * np.abs(members_w)
+        feeders_w = np.zeros((len(self.meters) - len(sites_w), MARKET_COUNT))
+        np.add.at(feeders_w, self._site_feeders, members_w + losses_w)
+        for grid in self._grid_sites:
+            sites_w[grid, ELECTRICITY] -= sites_w[:, ELECTRICITY].sum() + losses_w[:, ELECTRICITY].sum()
+        return np.concatenate((sites_w, feeders_w))
+
+    def _create_disturbances(self, event: Event, sites: list[int]) -> list[Disturbance]:
+        if isinstance(event, LoadStep):
+            return [ExtraLoad(sites, MARKETS.index(event.market), 1000 * event.delta_kw)]
+        if isinstance(event, DeviceOutage):
+            interval = self._time_ms // INTERVAL_MS
+            return [FailedDevices(site, event.device_type, self.buildings, interval) for site in sites]
+        if isinstance(event, SiteAttack) and event.mode == "phantom_supply":
+            return [PhantomSupplier(sites, self.buildings)]
+        return []
+
+    def _create_adversary(self, event: SiteAttack, site: int) -> MeterAdversary | None:
+        match event.mode:
+            case "meter_scale":
+                return ScaledMeter(event.magnitude)
+            case "meter_rollback":
+                return ReversedMeter()
+            case "meter_forge":
+                return ForgedMeter(self._site_keys[site].bidding)
+        return None
