@@ -38,6 +38,7 @@ class SitePlanner:
             DeviceTimeline(create_model(device, start_interval)) for device in specification.devices
         ]
         self._first_interval = self._end_interval = start_interval  # The range that has set-points.
+        self._last_plan: LocalPlan | None = None
         self._last_priced_row: _PricedRow | None = None
 
     def create_problem(
@@ -48,8 +49,9 @@ class SitePlanner:
     ) -> LocalProblem:
         """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
 
-        `shifted_mask` marks the intervals whose target is shifted. `scheduled_w` is the site's row in the
-        schedule in force. Both begin at `first_interval`, and only a grid connection uses them.
+        `shifted_mask` has HORIZON entries, and marks the intervals whose electricity target is shifted and
+        which the schedule in force covers. `scheduled_w` is the site's row in that schedule. Both begin at
+        `first_interval`, and only a grid connection uses them.
         """
         devices = [
             DeviceInput(timeline.model, state, timeline.is_in_service)
@@ -58,9 +60,11 @@ class SitePlanner:
         rescheduling = None
         if shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
-        return LocalProblem(
-            self.specification, PlanContext(self.forecast, first_interval), devices, rescheduling
-        )
+        context = PlanContext(self.forecast, first_interval)
+        problem = LocalProblem(self.specification, context, devices, rescheduling)
+        if self._last_plan is not None:
+            problem.start_from(self._last_plan)
+        return problem
 
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
         """Put the set-points of `plan` in force from `first_interval` on."""
@@ -70,6 +74,7 @@ class SitePlanner:
             )
         self._cover_intervals(first_interval)
         self._set_controls(plan)
+        self._last_plan = plan
         if plan.prices is not None:
             self._last_priced_row = _PricedRow(first_interval, plan.power_w, plan.prices.copy())
         if (history_start := first_interval - HISTORY_INTERVAL_COUNT) > self._first_interval:

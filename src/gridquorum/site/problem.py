@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, MARKETS, PRICE_SCALE
 from gridquorum.site.devices.model import DeviceModel, PlanContext, State
 from gridquorum.site.forecast import FloatArray
+from gridquorum.site.solver.active_set import Iterate
 from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.solver.sequence import SequenceSolver
 from gridquorum.site.specification import Device, Grid, SiteSpecification
@@ -46,11 +47,11 @@ class LocalPlan:
     power_w: NDArray[np.int32]
     prices: IntegerArray | None
     problem: "LocalProblem"
-    values: FloatArray
+    optimum: Iterate | None
 
     def get_controls(self) -> list[FloatArray]:
         """Return each device's set-points in kW, with one row for each of its `control_names`."""
-        variables = self.values.reshape(-1, HORIZON)
+        variables = (np.empty(0) if self.optimum is None else self.optimum.values).reshape(-1, HORIZON)
         return [
             np.array([variables[control] if isinstance(control, int) else control for control in controls])
             for controls in self.problem.controls
@@ -101,6 +102,11 @@ class LocalProblem:
             self._program = context.builder.build_program()
             self._solver = SequenceSolver(self._program, self._exchanges, self._report_relaxation)
 
+    def start_from(self, plan: LocalPlan) -> None:
+        """Speed up the first step with an earlier problem's plan. It does not change any result."""
+        if self._solver is not None and plan.optimum is not None:
+            self._solver.start_from(plan.optimum, self.first_interval - plan.problem.first_interval)
+
     def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
         """Return the argmin over x of cost(x) / dt + prices . x + sum((x - reference_w)^2 / (2 step_w)).
 
@@ -128,7 +134,7 @@ class LocalProblem:
     ) -> LocalPlan:
         power_w = self._fixed_power_w.copy()
         if self._solver is None:
-            return LocalPlan(power_w, prices, self, np.empty(0))
+            return LocalPlan(power_w, prices, self, None)
         markets, exchanges = self._markets, self._exchanges
         cost, curvature = self._program.cost.copy(), self._program.curvature.copy()
         if not may_earn:
@@ -139,10 +145,10 @@ class LocalProblem:
         cost[exchanges] = reference_w[markets].ravel() * -inverse_step
         if prices is not None:
             cost[exchanges] += prices[markets].ravel() * (1 / PRICE_SCALE)
-        values = self._solver.solve_program(cost, curvature)
+        optimum = self._solver.solve_program(cost, curvature)
         # The values are within their bounds, and the bounds are whole watts.
-        power_w[markets] = np.rint(values[exchanges] * W_PER_KW).reshape(-1, HORIZON)
-        return LocalPlan(power_w, prices, self, values)
+        power_w[markets] = np.rint(optimum.values[exchanges] * W_PER_KW).reshape(-1, HORIZON)
+        return LocalPlan(power_w, prices, self, optimum)
 
     def _add_devices(
         self, context: PlanContext, devices: Sequence[DeviceInput]

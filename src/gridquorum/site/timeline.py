@@ -41,7 +41,7 @@ class DeviceTimeline:
     def set_controls(self, first_interval: int, controls_kw: FloatArray) -> None:
         """Replace the set-points from `first_interval` on. Those before it must be present."""
         kept_kw = self._controls_kw[:, : first_interval - self._first_interval]
-        self._controls_kw = np.concatenate((kept_kw, controls_kw), axis=1)
+        self._controls_kw = np.concatenate((kept_kw, self.model.simplify_controls(controls_kw)), axis=1)
         self._discard_projections(first_interval)
 
     def set_service(self, interval: int, is_in_service: bool) -> None:

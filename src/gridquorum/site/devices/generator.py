@@ -13,7 +13,7 @@ from gridquorum.site.devices.model import (
     create_first_interval_values,
 )
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Term
+from gridquorum.site.solver.program import Term, Values
 from gridquorum.site.specification import Chp, Generator
 
 
@@ -24,11 +24,18 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
         return [Coupling(0, MARKETS.index(self.device.market), -1.0)]
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
-        unit = self.device
-        cost = context.get_series(unit.cost_per_kwh)
-        output = context.builder.add_variable(unit.min_kw, unit.max_kw, cost, 2 * unit.quadratic_cost)
+        unit, builder = self.device, context.builder
+        lower_kw, upper_kw = self._compute_output_range(context, state)
+        output = builder.add_variable(
+            lower_kw, upper_kw, context.get_series(unit.cost_per_kwh), 2 * unit.quadratic_cost
+        )
         if unit.ramp_kw is not None:
-            self._add_ramp(context, output, unit.ramp_kw, state)
+            limit_kw = np.full(HORIZON, unit.ramp_kw, dtype=np.float64)
+            if state is None:
+                limit_kw[0] = np.inf
+            change = builder.add_variable(-limit_kw, limit_kw)
+            terms = [Term(output, 1.0), Term(output, -1.0, lag=1), Term(change, -1.0)]
+            builder.add_row(terms, create_first_interval_values(state or 0.0))
         return [output]
 
     def advance_state(
@@ -36,18 +43,17 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
     ) -> State:
         return controls_kw[0]
 
-    def _add_ramp(self, context: PlanContext, output: int, ramp_kw: float, last_output_kw: State) -> None:
+    def _compute_output_range(self, context: PlanContext, last_output_kw: State) -> tuple[Values, Values]:
+        """After an outage, the output returns to its range at the full ramp rate."""
         unit = self.device
-        limit_kw = np.full(HORIZON, ramp_kw)
-        if last_output_kw is None:
-            limit_kw[0], start_kw = np.inf, 0.0
-        else:
-            start_kw = min(max(last_output_kw, unit.min_kw - ramp_kw), unit.max_kw + ramp_kw)
-            if start_kw != last_output_kw:
-                context.warnings.append(
-                    f"{unit.type_name} cannot reach its output range from {last_output_kw:.3f} kW "
-                    f"within `ramp_kw` = {ramp_kw:g}; it starts at the nearest allowed output"
-                )
-        change = context.builder.add_variable(-limit_kw, limit_kw)
-        terms = [Term(output, 1.0), Term(output, -1.0, lag=1), Term(change, -1.0)]
-        context.builder.add_row(terms, create_first_interval_values(start_kw))
+        if unit.ramp_kw is None or last_output_kw is None:
+            return unit.min_kw, unit.max_kw
+        if max(unit.min_kw - last_output_kw, last_output_kw - unit.max_kw) > unit.ramp_kw:
+            context.warnings.append(
+                f"{unit.type_name} cannot reach its output range from {last_output_kw:.3f} kW "
+                f"in one interval with `ramp_kw` = {unit.ramp_kw:g}"
+            )
+        reach_kw = unit.ramp_kw * np.arange(1.0, HORIZON + 1)
+        return np.minimum(unit.min_kw, last_output_kw + reach_kw), np.maximum(
+            unit.max_kw, last_output_kw - reach_kw
+        )

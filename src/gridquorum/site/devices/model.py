@@ -62,6 +62,10 @@ class DeviceModel(Generic[DeviceT]):
         """Add the constraints and costs. Return each control's variable, or its values if it is fixed."""
         raise NotImplementedError
 
+    def simplify_controls(self, controls_kw: FloatArray) -> FloatArray:
+        """Return the simplest set-points that have the same draw and lead to the same state."""
+        return controls_kw
+
     def advance_state(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
     ) -> State:

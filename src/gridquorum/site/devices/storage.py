@@ -16,7 +16,7 @@ from gridquorum.site.devices.model import (
     create_first_interval_values,
     require_state,
 )
-from gridquorum.site.forecast import Forecast
+from gridquorum.site.forecast import FloatArray, Forecast
 from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.specification import Storage
 
@@ -63,6 +63,12 @@ class StorageModel(DeviceModel[Storage]):
             Relaxation("the storage's final level", _LAST_INTERVAL_MASK, ENERGY_SHORTFALL_PENALTY),
         )
         return [charge, discharge]
+
+    def simplify_controls(self, controls_kw: FloatArray) -> FloatArray:
+        """A lossless store gains nothing by charging and discharging in one interval."""
+        if self.device.efficiency < 1:
+            return controls_kw
+        return np.maximum(controls_kw - controls_kw[::-1], 0.0)
 
     def advance_state(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]

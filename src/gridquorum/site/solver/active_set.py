@@ -15,11 +15,11 @@ from gridquorum.site.solver.curvature import CurvatureRange
 from gridquorum.site.solver.program import Program, Solution
 
 TOLERANCE = 1e-5  # 0.01 W, for a row's residual and for the move that a gradient's error can cause.
+COST_TOLERANCE = 1e-4  # Per kWh. The cheapest device is chosen even if the outputs can barely move.
 MAX_ITERATION_COUNT = 12
 # An inconsistent active set yields huge multipliers, which release ever more variables.
 MAX_CHANGE_GROWTH = 1.5
-MIN_DIVERGENT_CHANGE_COUNT = 12
-MIN_DIVERGENT_ITERATION = 2
+MIN_DIVERGENT_CHANGE_COUNT = 8
 
 
 class Iterate(NamedTuple):
@@ -36,9 +36,10 @@ class Iterate(NamedTuple):
 
 def create_iterate(program: Program, system: BandedSystem, solution: Solution, sides: FloatArray) -> Iterate:
     """Move the variables that `sides` holds to their bounds."""
-    values = np.where(sides < 0, program.lower, np.where(sides > 0, program.upper, solution.values))
+    held_values = np.where(sides < 0, program.lower, program.upper)
+    sides = sides * (np.isfinite(held_values) & (program.lower < program.upper))
+    values = np.where(sides == 0, solution.values, held_values)
     values = np.minimum(np.maximum(values, program.lower), program.upper)
-    sides = sides * (program.lower < program.upper)
     return Iterate(values, solution.multipliers, sides, system.transpose @ solution.multipliers)
 
 
@@ -51,13 +52,13 @@ def solve_active_set(
     is_movable = lower < upper
     full_weights = is_movable / np.maximum(curvature, curvatures.primal_regularisation)
     # Converts a gradient's error to a bound on the error that it causes in the values.
-    sensitivity = 1 / np.maximum(curvature, curvatures.lowest)
+    sensitivity = 1 / np.maximum(curvature, min(curvatures.lowest, TOLERANCE / COST_TOLERANCE))
 
     values, multipliers, sides = start.values, start.multipliers, start.sides.copy()
     gradient = cost + curvature * values - start.marginal_values
     weights = full_weights * (sides == 0)
     change_count, fewest_changes = -1, len(values)
-    for iteration in range(MAX_ITERATION_COUNT):
+    for _ in range(MAX_ITERATION_COUNT):
         if change_count and not system.factor_system(weights, curvatures.dual_regularisation):
             return None
         multiplier_step = system.solve_system(right_side - matrix @ (values - weights * gradient))
@@ -73,8 +74,7 @@ def solve_active_set(
         changed = (np.maximum(np.abs(excess), sides * error) > TOLERANCE / 4).nonzero()[0]
         change_count = len(changed)
         if change_count:
-            limit = max(MAX_CHANGE_GROWTH * fewest_changes, MIN_DIVERGENT_CHANGE_COUNT)
-            if iteration >= MIN_DIVERGENT_ITERATION and change_count > limit:
+            if change_count > max(MAX_CHANGE_GROWTH * fewest_changes, MIN_DIVERGENT_CHANGE_COUNT):
                 return None
             fewest_changes = min(fewest_changes, change_count)
             sides[changed] = np.sign(excess[changed])

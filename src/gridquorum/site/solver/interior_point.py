@@ -12,7 +12,7 @@ from gridquorum.site.solver.banded import BandedSystem
 from gridquorum.site.solver.curvature import CurvatureRange
 from gridquorum.site.solver.program import Program, Solution
 
-MAX_ITERATION_COUNT = 30
+MAX_ITERATION_COUNT = 60
 BOUNDARY_FRACTION = 0.99
 MIN_FINAL_STEP_LENGTH = 0.8
 MAX_FINAL_CHANGE_COUNT = 1

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from gridquorum.protocol.units import HORIZON
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.solver.active_set import Iterate, create_iterate, solve_active_set
 from gridquorum.site.solver.banded import BandedSystem
@@ -18,7 +19,7 @@ from gridquorum.site.solver.program import Program, Solution
 from gridquorum.site.solver.reference import is_feasible, solve_with_piqp
 from gridquorum.site.solver.relaxation import relax_program
 
-MAX_ESTIMATE_COUNT = 3
+MAX_ESTIMATE_COUNT = 10
 
 
 class SequenceSolver:
@@ -31,8 +32,22 @@ class SequenceSolver:
         self._system = BandedSystem(program.matrix)
         self._last: Iterate | None = None
 
-    def solve_program(self, cost: FloatArray, curvature: FloatArray) -> FloatArray:
-        """Return the optimal values, within their bounds. An infeasible program is relaxed, once."""
+    def start_from(self, optimum: Iterate, interval_shift: int) -> None:
+        """Warm-start from the optimum of a like program that began `interval_shift` intervals earlier."""
+        program = self._program
+        if (len(optimum.values), len(optimum.multipliers)) != (len(program.cost), len(program.right_side)):
+            return
+        # The last interval has terminal conditions, so it stays last and the one before it is repeated.
+        sources = np.clip(np.arange(HORIZON) + interval_shift, 0, HORIZON - 2)
+        sources[-1] = HORIZON - 1
+        values, sides = (
+            array.reshape(-1, HORIZON)[:, sources].ravel() for array in (optimum.values, optimum.sides)
+        )
+        multipliers = optimum.multipliers.reshape(HORIZON, -1)[sources].ravel()
+        self._last = create_iterate(program, self._system, Solution(values, multipliers), sides)
+
+    def solve_program(self, cost: FloatArray, curvature: FloatArray) -> Iterate:
+        """Return the optimum, with values within their bounds. An infeasible program is relaxed, once."""
         base = self._program
         program = Program(
             base.lower, base.upper, cost, curvature, base.matrix, base.right_side, base.relaxations
@@ -49,7 +64,7 @@ class SequenceSolver:
             or self._solve_from_estimates(program, curvatures, start)
             or self._solve_from_piqp(program, curvatures)
         )
-        return self._last.values
+        return self._last
 
     def _solve_from_estimates(
         self, program: Program, curvatures: CurvatureRange, start: Iterate

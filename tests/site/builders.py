@@ -1,0 +1,41 @@
+"""Small sites and steps whose results can be computed by hand."""
+
+import numpy as np
+
+from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.planner import SitePlanner
+from gridquorum.site.specification import ConnectionLimits, SiteSpecification
+from tests.site.random_sites import START_INTERVAL, UTC
+
+WIDE_LIMITS = ConnectionLimits(1000, 1000)
+STEP_W_FOR_PRICE_TAKER = 10**10
+
+
+def create_planner(*devices, limits=WIDE_LIMITS, start=START_INTERVAL, timezone=UTC, **columns):
+    site = SiteSpecification("site", electricity=limits, heat=WIDE_LIMITS, devices=devices)
+    return SitePlanner(site, Forecast(start, columns, timezone), start)
+
+
+def create_vector(electricity=0, heat=0):
+    vector = np.empty(VECTOR_SHAPE, dtype=np.int64)
+    vector[0], vector[1] = electricity, heat
+    return vector
+
+
+def answer_prices(problem, electricity=0.0, heat=0.0, step_w=STEP_W_FOR_PRICE_TAKER):
+    """Solve with a reference of 0. The default step is so large that it only breaks ties, evenly."""
+    prices = create_vector(np.rint(electricity * PRICE_SCALE), np.rint(heat * PRICE_SCALE))
+    return problem.solve_step(create_vector(), create_vector(step_w, step_w), prices)
+
+
+def adopt_answer(planner, first_interval, electricity=0.0, heat=0.0):
+    plan = answer_prices(planner.create_problem(first_interval), electricity, heat)
+    planner.adopt_plan(first_interval, plan)
+    return plan
+
+
+def create_steps(*pairs):
+    """Return the values of (value, count) pairs, followed by zeros up to the horizon."""
+    values = np.concatenate([np.full(count, value) for value, count in pairs])
+    return np.pad(values, (0, 96 - len(values)))
