@@ -1,0 +1,71 @@
+import pytest
+
+from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MAX_SCALE, MIN_TIMEOUT_MS, Pacemaker
+
+MAX_FAULTY = 10
+
+
+@pytest.fixture
+def pacemaker():
+    return Pacemaker(MAX_FAULTY)
+
+
+def finalize_blocks(pacemaker, block_count, delay_ms, work_ms=0.0):
+    for _ in range(block_count):
+        pacemaker.expect_block(1000.0)
+        pacemaker.record_block(1000.0 + delay_ms, work_ms)
+
+
+def fail_terms(pacemaker, term_count):
+    for _ in range(term_count):
+        pacemaker.start_term()
+
+
+def test_deadline_runs_from_the_first_time_that_a_block_was_due(pacemaker):
+    assert pacemaker.get_deadline_ms() is None
+    pacemaker.expect_block(100.0)
+    pacemaker.expect_block(200.0)
+    assert pacemaker.get_deadline_ms() == 100.0 + MIN_TIMEOUT_MS
+    pacemaker.record_block(105.0, work_ms=0.0)
+    assert pacemaker.get_deadline_ms() is None
+
+
+def test_timeout_doubles_only_after_more_than_f_failed_leaders(pacemaker):
+    fail_terms(pacemaker, MAX_FAULTY)
+    assert pacemaker.timeout_ms == MIN_TIMEOUT_MS
+    fail_terms(pacemaker, 1)
+    assert pacemaker.timeout_ms == 2 * MIN_TIMEOUT_MS
+    fail_terms(pacemaker, 1000)
+    assert pacemaker.timeout_ms == MAX_SCALE * MIN_TIMEOUT_MS
+
+
+def test_healthy_term_resets_the_count_of_failed_leaders(pacemaker):
+    fail_terms(pacemaker, MAX_FAULTY)
+    finalize_blocks(pacemaker, HEALTHY_BLOCK_COUNT, delay_ms=1.0)
+    fail_terms(pacemaker, MAX_FAULTY)
+    assert pacemaker.timeout_ms == MIN_TIMEOUT_MS
+
+
+def test_quick_blocks_halve_the_timeout_again(pacemaker):
+    fail_terms(pacemaker, 2 * (MAX_FAULTY + 1))
+    finalize_blocks(pacemaker, HEALTHY_BLOCK_COUNT, delay_ms=1.0)
+    assert pacemaker.timeout_ms == 2 * MIN_TIMEOUT_MS
+
+
+def test_leader_just_under_the_timeout_fails_within_three_blocks(pacemaker):
+    finalize_blocks(pacemaker, 3, delay_ms=MIN_TIMEOUT_MS - 1)
+    assert pacemaker.get_deadline_ms() == 0.0
+    pacemaker.start_term()
+    assert pacemaker.get_deadline_ms() is None
+
+
+def test_one_very_late_block_does_not_fail_the_leader(pacemaker):
+    finalize_blocks(pacemaker, 1, delay_ms=3_600_000.0)
+    assert pacemaker.get_deadline_ms() is None
+
+
+def test_slow_network_and_slow_machine_are_not_held_against_the_leader(pacemaker):
+    pacemaker.round_trip_ms = 200.0
+    finalize_blocks(pacemaker, 100, delay_ms=700.0, work_ms=100.0)
+    assert pacemaker.get_deadline_ms() is None
+    assert pacemaker.timeout_ms > 700.0
