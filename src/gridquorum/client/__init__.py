@@ -1,1 +1,23 @@
 """The light client: submits entries, follows the ledger and verifies what it reads."""
+
+from gridquorum.client.client import Client
+from gridquorum.client.observer import Observer
+from gridquorum.client.outbox import QueueFullError, SubmitResult
+from gridquorum.client.reader import Reader, ReadError, Schedule, Verified
+from gridquorum.client.site_client import SiteClient, VerifiedRequest, VerifiedRow
+from gridquorum.client.verifier import Verifier
+
+__all__ = [
+    "Client",
+    "Observer",
+    "QueueFullError",
+    "ReadError",
+    "Reader",
+    "Schedule",
+    "SiteClient",
+    "SubmitResult",
+    "Verified",
+    "VerifiedRequest",
+    "VerifiedRow",
+    "Verifier",
+]

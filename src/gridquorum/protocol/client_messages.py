@@ -1,13 +1,15 @@
 """Messages between a client and a validator."""
 
+from collections.abc import Iterable
 from enum import IntEnum
 from typing import Annotated, Final
 
 from msgspec import Meta
 
 from gridquorum.protocol.blocks import Batches
-from gridquorum.protocol.encoding import Counter, Digest, Index, Record
+from gridquorum.protocol.encoding import Counter, Digest, Index, PublicKey, Record
 from gridquorum.protocol.entries import EntryBytes
+from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.merkle import Inclusion, Path
 from gridquorum.protocol.proofs import Proof
 
@@ -85,3 +87,12 @@ class ReadFailure(Record, frozen=True, tag=4):
 
 
 ServerMessage = Update | Refusal | ReadResult | ReadFailure
+
+
+def get_own_keys(reader_key: PublicKey, sites: Iterable[SiteCard]) -> set[PublicKey]:
+    """Return the signers whose entries `Query.OWN_ENTRIES` covers. A meter cannot read its site's bids."""
+    keys = {reader_key}
+    for card in sites:
+        if reader_key in (card.owner_key, card.bidding_key):
+            keys |= {card.bidding_key, card.meter.key}
+    return keys

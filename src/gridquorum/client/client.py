@@ -1,0 +1,93 @@
+"""The submit-only client, which is also the base of the subscribing ones."""
+
+import asyncio
+import logging
+from typing import ClassVar, Final
+
+from gridquorum.client.links import Links, create_validator_order
+from gridquorum.client.outbox import Outbox, SubmitResult
+from gridquorum.client.verifier import Verifier
+from gridquorum.network import Connection
+from gridquorum.protocol.client_messages import Refusal, ServerMessage, Update
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.keys import SigningKey
+
+MAINTENANCE_INTERVAL_S: Final = 0.5
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class Client:
+    """Has one connection, and f + 1 while that one fails. Create it inside a running event loop.
+
+    `key` authenticates the connections. Entries may be signed by any member.
+    """
+
+    has_standbys: ClassVar[bool] = False
+
+    def __init__(self, verifier: Verifier, key: SigningKey, first_validator: int | None = None) -> None:
+        self.verifier = verifier
+        committee = verifier.committee
+        order = create_validator_order(committee.size, key.public_key, first_validator)
+        self.links = Links(verifier.genesis, key, order, committee.max_faulty + 1, self)
+        self.outbox = Outbox(self.links.get_connections, self._handle_receipt_timeout)
+        self._is_closed = False
+        self._loop = asyncio.get_running_loop()
+        self._timer = self._loop.call_later(MAINTENANCE_INTERVAL_S, self._maintain_links)
+        self.links.set_width(self.links.candidate_count if self.has_standbys else 1)
+
+    def submit(self, entry: Entry) -> asyncio.Future[SubmitResult]:
+        """Send `entry` after the earlier ones of its signer, until it has a verified receipt.
+
+        Cancelling the future does not withdraw the entry. Raises QueueFullError.
+        """
+        if self._is_closed:
+            raise ConnectionError("the client is closed")
+        return self.outbox.submit(entry)
+
+    def close(self) -> None:
+        """Disconnect, and cancel the futures of entries without a receipt."""
+        self._is_closed = True
+        self._timer.cancel()
+        self.outbox.close()
+        self.links.set_width(0)
+
+    def handle_connect(self, validator: int) -> None:
+        self.outbox.resend_entries()
+
+    def handle_disconnect(self, validator: int) -> None:
+        self.outbox.resend_entries()
+
+    def handle_relay_change(self, previous_relay: int | None) -> None:
+        pass
+
+    def handle_message(self, validator: int, message: ServerMessage) -> None:
+        if isinstance(message, Update):
+            self.handle_update(validator, message)
+        elif isinstance(message, Refusal):
+            # A refusal proves nothing, so the entry is retried like any other without a receipt.
+            _logger.debug("validator %d refused an entry: %r", validator, message.cause)
+        else:
+            raise DecodeError(f"unrequested {type(message).__name__}")
+
+    def handle_update(self, validator: int, update: Update) -> None:
+        if update.receipts and self.outbox.queued_count:
+            header = self.verifier.verify_header(update.proof)
+            for receipt in update.receipts:
+                self.outbox.handle_receipt(receipt, header)
+
+    def _handle_receipt_timeout(self, connections: list[Connection]) -> None:
+        # A site judges its relay by its bids: a stalled ledger times out every site's entries at once.
+        if not self.has_standbys:
+            is_relay_late = any(item in connections for item in self.links.get_connections()[:1])
+            self.links.set_width(self.links.candidate_count)
+            if is_relay_late:
+                self.links.demote_relay()
+
+    def _maintain_links(self) -> None:
+        self._timer = self._loop.call_later(MAINTENANCE_INTERVAL_S, self._maintain_links)
+        self.links.replace_unreachable()
+        if not self.has_standbys:
+            is_failing = self.links.relay is None or self.outbox.is_retrying
+            self.links.set_width(self.links.candidate_count if is_failing else 1)

@@ -1,0 +1,164 @@
+"""A client's connections, and its order of preference among the validators."""
+
+import logging
+import random
+from collections import Counter
+from typing import Final, Protocol
+
+from gridquorum.network import Connection, Dialer, Limits, SystemClock
+from gridquorum.protocol.client_messages import ServerMessage
+from gridquorum.protocol.encoding import PublicKey, decode_union
+from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+
+# The largest update has a proof of several thousand headers, or a receipt for each meter of a simulation.
+UPDATE_LIMITS: Final = Limits(
+    max_frame_size=16 << 20, bytes_per_second=16 << 20, frames_per_second=4096, max_send_buffer_size=4 << 20
+)
+UNREACHABLE_TIMEOUT_MS: Final = 10_000
+
+_logger: Final = logging.getLogger(__name__)
+
+
+def create_validator_order(validator_count: int, key: PublicKey, first_validator: int | None) -> list[int]:
+    """Each key has its own order, so the clients of a failed validator scatter."""
+    order = random.Random(key).sample(range(validator_count), validator_count)
+    if first_validator is not None:
+        order.remove(first_validator)
+        order.insert(0, first_validator)
+    return order
+
+
+class LinkHandler(Protocol):
+    def handle_connect(self, validator: int) -> None: ...
+
+    def handle_message(self, validator: int, message: ServerMessage) -> None:
+        """Raises VerificationError on invented data."""
+
+    def handle_relay_change(self, previous_relay: int | None) -> None: ...
+
+    def handle_disconnect(self, validator: int) -> None: ...
+
+
+class Links:
+    """Dials the first `width` validators of `order`. The first connected one is the relay.
+
+    The first `candidate_count` (f + 1) validators include an honest one. A relay that fails moves behind the
+    other candidates, so it is not the relay again until all of them have failed too.
+    """
+
+    def __init__(
+        self, genesis: Genesis, key: SigningKey, order: list[int], candidate_count: int, handler: LinkHandler
+    ) -> None:
+        self.order = list(order)
+        self.candidate_count = candidate_count
+        self.width = 0
+        self.relay: int | None = None
+        self.connections: dict[int, Connection] = {}
+        # Per validator, the messages that were malformed or failed verification.
+        self.invalid_counts: Counter[int] = Counter()
+        self._genesis, self._key, self._handler = genesis, key, handler
+        self._initial_order = order
+        self._dialers: dict[int, Dialer] = {}
+        self._unreachable_since_ms: dict[int, float] = {}
+        self._clock = SystemClock()
+
+    def get_connections(self) -> list[Connection]:
+        """Return the open connections, the relay's first."""
+        return [self.connections[validator] for validator in self.order if validator in self.connections]
+
+    def set_width(self, width: int) -> None:
+        """Narrowing keeps the relay."""
+        if width < self.width and self.relay is not None:
+            self.order.remove(self.relay)
+            self.order.insert(0, self.relay)
+        self.width = width
+        self._reconcile()
+
+    def demote_relay(self) -> None:
+        if self.relay is not None:
+            self._move(self.relay, self.candidate_count - 1)
+
+    def restore_order(self) -> None:
+        candidates = self.order[: self.candidate_count]
+        self.order[: self.candidate_count] = sorted(candidates, key=self._initial_order.index)
+
+    def replace_unreachable(self) -> None:
+        """Swap out standbys that stay unreachable while others are reachable."""
+        now_ms = self._clock.get_monotonic_ms()
+        for validator, since_ms in list(self._unreachable_since_ms.items()):
+            if not self.connections or validator == self.order[0]:
+                self._unreachable_since_ms[validator] = now_ms
+            elif now_ms - since_ms > UNREACHABLE_TIMEOUT_MS:
+                self._move(validator, len(self.order))
+
+    def add_connection(self, validator: int, connection: Connection) -> None:
+        if validator not in self._dialers:
+            connection.close()
+            return
+        self.connections[validator] = connection
+        self._unreachable_since_ms.pop(validator, None)
+        self._select_relay()
+        self._handler.handle_connect(validator)
+
+    def remove_connection(self, validator: int, connection: Connection) -> None:
+        if self.connections.get(validator) is not connection:
+            return
+        del self.connections[validator]
+        self._unreachable_since_ms[validator] = self._clock.get_monotonic_ms()
+        if validator == self.relay:
+            self.demote_relay()
+        self._handler.handle_disconnect(validator)
+
+    def receive_frame(self, validator: int, frame: bytes) -> None:
+        try:
+            self._handler.handle_message(validator, decode_union(frame, ServerMessage))
+        except (DecodeError, VerificationError) as error:
+            self.invalid_counts[validator] += 1
+            if self.invalid_counts[validator] == 1:
+                _logger.info("validator %d sent invalid data: %s", validator, error)
+            self._move(validator, len(self.order))
+
+    def _move(self, validator: int, index: int) -> None:
+        self.order.remove(validator)
+        self.order.insert(index, validator)
+        self._reconcile()
+
+    def _reconcile(self) -> None:
+        dialed = self.order[: self.width]
+        removed = [validator for validator in self._dialers if validator not in dialed]
+        for validator in removed:
+            self._dialers.pop(validator).close()
+            self._unreachable_since_ms.pop(validator, None)
+            if (connection := self.connections.pop(validator, None)) is not None:
+                connection.close()
+        for validator in dialed:
+            if validator not in self._dialers:
+                card, district = self._genesis.validators[validator], self._genesis.fingerprint
+                handler = _ValidatorHandler(self, validator)
+                self._dialers[validator] = Dialer(card, self._key, district, UPDATE_LIMITS, handler)
+                self._unreachable_since_ms[validator] = self._clock.get_monotonic_ms()
+        self._select_relay()
+        for validator in removed:
+            self._handler.handle_disconnect(validator)
+
+    def _select_relay(self) -> None:
+        previous_relay = self.relay
+        self.relay = next((validator for validator in self.order if validator in self.connections), None)
+        if self.relay != previous_relay:
+            self._handler.handle_relay_change(previous_relay)
+
+
+class _ValidatorHandler:
+    def __init__(self, links: Links, validator: int) -> None:
+        self._links, self._validator = links, validator
+
+    def handle_connect(self, connection: Connection) -> None:
+        self._links.add_connection(self._validator, connection)
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        self._links.receive_frame(self._validator, frame)
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        self._links.remove_connection(self._validator, connection)

@@ -1,0 +1,220 @@
+"""Verified reads."""
+
+import asyncio
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Final, Generic, NamedTuple, TypeVar
+
+from gridquorum.client.links import create_validator_order
+from gridquorum.client.verifier import Verifier
+from gridquorum.network import Connection, HandshakeError, Limits, connect
+from gridquorum.protocol.blocks import Block, Header
+from gridquorum.protocol.client_messages import (
+    Query,
+    Read,
+    ReadFailure,
+    ReadResult,
+    ServerMessage,
+    get_own_keys,
+)
+from gridquorum.protocol.encoding import decode, decode_union, decode_vector64, encode
+from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.units import Int64Array
+
+READ_LIMITS: Final = Limits(
+    max_frame_size=64 << 20,
+    bytes_per_second=256 << 20,
+    frames_per_second=16_384,
+    max_send_buffer_size=1 << 20,
+)
+READ_TIMEOUT_S: Final = 5.0
+
+T = TypeVar("T")
+
+
+class ReadError(Exception):
+    """No validator that was asked gave a valid answer. The message has each one's cause."""
+
+
+@dataclass(frozen=True)
+class Verified(Generic[T]):
+    value: T
+    height: int
+    proof: Proof
+    validator: int
+
+
+class Schedule(NamedTuple):
+    summary: ScheduleSummary
+    rows: tuple[ScheduleRow, ...]
+
+
+class Reader:
+    """Each read is at `height` or the latest, from `validator` or the first with a valid answer.
+
+    The latest height never decreases: overall with failover, and per validator when one is chosen.
+    """
+
+    def __init__(self, verifier: Verifier, key: SigningKey, timeout_s: float = READ_TIMEOUT_S) -> None:
+        # Per validator, the answers that were malformed or failed verification.
+        self.invalid_counts: Counter[int] = Counter()
+        self._verifier, self._key, self._timeout_s = verifier, key, timeout_s
+        self._order = create_validator_order(verifier.committee.size, key.public_key, None)
+        self._sessions: defaultdict[int, _Session] = defaultdict(_Session)
+        self._heights = [0] * verifier.committee.size
+
+    async def read_header(self, height: int | None = None, validator: int | None = None) -> Verified[Header]:
+        return await self._read(Query.HEADER, height, validator, lambda header, _: header)
+
+    async def read_prices(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[Int64Array]:
+        """Read the prices of the open solve, or else of the schedule in force."""
+        return await self._read(
+            Query.HEADER, height, validator, lambda header, _: decode_vector64(header.outcome.prices)
+        )
+
+    async def read_schedule(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[Schedule | None]:
+        """Read the schedule in force; None before the first."""
+        return await self._read(Query.SCHEDULE, height, validator, _verify_schedule)
+
+    async def read_block(self, height: int | None = None, validator: int | None = None) -> Verified[Block]:
+        """Only validators and auditors may read blocks."""
+        return await self._read(Query.BLOCK, height, validator, _verify_block)
+
+    async def read_own_entries(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[dict[int, Entry]]:
+        """Read entries by their index in the block. A validator can omit some, but cannot invent any."""
+        return await self._read(Query.OWN_ENTRIES, height, validator, self._verify_own_entries)
+
+    def close(self) -> None:
+        for session in self._sessions.values():
+            session.close()
+
+    async def _read(
+        self, query: Query, height: int | None, chosen: int | None, verify: Callable[[Header, ReadResult], T]
+    ) -> Verified[T]:
+        if chosen is not None and chosen not in self._order:
+            raise ValueError(f"`validator` = {chosen}, expected 0 to {len(self._order) - 1}")
+        min_height = max(self._heights) if chosen is None else self._heights[chosen]
+        causes = []
+        for validator in list(self._order) if chosen is None else [chosen]:
+            try:
+                result = await self._request(validator, query, height)
+                header = self._verifier.verify_proof(result.proof)
+                result_height = header.context.height
+                if height is None and result_height < min_height:
+                    raise ReadError(
+                        f"its height {result_height} is below {min_height}, which was read before"
+                    )
+                if height is not None and result_height != height:
+                    raise VerificationError(f"it answered for height {result_height}, expected {height}")
+                value = verify(header, result)
+            except (DecodeError, VerificationError, ReadError, HandshakeError, OSError) as error:
+                if isinstance(error, DecodeError | VerificationError):
+                    self.invalid_counts[validator] += 1
+                causes.append(f"validator {validator}: {str(error) or 'timed out'}")
+                self._order.remove(validator)
+                self._order.append(validator)
+            else:
+                self._heights[validator] = max(self._heights[validator], result_height)
+                return Verified(value, result_height, result.proof, validator)
+        raise ReadError("; ".join(causes))
+
+    async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult:
+        genesis, session = self._verifier.genesis, self._sessions[validator]
+        async with asyncio.timeout(self._timeout_s):
+            async with session.connect_lock:
+                if session.connection is None:
+                    card = genesis.validators[validator]
+                    await connect(card, self._key, genesis.fingerprint, READ_LIMITS, session)
+            return await session.request(query, height)
+
+    def _verify_own_entries(self, header: Header, result: ReadResult) -> dict[int, Entry]:
+        own_keys = get_own_keys(self._key.public_key, self._verifier.genesis.sites)
+        entries = {inclusion.path.index: parse_entry(inclusion.leaf) for inclusion in result.entries}
+        if not all(inclusion.proves(header.entries_root) for inclusion in result.entries):
+            raise VerificationError("an entry is not under the header's `entries_root`")
+        if not all(entry.public_key in own_keys for entry in entries.values()):
+            raise VerificationError("an entry is not the reader's")
+        return entries
+
+
+def _verify_schedule(header: Header, result: ReadResult) -> Schedule | None:
+    if (reference := header.outcome.schedule) is None:
+        return None
+    leaves = result.schedule_leaves
+    if Document(leaves).root != reference.root:
+        raise VerificationError("the schedule does not match the header's root")
+    rows = tuple(decode(leaf, ScheduleRow) for leaf in leaves[1:])
+    return Schedule(decode(leaves[0], ScheduleSummary), rows)
+
+
+def _verify_block(header: Header, result: ReadResult) -> Block:
+    block = Block(header, result.batches)
+    if not block.matches_header():
+        raise VerificationError("the batches do not match the header")
+    return block
+
+
+class _Session:
+    """Matches one validator's answers to requests."""
+
+    def __init__(self) -> None:
+        self.connection: Connection | None = None
+        self.connect_lock = asyncio.Lock()
+        self._request_count = 0
+        self._answers: dict[int, asyncio.Future[ReadResult]] = {}
+
+    async def request(self, query: Query, height: int | None) -> ReadResult:
+        if self.connection is None:
+            raise ConnectionError("the connection closed")
+        request_id = self._request_count = self._request_count + 1
+        answer: asyncio.Future[ReadResult] = asyncio.get_running_loop().create_future()
+        self._answers[request_id] = answer
+        self.connection.send(encode(Read(request_id, query, height)))
+        try:
+            return await answer
+        finally:
+            del self._answers[request_id]
+
+    def close(self) -> None:
+        if self.connection is not None:
+            self.connection.close()
+
+    def handle_connect(self, connection: Connection) -> None:
+        self.connection = connection
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        try:
+            message = decode_union(frame, ServerMessage)
+        except DecodeError as error:
+            self._fail_requests(error)
+            raise
+        if not isinstance(message, ReadResult | ReadFailure):
+            return
+        if (answer := self._answers.get(message.request_id)) is None or answer.done():
+            return
+        if isinstance(message, ReadResult):
+            answer.set_result(message)
+        else:
+            answer.set_exception(ReadError(f"{message.cause!r} (its height is {message.latest_height})"))
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        if connection is self.connection:
+            self.connection = None
+            self._fail_requests(ConnectionError("the connection closed"))
+
+    def _fail_requests(self, error: Exception) -> None:
+        for answer in self._answers.values():
+            if not answer.done():
+                answer.set_exception(error)

@@ -1,0 +1,128 @@
+"""Decides when a site changes relay. It has no I/O.
+
+Every verdict needs a round that the ledger shows as missed, so a standby cannot frame a working relay.
+
+- Withheld: the relay never delivered the request of the missed round.
+- Lost: a bid is still not on the ledger two rounds after the first request that followed it.
+- Late: the site keeps missing rounds although it answers quickly.
+
+Changing relay costs no duplicate. Only if the first two recur does one bid go to all f + 1 validators.
+"""
+
+from collections import deque
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import Final
+
+# Solve and round.
+RoundId = tuple[int, int]
+
+LOSS_ROUND_COUNT: Final = 2
+MIN_LOSS_TIMEOUT_MS: Final = 120.0
+MAX_UNHEARD_BID_COUNT: Final = 64
+# A missed round adds 1 and a timely one takes off the credit, so one miss in five is tolerated.
+MAX_LATENESS: Final = 4.0
+TIMELY_ROUND_CREDIT: Final = 0.25
+# After this many consecutive timely rounds, a failure counts as the first again.
+RECOVERY_ROUND_COUNT: Final = 8
+# While even broadcasts go unheard, the relays are not at fault and broadcasts back off.
+MIN_BROADCAST_BACKOFF_MS: Final = 250.0
+MAX_BROADCAST_BACKOFF_MS: Final = 4000.0
+
+
+class Verdict(Enum):
+    KEEP = auto()
+    CHANGE_RELAY = auto()
+    CHANGE_RELAY_AND_BROADCAST = auto()
+
+
+@dataclass(slots=True)
+class _UnheardBid:
+    round: int
+    sent_ms: float
+    # The first request after the bid was sent. Counting from it leaves out the site's own backlog.
+    next_request_round: int | None = None
+
+
+class RelayMonitor:
+    def __init__(self) -> None:
+        self._round_id: RoundId = (-1, 0)
+        self._request_ms = 0.0
+        self._answer_duration_ms: float | None = None
+        self._round_duration_ms = 0.0
+        self._last_heard_round = 0
+        # None gives a new relay one round to start delivering.
+        self._delivered_round_id: RoundId | None = None
+        self._unheard_bids: deque[_UnheardBid] = deque()
+        self._lateness = 0.0
+        self._timely_round_count = RECOVERY_ROUND_COUNT
+        self._has_failed_recently = False
+        self._next_broadcast_ms = 0.0
+        self._broadcast_backoff_ms = MIN_BROADCAST_BACKOFF_MS
+
+    def record_relay_change(self) -> None:
+        self._delivered_round_id = None
+        self._unheard_bids.clear()
+        self._lateness = 0.0
+
+    def record_delivery(self, round_id: RoundId) -> None:
+        """The relay itself has delivered the request of this round."""
+        self._delivered_round_id = max(round_id, self._delivered_round_id or round_id)
+
+    def record_bid(self, round_id: RoundId, now_ms: float) -> None:
+        if round_id == self._round_id and self._answer_duration_ms is None:
+            self._answer_duration_ms = now_ms - self._request_ms
+        if round_id[0] == self._round_id[0] and len(self._unheard_bids) < MAX_UNHEARD_BID_COUNT:
+            self._unheard_bids.append(_UnheardBid(round_id[1], now_ms))
+
+    def judge_request(self, round_id: RoundId, last_heard_round: int, arrival_ms: float) -> Verdict:
+        """Call with the newest verified request, after reading everything that has arrived."""
+        solve, round_number = round_id
+        was_answer_quick = self._advance_round(round_id, arrival_ms)
+        is_lost = self._has_lost_bid(round_number, last_heard_round, arrival_ms)
+        self._delivered_round_id = self._delivered_round_id or round_id
+        if last_heard_round >= round_number - 1:
+            self._lateness = max(0.0, self._lateness - TIMELY_ROUND_CREDIT)
+            self._timely_round_count += 1
+            self._has_failed_recently &= self._timely_round_count < RECOVERY_ROUND_COUNT
+            return Verdict.KEEP
+        self._timely_round_count = 0
+        if is_lost or self._delivered_round_id < (solve, round_number - 1):
+            return self._judge_failure(arrival_ms)
+        self._lateness += was_answer_quick
+        return Verdict.CHANGE_RELAY if self._lateness >= MAX_LATENESS else Verdict.KEEP
+
+    def _advance_round(self, round_id: RoundId, arrival_ms: float) -> bool:
+        """Return whether the site answered the previous request within half a typical round."""
+        if round_id[0] == self._round_id[0]:
+            duration_ms = (arrival_ms - self._request_ms) / (round_id[1] - self._round_id[1])
+            self._round_duration_ms = (3 * (self._round_duration_ms or duration_ms) + duration_ms) / 4
+        else:
+            self._unheard_bids.clear()
+            self._last_heard_round = 0
+        answer_duration_ms, self._answer_duration_ms = self._answer_duration_ms, None
+        self._round_id, self._request_ms = round_id, arrival_ms
+        return answer_duration_ms is not None and answer_duration_ms < self._round_duration_ms / 2
+
+    def _has_lost_bid(self, round_number: int, last_heard_round: int, arrival_ms: float) -> bool:
+        if last_heard_round > self._last_heard_round:
+            self._last_heard_round = last_heard_round
+            self._next_broadcast_ms, self._broadcast_backoff_ms = 0.0, MIN_BROADCAST_BACKOFF_MS
+        bids = self._unheard_bids
+        while bids and bids[0].round <= last_heard_round:
+            bids.popleft()
+        for bid in bids:
+            if bid.next_request_round is None and bid.sent_ms <= arrival_ms:
+                bid.next_request_round = round_number
+        if not bids or (first_round := bids[0].next_request_round) is None:
+            return False
+        is_old = arrival_ms - bids[0].sent_ms >= MIN_LOSS_TIMEOUT_MS
+        return is_old and round_number >= first_round + LOSS_ROUND_COUNT
+
+    def _judge_failure(self, now_ms: float) -> Verdict:
+        is_repeated, self._has_failed_recently = self._has_failed_recently, True
+        if not is_repeated or now_ms < self._next_broadcast_ms:
+            return Verdict.CHANGE_RELAY
+        self._next_broadcast_ms = now_ms + self._broadcast_backoff_ms
+        self._broadcast_backoff_ms = min(2 * self._broadcast_backoff_ms, MAX_BROADCAST_BACKOFF_MS)
+        return Verdict.CHANGE_RELAY_AND_BROADCAST

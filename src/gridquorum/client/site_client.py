@@ -1,0 +1,170 @@
+"""A site's client: it follows the rounds through a relay and f standbys."""
+
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+from gridquorum.client.client import Client
+from gridquorum.client.outbox import SubmitResult, verify_receipt
+from gridquorum.client.relay_monitor import RelayMonitor, RoundId, Verdict
+from gridquorum.client.verifier import Verifier, verify_site_leaf
+from gridquorum.network import SystemClock
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.client_messages import Submit, Subscribe, Update
+from gridquorum.protocol.encoding import Digest, encode
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.merkle import Inclusion
+from gridquorum.protocol.outcome import Request, ScheduleRow
+from gridquorum.protocol.payloads import Bid
+
+MAX_TRACKED_BID_COUNT: Final = 64
+
+
+class VerifiedRequest(NamedTuple):
+    header: Header
+    request: Request
+
+
+class VerifiedRow(NamedTuple):
+    """`header.outcome.schedule` names the schedule."""
+
+    header: Header
+    row: ScheduleRow
+
+
+class SiteClient(Client):
+    """Calls `on_change` when `request` or `row` is new.
+
+    It does so once per iteration of the event loop, so a site with a backlog sees only the latest request.
+    """
+
+    has_standbys = True
+
+    def __init__(self, verifier: Verifier, key: SigningKey, site: int, on_change: Callable[[], None]) -> None:
+        super().__init__(verifier, key, site % verifier.committee.size)
+        self.site = site
+        self.height = 0
+        # Of the round that is open at `height`.
+        self.request: VerifiedRequest | None = None
+        self.row: VerifiedRow | None = None
+        # Set this to get the receipts of bids. A bid is not retried once a newer round is open.
+        self.on_bid_result: Callable[[Entry, SubmitResult], None] | None = None
+        self._on_change = on_change
+        self._monitor = RelayMonitor()
+        self._clock = SystemClock()
+        self._open_round_id: RoundId | None = None
+        self._schedule_height = 0
+        # Set while `request` awaits the monitor's verdict.
+        self._request_arrival_ms: float | None = None
+        self._bid_frame: bytes | None = None
+        self._tracked_bids: dict[Digest, Entry] = {}
+        self._is_broadcast_due = self._is_notification_due = False
+
+    def submit_bid(self, entry: Entry) -> None:
+        bid = entry.payload
+        if not isinstance(bid, Bid):
+            raise TypeError(f"`entry` holds a {type(bid).__name__}, expected a Bid")
+        frame = encode(Submit(entry.data))
+        if self._is_broadcast_due:
+            self._is_broadcast_due = False
+            for connection in self.links.get_connections():
+                connection.send(frame)
+        else:
+            self._send_to_relay(frame)
+        self._monitor.record_bid((bid.solve, bid.round), self._clock.get_monotonic_ms())
+        if (bid.solve, bid.round) == self._open_round_id:
+            self._bid_frame = frame
+        if self.on_bid_result is not None:
+            self._tracked_bids[entry.digest] = entry
+            if len(self._tracked_bids) > MAX_TRACKED_BID_COUNT:
+                del self._tracked_bids[next(iter(self._tracked_bids))]
+
+    def handle_connect(self, validator: int) -> None:
+        if validator != self.links.relay:
+            self._subscribe(validator)
+        super().handle_connect(validator)
+
+    def handle_disconnect(self, validator: int) -> None:
+        if not self.links.connections:
+            # No relay is to blame. Demoting each in turn would gather the sites on a few validators.
+            self.links.restore_order()
+        super().handle_disconnect(validator)
+
+    def handle_relay_change(self, previous_relay: int | None) -> None:
+        self._monitor.record_relay_change()
+        for validator in (previous_relay, self.links.relay):
+            if validator in self.links.connections:
+                self._subscribe(validator)
+        if self._bid_frame is not None:
+            self._send_to_relay(self._bid_frame)
+
+    def handle_update(self, validator: int, update: Update) -> None:
+        header = self.verifier.verify_header(update.proof)
+        if header.context.height > self.height:
+            self._advance_height(header)
+        if update.schedule_row is not None:
+            self._accept_row(header, update.schedule_row)
+        if update.request is not None:
+            self._accept_request(header, update.request, validator == self.links.relay)
+        for receipt in update.receipts:
+            self.outbox.handle_receipt(receipt, header)
+            if self.on_bid_result is not None and receipt.entry_digest in self._tracked_bids:
+                result = verify_receipt(receipt, header)
+                self.on_bid_result(self._tracked_bids.pop(receipt.entry_digest), result)
+
+    def _advance_height(self, header: Header) -> None:
+        self.height = header.context.height
+        solve = header.outcome.open_solve
+        round_id = None if solve is None else (solve.solve, solve.round)
+        if round_id != self._open_round_id:
+            self._open_round_id = round_id
+            self.request = self._request_arrival_ms = self._bid_frame = None
+
+    def _accept_request(self, header: Header, inclusion: Inclusion, is_from_relay: bool) -> None:
+        if (solve := header.outcome.open_solve) is None:
+            raise VerificationError(f"a request at height {header.context.height}, which has no open solve")
+        round_id = (solve.solve, solve.round)
+        is_new = round_id == self._open_round_id and self.request is None
+        if not (is_new or is_from_relay):
+            return
+        request = verify_site_leaf(inclusion, solve.requests_root, self.site, Request)
+        if is_from_relay:
+            self._monitor.record_delivery(round_id)
+        if is_new:
+            self.request = VerifiedRequest(header, request)
+            self._request_arrival_ms = self._clock.get_monotonic_ms()
+            self._schedule_notification()
+
+    def _accept_row(self, header: Header, inclusion: Inclusion) -> None:
+        if (schedule := header.outcome.schedule) is None:
+            raise VerificationError(f"a row at height {header.context.height}, which has no schedule")
+        if schedule.height > self._schedule_height:
+            row = verify_site_leaf(inclusion, schedule.root, 1 + self.site, ScheduleRow)
+            self._schedule_height, self.row = schedule.height, VerifiedRow(header, row)
+            self._schedule_notification()
+
+    def _schedule_notification(self) -> None:
+        if not self._is_notification_due:
+            self._is_notification_due = True
+            self._loop.call_soon(self._notify)
+
+    def _notify(self) -> None:
+        self._is_notification_due = False
+        if self._is_closed:
+            return
+        arrival_ms, self._request_arrival_ms = self._request_arrival_ms, None
+        if arrival_ms is not None and self.request is not None and self._open_round_id is not None:
+            last_heard_round = self.request.request.last_heard_round
+            verdict = self._monitor.judge_request(self._open_round_id, last_heard_round, arrival_ms)
+            if verdict is not Verdict.KEEP:
+                self._is_broadcast_due |= verdict is Verdict.CHANGE_RELAY_AND_BROADCAST
+                self.links.demote_relay()
+        self._on_change()
+
+    def _subscribe(self, validator: int) -> None:
+        self.links.connections[validator].send(encode(Subscribe(self.site, validator == self.links.relay)))
+
+    def _send_to_relay(self, frame: bytes) -> None:
+        if self.links.relay is not None:
+            self.links.connections[self.links.relay].send(frame)

@@ -1,0 +1,49 @@
+"""Checks what validators send against the genesis."""
+
+from typing import Final, TypeVar
+
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.encoding import Digest, decode
+from gridquorum.protocol.errors import SafetyError, VerificationError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.merkle import Inclusion
+from gridquorum.protocol.outcome import Request, ScheduleRow
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Committee
+
+MAX_CACHED_HEADER_COUNT: Final = 256
+
+LeafT = TypeVar("LeafT", Request, ScheduleRow)
+
+
+class Verifier:
+    """Clients in one process may share one, and then check each certificate once."""
+
+    def __init__(self, genesis: Genesis) -> None:
+        self.genesis = genesis
+        self.committee = Committee.from_genesis(genesis)
+        # Keyed by height, since comparing two headers is cheaper than hashing one.
+        self._headers: dict[int, Header] = {}
+
+    def verify_header(self, proof: Proof) -> Header:
+        """Return the finalized header. If it is cached, the rest of `proof` is not checked."""
+        cached = self._headers.get(proof.header.context.height)
+        return cached if cached is not None and cached == proof.header else self.verify_proof(proof)
+
+    def verify_proof(self, proof: Proof) -> Header:
+        """Check all of `proof`, so that it can be passed on."""
+        header = proof.verify(self.committee)
+        height = header.context.height
+        cached = self._headers.setdefault(height, header)
+        if cached != header:
+            raise SafetyError(f"two different headers are finalized at height {height}")
+        if len(self._headers) > MAX_CACHED_HEADER_COUNT:
+            del self._headers[next(iter(self._headers))]
+        return cached
+
+
+def verify_site_leaf(inclusion: Inclusion, root: Digest, index: int, leaf_type: type[LeafT]) -> LeafT:
+    """The index in its document determines which site a leaf is for."""
+    if inclusion.path.index != index or not inclusion.proves(root):
+        raise VerificationError(f"the {leaf_type.__name__} is not leaf {index} of the header's document")
+    return decode(inclusion.leaf, leaf_type)

@@ -1,0 +1,253 @@
+import asyncio
+
+import pytest
+from msgspec import structs
+
+from gridquorum.client import Client, Observer, QueueFullError, SiteClient, SubmitResult, Verifier
+from gridquorum.client import client as client_module
+from gridquorum.client import links as links_module
+from gridquorum.client import outbox as outbox_module
+from gridquorum.client import relay_monitor as relay_monitor_module
+from gridquorum.client.links import create_validator_order
+from gridquorum.protocol.client_messages import ReadResult, Receipt
+from gridquorum.protocol.encoding import encode, encode_vector32
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.errors import SafetyError, VerificationError
+from gridquorum.protocol.merkle import Path
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Bid, SolveRequest
+from tests.client.fake_ledger import (
+    FakeCluster,
+    FakeLedger,
+    create_genesis,
+    create_key,
+    fill_vector,
+    forge_proof,
+)
+from tests.network.support import run_in_loop, wait_until
+
+SITE = 1
+KEY = create_key("site", SITE)
+
+
+@pytest.fixture(autouse=True)
+def shorten_timeouts(monkeypatch):
+    monkeypatch.setattr(client_module, "MAINTENANCE_INTERVAL_S", 0.05)
+    monkeypatch.setattr(relay_monitor_module, "MIN_LOSS_TIMEOUT_MS", 0)
+
+
+def sign_solve_request(cluster, sequence):
+    return sign_entry(SolveRequest(SITE, sequence), KEY, cluster.genesis.fingerprint)
+
+
+async def start_site(cluster):
+    """Return a connected client that answers every request, and the rounds that it has answered."""
+    rounds = []
+
+    def answer_request():
+        if client.request is not None:
+            solve = client.request.header.outcome.open_solve
+            rounds.append(solve.round)
+            bid = Bid(SITE, solve.solve, solve.round, encode_vector32(fill_vector(solve.round)))
+            client.submit_bid(sign_entry(bid, KEY, cluster.genesis.fingerprint))
+
+    client = SiteClient(Verifier(cluster.genesis), KEY, SITE, answer_request)
+    await wait_until(lambda: cluster.get_subscription_count() == client.links.candidate_count)
+    await flush_connections()
+    return client, rounds
+
+
+async def flush_connections():
+    """Loopback data is readable as soon as it is written, so a few iterations of the loop deliver it all."""
+    for _ in range(5):
+        await asyncio.sleep(0.001)
+
+
+async def run_round(cluster):
+    cluster.ledger.open_round()
+    cluster.announce()
+    await flush_connections()
+
+
+async def finalize_until(cluster, future):
+    while not future.done():
+        cluster.ledger.finalize()
+        cluster.announce()
+        await flush_connections()
+    return future.result()
+
+
+def test_sites_of_one_relay_scatter_over_the_other_validators():
+    orders = [create_validator_order(31, create_key("site", site).public_key, 5) for site in range(130)]
+    assert all(order[0] == 5 and sorted(order) == list(range(31)) for order in orders)
+    assert len({order[1] for order in orders}) >= 27
+
+
+def test_verifier_shares_headers_and_rejects_forgeries_and_forks():
+    ledger = FakeLedger(create_genesis([1] * 4))
+    header, verifier = ledger.open_round(), Verifier(ledger.genesis)
+    assert verifier.verify_header(ledger.proofs[1]) is header
+    assert verifier.verify_header(ledger.create_proof(structs.replace(header))) is header
+    with pytest.raises(VerificationError):
+        verifier.verify_header(forge_proof(ledger.proofs[1]))
+    with pytest.raises(SafetyError, match="height 1"):
+        verifier.verify_header(ledger.create_proof(forge_proof(ledger.proofs[1]).header))
+
+
+@run_in_loop
+async def test_site_bids_through_its_default_relay_only():
+    cluster = await FakeCluster.start(7)
+    client, rounds = await start_site(cluster)
+    results = []
+    client.on_bid_result = lambda entry, result: results.append((entry.payload.round, result))
+    for _ in range(3):
+        await run_round(cluster)
+    cluster.ledger.publish()
+    cluster.announce()
+    await wait_until(lambda: client.row)
+    assert rounds == [1, 2, 3]
+    assert [len(validator.entries) for validator in cluster.validators] == [0, 3, 0, 0, 0, 0, 0]
+    assert results == [(number, SubmitResult(number + 1, 0, None)) for number in rounds]
+    assert (client.row.row.round, client.request, client.height) == (3, None, 4)
+
+
+@run_in_loop
+async def test_backlog_yields_only_the_latest_request_and_old_updates_change_nothing():
+    cluster = await FakeCluster.start()
+    client, rounds = await start_site(cluster)
+    updates = [cluster.ledger.open_round() and cluster.ledger.create_update(SITE) for _ in range(3)]
+    for update in (*updates, updates[0]):
+        client.links.receive_frame(SITE, encode(update))
+    await flush_connections()
+    assert (rounds, client.height) == ([3], 3)
+
+
+@pytest.mark.parametrize("forgery", ["header", "request", "other request", "other row", "receipt", "bytes"])
+@run_in_loop
+async def test_invented_data_is_dropped_and_its_validator_replaced(forgery):
+    cluster = await FakeCluster.start()
+    client, rounds = await start_site(cluster)
+    entry = sign_solve_request(cluster, 1)
+    result = client.submit(entry)
+    cluster.ledger.publish()
+    cluster.ledger.open_round()
+    update, other = cluster.ledger.create_update(SITE), cluster.ledger.create_update(0)
+    changes = {
+        "header": {"proof": forge_proof(update.proof), "request": update.request},
+        "request": {"request": structs.replace(update.request, leaf=other.request.leaf)},
+        "other request": {"request": other.request},
+        "other row": {"schedule_row": other.schedule_row},
+        "receipt": {"receipts": (Receipt(entry.digest, Path(0, ())),)},
+        "bytes": {"proof": b"garbage"},
+    }[forgery]
+    frame = encode(structs.replace(update, **{"request": None, "schedule_row": None, **changes}))
+    client.links.receive_frame(SITE, frame)
+    assert (client.request, client.row, result.done()) == (None, None, False)
+    assert client.links.invalid_counts == {SITE: 1}
+    await wait_until(lambda: rounds and len(client.links.connections) == 2)
+    assert SITE not in client.links.connections
+    assert (client.request.request.site, client.row.row.site) == (SITE, SITE)
+
+
+@run_in_loop
+async def test_disconnect_resends_unconfirmed_entries_through_a_standby():
+    cluster = await FakeCluster.start()
+    client, _ = await start_site(cluster)
+    standby = cluster.validators[client.links.order[1]]
+    cluster.validators[SITE].mode = "drop"
+    client.submit(sign_solve_request(cluster, 1))
+    await run_round(cluster)
+    cluster.validators[SITE].listener.close()
+    await wait_until(lambda: len(standby.entries) == 2)
+    assert [type(entry.payload) for entry in standby.entries] == [Bid, SolveRequest]
+    assert [subscription.is_relay for subscription in standby.subscriptions.values()] == [True]
+
+
+@pytest.mark.parametrize("mode", ["hang", "drop", "withhold"])
+@run_in_loop
+async def test_site_reaches_the_only_honest_one_of_its_validators(mode):
+    cluster = await FakeCluster.start(31)
+    client, _ = await start_site(cluster)
+    *faulty, honest = client.links.order[:11]
+    for index in faulty:
+        cluster.validators[index].mode = mode
+    unheard_round_counts = []
+    for _ in range(50):
+        await run_round(cluster)
+        unheard_round_counts.append(cluster.ledger.round - 1 - cluster.ledger.get_heard_round(SITE))
+    assert max(unheard_round_counts) <= 8
+    assert unheard_round_counts[-10:] == [0] * 10
+    assert client.links.relay == honest
+
+
+@run_in_loop
+async def test_unreachable_standby_is_replaced(monkeypatch):
+    monkeypatch.setattr(links_module, "UNREACHABLE_TIMEOUT_MS", 200)
+    cluster = await FakeCluster.start()
+    client, _ = await start_site(cluster)
+    standby = client.links.order[1]
+    cluster.validators[standby].listener.close()
+    await wait_until(lambda: standby not in client.links.order[:2] and len(client.links.connections) == 2)
+    assert client.links.relay == SITE
+
+
+@run_in_loop
+async def test_entries_are_finalized_in_order_with_their_verified_results():
+    cluster = await FakeCluster.start()
+    client = Client(Verifier(cluster.genesis), KEY, first_validator=2)
+    entries = [sign_solve_request(cluster, sequence) for sequence in range(3)]
+    cluster.ledger.rejections = {entries[1].digest: Reason.REPLAY, entries[2].digest: Reason.DUPLICATE}
+    results = await finalize_until(cluster, asyncio.gather(*map(client.submit, entries)))
+    assert [(result.rejection, result.is_saved) for result in results] == [
+        (None, True),
+        (Reason.REPLAY, False),
+        (Reason.DUPLICATE, True),
+    ]
+    assert results[0].height < results[1].height < results[2].height
+    assert [cluster.ledger.blocks[result.height].block.entries[0] for result in results] == entries
+
+
+@pytest.mark.parametrize("mode", ["drop", "down"])
+@run_in_loop
+async def test_submit_only_client_fails_over_and_returns_to_one_connection(mode, monkeypatch):
+    monkeypatch.setattr(outbox_module, "RECEIPT_TIMEOUTS_S", (0.05,) * 3)
+    cluster = await FakeCluster.start(31)
+    client = Client(Verifier(cluster.genesis), KEY)
+    for index in client.links.order[:10]:
+        cluster.validators[index].mode = mode
+        if mode == "down":
+            cluster.validators[index].listener.close()
+    result = await finalize_until(cluster, client.submit(sign_solve_request(cluster, 1)))
+    assert result.is_saved
+    await wait_until(lambda: sum(len(validator.connections) for validator in cluster.validators) == 1)
+
+
+@run_in_loop
+async def test_queue_is_bounded_and_closing_cancels_it(monkeypatch):
+    monkeypatch.setattr(outbox_module, "MAX_QUEUED_COUNT_PER_KEY", 2)
+    cluster = await FakeCluster.start()
+    client = Client(Verifier(cluster.genesis), KEY)
+    results = [client.submit(sign_solve_request(cluster, sequence)) for sequence in range(2)]
+    with pytest.raises(QueueFullError):
+        client.submit(sign_solve_request(cluster, 2))
+    client.close()
+    assert [result.cancelled() for result in results] == [True, True]
+
+
+@run_in_loop
+async def test_observer_gets_every_header_once_and_in_order():
+    cluster = await FakeCluster.start()
+    for validator in cluster.validators:
+        validator.answer_read = lambda read, _: ReadResult(
+            read.request_id, cluster.ledger.proofs[read.height]
+        )
+    headers, expected = [], [cluster.ledger.finalize() for _ in range(2)]
+    observer = Observer(Verifier(cluster.genesis), create_key("auditor"), headers.append, first_height=1)
+    cluster.validators[observer.links.order[0]].mode = "withhold"
+    await wait_until(lambda: cluster.get_subscription_count() == 2)
+    for is_pushed in (True, False, False, True, True):
+        expected.append(cluster.ledger.finalize())
+        if is_pushed:
+            cluster.announce()
+    await wait_until(lambda: len(headers) == 7)
+    assert headers == expected

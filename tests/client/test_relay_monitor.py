@@ -1,0 +1,73 @@
+import pytest
+
+from gridquorum.client.relay_monitor import RelayMonitor, Verdict
+
+ROUND_MS = 40
+
+
+def run_rounds(relay_modes, round_count, answer_ms=1, own_lag=0):
+    """Model a site whose relays have these modes in turn. Return its verdicts and the heard rounds.
+
+    `own_lag` is the number of rounds by which even an honest relay's bids are late.
+    """
+    monitor, relay, verdicts, heard_at = RelayMonitor(), 0, {}, {}
+    for number in range(1, round_count + 1):
+        last_heard = max((bid for bid, heard in heard_at.items() if heard <= number), default=0)
+        mode = relay_modes[relay % len(relay_modes)]
+        if mode != "hang":
+            monitor.record_delivery((1, number))
+        elif last_heard == number - 1:
+            continue  # Standbys push only after a missed round.
+        verdict = monitor.judge_request((1, number), last_heard, number * ROUND_MS)
+        if verdict is not Verdict.KEEP:
+            verdicts[number] = verdict
+            relay += 1
+            monitor.record_relay_change()
+        if answer_ms is None:
+            continue
+        monitor.record_bid((1, number), number * ROUND_MS + answer_ms)
+        mode = (
+            "honest"
+            if verdict is Verdict.CHANGE_RELAY_AND_BROADCAST
+            else relay_modes[relay % len(relay_modes)]
+        )
+        if mode in ("honest", "delay"):
+            heard_at[number] = number + 1 + own_lag + (mode == "delay")
+    return verdicts, sorted(heard_at)
+
+
+def test_working_relay_is_kept():
+    assert run_rounds(["honest"], 50) == ({}, list(range(1, 51)))
+
+
+@pytest.mark.parametrize(("mode", "round_number"), [("hang", 4), ("drop", 5), ("delay", 5)])
+def test_one_failed_relay_is_replaced_without_duplicates(mode, round_number):
+    verdicts, heard_rounds = run_rounds([mode, "honest"], 50)
+    assert verdicts == {round_number: Verdict.CHANGE_RELAY}
+    assert heard_rounds[-40:] == list(range(11, 51))
+
+
+@pytest.mark.parametrize("modes", [["hang"] * 10, ["drop"] * 10, ["hang", "drop", "delay"] * 3 + ["drop"]])
+def test_ten_colluding_relays_cannot_keep_a_site_unheard(modes):
+    verdicts, heard_rounds = run_rounds([*modes, "honest"], 100)
+    gaps = [later - earlier for earlier, later in zip([0, *heard_rounds], heard_rounds, strict=False)]
+    assert max(gaps) <= 9
+    assert len(verdicts) == 10
+    assert heard_rounds[-50:] == list(range(51, 101))
+
+
+def test_slow_site_keeps_its_relay():
+    assert run_rounds(["honest"], 200, answer_ms=39, own_lag=1)[0] == {}
+
+
+def test_site_that_does_not_answer_keeps_its_relay():
+    assert run_rounds(["honest"], 200, answer_ms=None)[0] == {}
+
+
+def test_site_behind_a_slow_link_sends_no_duplicates():
+    assert set(run_rounds(["honest"], 200, own_lag=1)[0].values()) == {Verdict.CHANGE_RELAY}
+
+
+def test_broadcasts_back_off_while_no_relay_helps():
+    verdicts, _ = run_rounds(["honest"], 500, own_lag=1000)
+    assert list(verdicts.values()).count(Verdict.CHANGE_RELAY_AND_BROADCAST) == 8
