@@ -1,0 +1,260 @@
+"""Checks every schedule of a simulated run against its scenario and the central optimum."""
+
+import functools
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from gridquorum.simulation.scenario import load_scenario
+from tests.oracle.central import solve_central
+from tests.oracle.model import INTERVAL_COUNT, MARKETS, PlanInputs
+from tests.oracle.program import InfeasibleError
+from tests.oracle.run_files import RunFileError, get_schedule_path, get_state_path, read_json, read_schedule
+from tests.oracle.site_fit import MAX_DEVIATION_KW, STATE_TOLERANCES, fit_site, is_state_reachable
+
+MAX_COST_GAP = 0.001
+MAX_COST_GAP_WITH_MISSED_ROUNDS = 0.005
+ROUNDING_KW = 0.0005 + 1e-9
+EVENTS_THAT_MISS_ROUNDS = ("site_silent", "site_slow", "site_attack", "validator_fault")
+
+
+@dataclass
+class ScheduleResult:
+    solve: int
+    problems: list = field(default_factory=list)
+    max_imbalance_kw: float = np.nan
+    max_deviation_kw: float = np.nan
+    cost: float = np.nan
+    optimal_cost: float = np.nan
+    cost_gap: float = np.nan
+    """(cost - optimal_cost) over the optimum's absolute cost terms; imbalance can make it negative."""
+    held_site_count: int = 0
+    state_check_count: int = 0
+    """The sites whose device state was compared with the previous schedule."""
+
+
+@dataclass
+class RunResult:
+    schedules: list
+    report_problems: list
+
+    @property
+    def problems(self):
+        located = [f"solve {result.solve}: {text}" for result in self.schedules for text in result.problems]
+        return self.report_problems + located
+
+
+def check_run(scenario_directory, output_directory, job_count=1, max_cost_gap=None, on_result=None):
+    """Check each published schedule. `max_cost_gap` replaces the limits of 0.1% and 0.5%."""
+    report = read_json(output_directory / "report.json")
+    published = [solve for solve in report["solves"] if solve["outcome"] == "published"]
+    previous_solves = [None, *(solve["solve"] for solve in published)]
+    checker = RunChecker(scenario_directory, output_directory, report, max_cost_gap)
+    results = []
+    # A forked copy of a process with threads can deadlock.
+    with ProcessPoolExecutor(job_count, mp_context=multiprocessing.get_context("spawn")) as pool:
+        for result in (pool.map if job_count > 1 else map)(
+            checker.check_schedule, published, previous_solves
+        ):
+            results.append(result)
+            if on_result:
+                on_result(result)
+    return RunResult(results, checker.check_report(report))
+
+
+@functools.lru_cache(maxsize=1)
+def _load_scenario_once(directory, modification_times):
+    return load_scenario(directory)
+
+
+class RunChecker:
+    """Holds only paths and numbers, so that sending it to a worker process is cheap."""
+
+    def __init__(self, scenario_directory, output_directory, report, max_cost_gap):
+        self._scenario_key = (
+            scenario_directory,
+            tuple(path.stat().st_mtime_ns for path in scenario_directory.glob("*")),
+        )
+        self._output_directory = output_directory
+        self._validator_count = report["validator_count"]
+        self._max_cost_gap = max_cost_gap
+
+    @property
+    def _scenario(self):
+        return _load_scenario_once(*self._scenario_key)
+
+    def check_report(self, report):
+        problems = []
+        if report["site_count"] != len(self._scenario.sites):
+            problems.append(
+                f"report.json: site_count is {report['site_count']}, not {len(self._scenario.sites)}"
+            )
+        if report["replicas_identical"] is not True:
+            problems.append("report.json: the replicas are not identical")
+        expected_paths = {
+            get_schedule_path(self._output_directory, solve["solve"])
+            for solve in report["solves"]
+            if solve["outcome"] == "published"
+        }
+        for path in sorted(set(self._output_directory.glob("schedules/solve-*.csv")) - expected_paths):
+            problems.append(f"report.json: no published solve matches {path.name}")
+        return problems
+
+    def check_schedule(self, solve, previous_solve):
+        result = ScheduleResult(solve["solve"])
+        try:
+            schedule, inputs = self._read_solve(solve["solve"])
+            previous = self._read_solve(previous_solve) if previous_solve else None
+            if previous:
+                inputs.previous_kw = align_rows(previous[0], schedule.first_interval)
+            result.held_site_count = len(inputs.held_kw)
+            self._check_balance(schedule, solve, result)
+            self._check_sites(schedule, inputs, result)
+            self._check_states(inputs, previous, result)
+            self._check_cost(inputs, solve, result)
+        except (RunFileError, InfeasibleError) as error:
+            result.problems.append(str(error))
+        return result
+
+    def _read_solve(self, solve):
+        scenario = self._scenario
+        schedule_path = get_schedule_path(self._output_directory, solve)
+        schedule = read_schedule(schedule_path)
+        if differing_ids := {site.id for site in scenario.sites} ^ schedule.rows_kw.keys():
+            raise RunFileError(f"{schedule_path}: missing or unknown sites: {sorted(differing_ids)[:5]}")
+        inputs = PlanInputs(schedule.first_interval, schedule.target_kw)
+        state_path = get_state_path(self._output_directory, solve)
+        if state_path.exists() or schedule.first_interval != scenario.start_interval:
+            state = read_json(state_path)
+            if state["first_interval"] != schedule.first_interval:
+                raise RunFileError(f"{state_path}: first_interval differs from the schedule's")
+            inputs.states = state["sites"]
+            inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in state["held_sites"]}
+            for site in scenario.sites:
+                if site.id not in inputs.held_kw and len(inputs.states.get(site.id, ())) != len(site.devices):
+                    raise RunFileError(f"{state_path}: {site.id} does not have one state per device")
+        return schedule, inputs
+
+    def _check_balance(self, schedule, solve, result):
+        imbalance_kw = np.abs(sum(schedule.rows_kw.values()) - schedule.target_kw)
+        result.max_imbalance_kw = float(imbalance_kw.max())
+        if result.max_imbalance_kw > self._scenario.balance_tolerance_kw + ROUNDING_KW:
+            market, index = np.unravel_index(imbalance_kw.argmax(), imbalance_kw.shape)
+            result.problems.append(
+                f"{MARKETS[market]} is out of balance by {result.max_imbalance_kw:.3f} kW in interval {index}"
+            )
+        if abs(solve["max_imbalance_kw"] - result.max_imbalance_kw) > 0.05 + ROUNDING_KW:
+            result.problems.append(
+                f"max_imbalance_kw is {result.max_imbalance_kw:.3f}; reported {solve['max_imbalance_kw']}"
+            )
+
+    def _check_sites(self, schedule, inputs, result):
+        result.cost = result.max_deviation_kw = 0.0
+        for site in self._scenario.sites:
+            row_kw = schedule.rows_kw[site.id]
+            for market, draw_kw, limits in zip(MARKETS, row_kw, (site.electricity, site.heat), strict=True):
+                excess_kw = max(draw_kw.max() - limits.max_draw_kw, -draw_kw.min() - limits.max_supply_kw)
+                if excess_kw > ROUNDING_KW:
+                    result.problems.append(f"{site.id} exceeds its {market} connection by {excess_kw:.3f} kW")
+            if site.id in inputs.held_kw:
+                continue
+            try:
+                fit = fit_site(site, self._scenario.forecast, inputs, row_kw)
+            except InfeasibleError as error:
+                raise InfeasibleError(f"{site.id} has no feasible plan from its state: {error}") from error
+            result.cost += fit.cost
+            result.max_deviation_kw = max(result.max_deviation_kw, fit.deviation_kw)
+            if fit.deviation_kw > MAX_DEVIATION_KW:
+                result.problems.append(f"{site.id}'s devices miss its row by {fit.deviation_kw:.4f} kW")
+
+    def _check_cost(self, inputs, solve, result):
+        try:
+            optimum = solve_central(self._scenario, inputs)
+        except InfeasibleError:
+            # Held rows can leave a plan that balances only within the tolerance.
+            optimum = solve_central(self._scenario, inputs, self._scenario.balance_tolerance_kw)
+        result.optimal_cost = optimum.cost
+        result.cost_gap = (result.cost - optimum.cost) / max(optimum.absolute_cost, 1e-9)
+        has_faults = any(event.type_name in EVENTS_THAT_MISS_ROUNDS for event in self._scenario.events)
+        missed_count = solve["round_count"] * len(self._scenario.sites) - solve["submission_count"]
+        max_cost_gap = self._max_cost_gap or (
+            MAX_COST_GAP_WITH_MISSED_ROUNDS if has_faults and missed_count > 0 else MAX_COST_GAP
+        )
+        if abs(result.cost_gap) > max_cost_gap:
+            result.problems.append(f"the cost gap is {result.cost_gap:.4%}; the limit is {max_cost_gap:.2%}")
+
+    def _check_states(self, inputs, previous, result):
+        scenario = self._scenario
+        if previous is None:
+            previous = (None, PlanInputs(scenario.start_interval))
+        previous_schedule, previous_inputs = previous
+        elapsed_count = inputs.first_interval - previous_inputs.first_interval
+        if elapsed_count < 0:
+            result.problems.append("the plan begins before the previous one")
+            return
+        is_followed = previous_schedule and elapsed_count <= INTERVAL_COUNT and self._is_followed_exactly()
+        if elapsed_count and not is_followed:
+            return
+        disturbed_ids = {site_id for event in scenario.events for site_id in event.sites}
+        disturbed_ids |= inputs.held_kw.keys() | previous_inputs.held_kw.keys()
+        for site in scenario.sites:
+            if site.id in disturbed_ids or site.id not in inputs.states:
+                continue
+            states = inputs.states[site.id]
+            result.state_check_count += 1
+            if any(state.get("out_of_service") for state in states):
+                result.problems.append(f"{site.id} has a device out of service without an outage")
+            elif elapsed_count == 0:
+                if previous_schedule is None or self._is_followed_exactly():
+                    expected_states = previous_inputs.states.get(site.id) or _list_initial_states(site)
+                    if not all(map(_is_same_state, states, expected_states)):
+                        result.problems.append(f"{site.id}'s device state changed while no interval elapsed")
+            elif not is_state_reachable(
+                site,
+                scenario.forecast,
+                previous_inputs,
+                previous_schedule.rows_kw[site.id],
+                elapsed_count,
+                states,
+            ):
+                result.problems.append(f"{site.id}'s device state does not follow from the previous schedule")
+
+    def _is_followed_exactly(self):
+        """Return False if noise moves devices, or a halt can leave an interval to an older schedule."""
+        faults = [event for event in self._scenario.events if event.type_name == "validator_fault"]
+        faulty_count = sum(fault.count or len(fault.validators) for fault in faults)
+        return (
+            self._scenario.forecast_error_fraction == 0 and faulty_count <= (self._validator_count - 1) // 3
+        )
+
+
+def align_rows(schedule, first_interval):
+    indexes = np.arange(INTERVAL_COUNT) + first_interval - schedule.first_interval
+    is_covered = (indexes >= 0) & (indexes < INTERVAL_COUNT)
+    return {
+        site_id: np.where(is_covered, row_kw[:, indexes % INTERVAL_COUNT], np.nan)
+        for site_id, row_kw in schedule.rows_kw.items()
+    }
+
+
+def _list_initial_states(site):
+    return [
+        {
+            "stored_kwh": getattr(device, "initial_kwh", None),
+            "temperature_c": getattr(device, "initial_c", None),
+            "output_kw": None,
+        }
+        for device in site.devices
+    ]
+
+
+def _is_same_state(state, expected_state):
+    for key in STATE_TOLERANCES.keys() & expected_state.keys():
+        value, expected = state.get(key), expected_state[key]
+        if (value is None) != (expected is None) or abs((value or 0) - (expected or 0)) > STATE_TOLERANCES[
+            key
+        ]:
+            return False
+    return True

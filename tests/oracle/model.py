@@ -1,0 +1,212 @@
+"""A site's constraints and costs, transcribed from the device table in docs/scenarios.md."""
+
+import datetime
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from tests.oracle.program import Affine, sum_affines
+
+INTERVAL_COUNT = 96
+INTERVAL_SECONDS = 900
+DT = 0.25
+MARKETS = ("electricity", "heat")
+
+
+@dataclass
+class PlanInputs:
+    """What a plan depends on besides the scenario. Arrays are in kW, shaped (market, interval)."""
+
+    first_interval: int
+    target_kw: np.ndarray = field(default_factory=lambda: np.zeros((len(MARKETS), INTERVAL_COUNT)))
+    states: dict = field(default_factory=dict)
+    """Site id to one dictionary per device. A missing value means the scenario's initial state."""
+    held_kw: dict = field(default_factory=dict)
+    previous_kw: dict = field(default_factory=dict)
+    """Site id to its row of the schedule in force, aligned with this plan; NaN where that has ended."""
+
+
+class SiteModel:
+    """Adds one site to `program`. `draw_kw` holds the site's net draw in each market."""
+
+    def __init__(self, program, site, forecast, inputs):
+        self._program = program
+        self._forecast = forecast
+        self._first_interval = inputs.first_interval
+        self._draws = {market: [] for market in MARKETS}
+        self._costs = []
+        self._device_index = 0
+        self._trajectories = {}  # Device index to its state key and the value at each interval's end.
+        self._windows = {}  # Device index to the power, and each window's start, end and undelivered kWh.
+
+        states = inputs.states.get(site.id) or [{}] * len(site.devices)
+        in_service = [index for index, state in enumerate(states) if not state.get("out_of_service")]
+        for index in in_service:
+            self._device_index = index
+            getattr(self, f"_add_{site.devices[index].type_name}")(site.devices[index], states[index])
+        self.draw_kw = [sum_affines(self._draws[market], INTERVAL_COUNT) for market in MARKETS]
+        for index in in_service:
+            if site.devices[index].type_name == "grid" and site.id in inputs.previous_kw:
+                self._device_index = index
+                self._add_rescheduling_cost(
+                    site.devices[index], inputs.target_kw[0], inputs.previous_kw[site.id][0]
+                )
+
+    def compute_cost_terms(self, solution):
+        """Return the cost of each device (rows) in each interval (columns)."""
+        terms = np.zeros((1 + max((index for index, *_ in self._costs), default=0), INTERVAL_COUNT))
+        for index, vector, linear, quadratic in self._costs:
+            values = vector.evaluate(solution)
+            terms[index] += linear * values + quadratic * values**2
+        return terms
+
+    def get_state(self, device_index, elapsed_count):
+        """Return a device's state after `elapsed_count` intervals, as one-element vectors by key."""
+        if device_index in self._trajectories:
+            key, trajectory = self._trajectories[device_index]
+            return {key: trajectory[elapsed_count - 1 : elapsed_count]}
+        power, windows = self._windows.get(device_index, (None, []))
+        for start, end, undelivered_kwh in windows:
+            if start < elapsed_count < end:
+                delivered_kw = sum_affines(
+                    (power[index : index + 1] for index in range(start, elapsed_count)), 1
+                )
+                return {"remaining_kwh": delivered_kw * -DT + undelivered_kwh}
+        return {}
+
+    def _get_series(self, series):
+        if not isinstance(series, str):
+            return np.full(INTERVAL_COUNT, series)
+        return self._forecast.get_series(series, self._first_interval, INTERVAL_COUNT)
+
+    def _add_variables(self, lower, upper, cost_per_hour=None, quadratic_cost=0.0, scale=1.0):
+        vector = self._program.add_variables(INTERVAL_COUNT, lower, upper, scale)
+        if cost_per_hour is not None:
+            self._program.add_cost(vector, DT * cost_per_hour, DT * quadratic_cost)
+            self._costs.append((self._device_index, vector, DT * cost_per_hour, DT * quadratic_cost))
+        return vector
+
+    def _add_fixed_load(self, device, state):
+        self._draws[device.market].append(Affine(device.scale_kw * self._get_series(device.profile)))
+
+    def _add_curtailable_load(self, device, state):
+        demand = device.scale_kw * self._get_series(device.profile)
+        highest_shed = (1 - device.min_fraction) * demand
+        shed = self._add_variables(0, highest_shed, device.cost_per_kwh, device.quadratic_cost)
+        self._draws[device.market].append(Affine(demand) - shed)
+
+    def _add_shiftable_load(self, device, state):
+        upper = np.zeros(INTERVAL_COUNT)
+        windows = []
+        for start, end in self._list_windows(device):
+            upper[max(start, 0) : end] = device.max_kw
+            undelivered_kwh = device.energy_kwh * (end - max(start, 0)) / (end - start)
+            if start <= 0 and state.get("remaining_kwh") is not None:
+                undelivered_kwh = state["remaining_kwh"]
+            windows.append((max(start, 0), end, undelivered_kwh))
+        power = self._add_variables(0, upper)
+        for start, end, undelivered_kwh in windows:
+            inside_count = min(end, INTERVAL_COUNT) - start
+            mean_kw = np.clip(undelivered_kwh / (end - start) / DT, 0, device.max_kw)
+            self._program.require_zero(power[start : start + inside_count] - mean_kw, is_summed=True)
+        self._windows[self._device_index] = (power, windows)
+        self._draws[device.market].append(power)
+
+    def _list_windows(self, device):
+        """Yield the start and end of each window that overlaps the plan, as indexes into the plan."""
+        timezone = self._forecast.timezone
+        first_date = datetime.datetime.fromtimestamp(self._first_interval * INTERVAL_SECONDS, timezone).date()
+
+        def get_index(day, time):
+            instant = datetime.datetime.combine(first_date + datetime.timedelta(days=day), time, timezone)
+            return int(instant.timestamp()) // INTERVAL_SECONDS - self._first_interval
+
+        for day in range(-1, 3):
+            start = get_index(day, device.window_start)
+            end = get_index(day + (device.window_end <= device.window_start), device.window_end)
+            if max(start, 0) < min(end, INTERVAL_COUNT):
+                yield start, end
+
+    def _add_pv(self, device, state):
+        power = self._add_variables(0, device.peak_kw * self._get_series(device.profile))
+        self._draws["electricity"].append(power * -1.0)
+
+    def _add_storage(self, device, state):
+        stored_kwh = state.get("stored_kwh", device.initial_kwh)
+        retention = 1 - device.loss_per_hour * DT
+        reachable_kwh = stored_kwh
+        for _ in range(INTERVAL_COUNT):
+            reachable_kwh = reachable_kwh * retention + DT * device.efficiency * device.max_kw
+        lowest_kwh = np.zeros(INTERVAL_COUNT)
+        lowest_kwh[-1] = min(device.initial_kwh, reachable_kwh)
+        charge = self._add_variables(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
+        discharge = self._add_variables(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
+        energy = self._add_variables(lowest_kwh, device.capacity_kwh)
+        self._program.require_between(charge + discharge, upper=device.max_kw)
+        inflow = charge * (DT * device.efficiency) - discharge * (DT / device.efficiency)
+        self._program.require_zero(energy.delay(stored_kwh) * retention + inflow - energy)
+        self._trajectories[self._device_index] = ("stored_kwh", energy)
+        self._draws[device.market].append(charge - discharge)
+
+    def _add_output(self, device, state):
+        previous_kw = state.get("output_kw")
+        lower, upper = device.min_kw, device.max_kw
+        if device.ramp_kw is not None and previous_kw is not None:
+            # After an outage, the nearest feasible plan ramps up to `min_kw` at the full rate.
+            lower = np.minimum(lower, previous_kw + device.ramp_kw * np.arange(1, INTERVAL_COUNT + 1))
+        power = self._add_variables(
+            lower, upper, self._get_series(device.cost_per_kwh), device.quadratic_cost
+        )
+        if device.ramp_kw is not None:
+            change = (power - power.delay(previous_kw or 0.0))[int(previous_kw is None) :]
+            self._program.require_between(change, -device.ramp_kw, device.ramp_kw)
+        self._trajectories[self._device_index] = ("output_kw", power)
+        return power
+
+    def _add_generator(self, device, state):
+        self._draws[device.market].append(self._add_output(device, state) * -1.0)
+
+    def _add_chp(self, device, state):
+        power = self._add_output(device, state)
+        self._draws["electricity"].append(power * -1.0)
+        self._draws["heat"].append(power * -device.heat_to_power_ratio)
+
+    def _add_heat_pump(self, device, state):
+        power = self._add_variables(0, device.max_kw)
+        self._draws["electricity"].append(power)
+        self._draws["heat"].append(power * -self._get_series(device.cop))
+
+    def _add_thermal_zone(self, device, state):
+        min_c, max_c = self._get_series(device.min_c), self._get_series(device.max_c)
+        power = self._add_variables(0, device.max_kw)
+        temperature = self._add_variables(-np.inf, np.inf)
+        # max(0, a) + max(0, b) is the largest of 0, a, b and a + b.
+        violation = self._add_variables(np.maximum(min_c - max_c, 0), np.inf, device.violation_cost)
+        previous = temperature.delay(state.get("temperature_c", device.initial_c))
+        exchange = (previous - self._get_series(device.ambient_c)) * device.conductance_kw_per_k
+        stored_kw = (temperature - previous) * (device.capacitance_kwh_per_k / DT)
+        self._program.require_zero(power * device.gain - exchange - stored_kw)
+        self._program.require_between(temperature + violation, lower=min_c)
+        self._program.require_between(temperature - violation, upper=max_c)
+        self._trajectories[self._device_index] = ("temperature_c", temperature)
+        self._draws[device.market].append(power)
+
+    def _add_heat_dump(self, device, state):
+        self._draws["heat"].append(self._add_variables(0, device.max_kw, device.cost_per_kwh))
+
+    def _add_grid(self, device, state):
+        imported = self._add_variables(0, device.max_import_kw, self._get_series(device.import_price))
+        exported = self._add_variables(0, device.max_export_kw, -self._get_series(device.export_price))
+        self._draws["electricity"].append(exported - imported)
+
+    def _add_rescheduling_cost(self, grid, target_kw, previous_kw):
+        is_charged = (target_kw != 0) & ~np.isnan(previous_kw)
+        distance = self._add_variables(
+            0,
+            np.where(is_charged, np.inf, 0),
+            grid.rescheduling_cost_per_kwh,
+            scale=0.05 * grid.max_import_kw,
+        )
+        change = (self.draw_kw[0] - previous_kw)[is_charged]
+        self._program.require_between(change - distance[is_charged], upper=0.0)
+        self._program.require_between(change + distance[is_charged], lower=0.0)

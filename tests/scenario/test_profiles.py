@@ -1,0 +1,175 @@
+"""A profile file gives the same values however it was saved, or an error that names the cause."""
+
+import datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from gridquorum.protocol.errors import InputError
+from gridquorum.site import profile_table
+from gridquorum.site.profile_cells import find_decimal_mark, parse_number
+from tests.scenario.builders import (
+    START,
+    build_document,
+    build_rows,
+    build_scenario,
+    format_rows,
+    get_base_load,
+)
+
+LONDON = ZoneInfo("Europe/London")
+ROWS = build_rows()
+TEXT = format_rows(ROWS)
+EXPECTED_BASE_LOAD = pytest.approx([get_base_load(index) for index in range(96)])
+CLOCKS_FORWARD = datetime.datetime(2027, 3, 27, 12, tzinfo=datetime.UTC)
+CLOCKS_BACK = datetime.datetime(2027, 10, 30, 12, tzinfo=datetime.UTC)
+
+EQUIVALENT_FILES = {
+    "clean": TEXT,
+    "excel": format_rows([[f'"{cell}"' for cell in row] for row in ROWS], newline="\r\n").encode("utf-8-sig"),
+    "unicode_text": format_rows(ROWS, "\t", "\r\n").encode("utf-16"),
+    "windows_title": ("Prévisions (°C)\n" + TEXT).encode("cp1252"),
+    "old_mac": format_rows(ROWS, newline="\r"),
+    "decimal_comma": format_rows(ROWS, ";").replace(".", ","),
+    "quoted_decimal_comma": format_rows([[f'"{cell}"' for cell in row] for row in ROWS]).replace(".", ","),
+    "spaces": format_rows(ROWS, " , "),
+    "title_and_total": "sep=,\nForecast by timestamp\n\n" + TEXT + ",,,\nTotal,52.56,19.2,-4.8\n",
+    "empty_rows_and_comments": format_rows([*ROWS[:9], [" "], ["# revised on 9 January"], *ROWS[9:]]),
+    "trailing_delimiter": format_rows([ROWS[0], *([*row, ""] for row in ROWS[1:])]),
+    "header_in_words": TEXT.replace("timestamp,base_load", "Timestamp,Base Load "),
+    "unused_column": format_rows([["notes", *ROWS[0]], *(["n/a", *row] for row in ROWS[1:])]),
+    "newest_first": format_rows([ROWS[0], *ROWS[:0:-1]]),
+    "earlier_rows": format_rows([ROWS[0], ["2027-01-10T23:45:00Z", "9", "9", "9"], *ROWS[1:]]),
+    "other_offset": build_rows(timezone=ZoneInfo("Asia/Kolkata")),
+    "slashes_and_utc": TEXT.replace("2027-01-11T", "2027/01/11 ").replace("+00:00", " UTC"),
+    "no_offset_while_local_time_is_utc": TEXT.replace("+00:00", ""),
+    "formatted_numbers": TEXT.replace("0.2000", "£0.20").replace("-0.0500", "\N{MINUS SIGN}5%"),
+}
+
+
+def replace_cell(line_number, column_index, cell, rows=ROWS):
+    rows = [list(row) for row in rows]
+    rows[line_number - 1][column_index] = cell
+    return rows
+
+
+INVALID_FILES = {
+    "line 32, column 'base_load': the cell is empty": replace_cell(32, 1, ""),
+    "line 32, column 'base_load': 'NaN' is not a number": replace_cell(32, 1, "NaN"),
+    "line 32, column 'base_load': '1_0' is not a number": replace_cell(32, 1, "1_0"),
+    "line 32, column 'base_load': '1e999' exceeds": replace_cell(32, 1, "1e999"),
+    "line 32, column 'import_price': '20p' is not a number": replace_cell(32, 2, "20p"),
+    "line 32: the row has 5 fields where 4 are expected": replace_cell(32, 1, "0,53"),
+    "line 32: the row has 6 fields where 5 are expected": replace_cell(
+        32, 1, "0,53", [[*ROWS[0], "notes"], *([*row, ""] for row in ROWS[1:])]
+    ),
+    "line 97: the row has 2 fields where 4 are expected": TEXT[:-18],
+    "'1,500' has a comma, but the file's decimal mark is a point": replace_cell(32, 1, '"1,500"'),
+    "lines 41 and 42: 3 rows are missing between them, from 2027-01-11T10:00Z": ROWS[:41] + ROWS[44:],
+    "lines 10 and 11: both rows are the same instant": ROWS[:10] + ROWS[9:],
+    "line 3: the timestamp is not the start of a 15-minute interval": build_rows(step_minutes=5),
+    "the rows are 120 minutes apart; expected 15, 30 or 60": build_rows(step_minutes=120),
+    "line 2: '11/01/2027 00:00' does not begin with the year": replace_cell(2, 0, "11/01/2027 00:00"),
+    "line 2: 'UTC' is not a timestamp": [ROWS[0], ["UTC", "%", "EUR/MWh", "EUR/MWh"], *ROWS[1:]],
+    "line 9: '' is not a timestamp": replace_cell(9, 0, ""),
+    "the rows cover 2027-01-11T00:00Z to 2027-01-11T23:45Z, but the plan needs": ROWS[:-1],
+    "the rows cover 2027-01-11T00:15Z": build_rows(START + datetime.timedelta(minutes=15)),
+    "line 1: columns 2 and 3 are both named 'base_load'": replace_cell(1, 2, "base_load"),
+    "no CSV header with a `timestamp` column": replace_cell(1, 0, "time"),
+    "there are no rows below the header": ROWS[:1],
+    "the file is empty": "",
+}
+
+
+@pytest.mark.parametrize("name", EQUIVALENT_FILES)
+def test_equivalent_file(tmp_path, name):
+    forecast = build_scenario(tmp_path, profiles=EQUIVALENT_FILES[name]).forecast
+    assert forecast.first_interval == 1_799_625_600 // 900
+    assert list(forecast.columns["base_load"]) == EXPECTED_BASE_LOAD
+    assert list(forecast.columns["import_price"]) == [0.2] * 96
+    assert list(forecast.columns["export_price"]) == [-0.05] * 96
+
+
+@pytest.mark.parametrize("expected_message", INVALID_FILES)
+def test_invalid_file(tmp_path, expected_message):
+    with pytest.raises(InputError) as raised:
+        build_scenario(tmp_path, profiles=INVALID_FILES[expected_message])
+    assert str(raised.value).startswith(str(tmp_path / "profiles.csv"))
+    assert expected_message in str(raised.value)
+
+
+@pytest.mark.parametrize("start", [CLOCKS_FORWARD, CLOCKS_BACK])
+def test_clock_change_is_neither_gap_nor_duplicate(tmp_path, start):
+    scenario = build_scenario(tmp_path, build_document(start=start), build_rows(start, timezone=LONDON))
+    assert list(scenario.forecast.columns["base_load"]) == EXPECTED_BASE_LOAD
+
+
+def test_stale_offset_after_clock_change(tmp_path):
+    text = format_rows(build_rows(CLOCKS_BACK, timezone=LONDON)).replace("+00:00", "+01:00")
+    with pytest.raises(InputError, match=r"lines 50 and 54: .* same instant.* has a clock change"):
+        build_scenario(tmp_path, build_document(start=CLOCKS_BACK), text)
+
+
+def test_missing_offset_in_summer_time_is_ambiguous(tmp_path):
+    text = format_rows(build_rows(CLOCKS_BACK)).replace("+00:00", "")
+    with pytest.raises(InputError, match=r"line 2: .* could be UTC or Europe/London time"):
+        build_scenario(tmp_path, build_document(start=CLOCKS_BACK), text)
+
+
+@pytest.mark.parametrize("spacing", [2, 4])
+def test_coarse_row_holds_for_each_of_its_intervals(tmp_path, spacing):
+    scenario = build_scenario(
+        tmp_path, profiles=build_rows(row_count=96 // spacing, step_minutes=15 * spacing)
+    )
+    expected = [get_base_load(index // spacing) for index in range(96)]
+    assert list(scenario.forecast.columns["base_load"]) == pytest.approx(expected)
+
+
+def test_files_with_different_ranges_are_aligned(tmp_path):
+    prices = build_rows(START - datetime.timedelta(hours=2), row_count=30, step_minutes=60)
+    (tmp_path / "prices.csv").write_text(
+        format_rows([[row[0], row[1], row[3]] for row in prices]).replace("base_load", "import_price")
+    )
+    document = build_document() | {"profiles": ["profiles.csv", "prices.csv"]}
+    scenario = build_scenario(tmp_path, document, [row[:2] for row in build_rows(row_count=200)])
+    assert scenario.end_interval == scenario.start_interval + 28 * 4
+    assert list(scenario.forecast.columns["import_price"][3:5]) == [0.502, 0.503]
+
+    with pytest.raises(InputError, match=r"prices\.csv: column 'import_price' is also in .*profiles\.csv"):
+        build_scenario(tmp_path, document)
+
+
+@pytest.mark.parametrize(
+    ("cell", "decimal_mark", "expected"),
+    [
+        ("1,234.5", ".", 1234.5),
+        ("-1.234,5", ",", -1234.5),
+        ("1\N{NO-BREAK SPACE}234", ",", 1234),
+        ("1,5E-3", ",", 0.0015),
+    ],
+)
+def test_formatted_number(cell, decimal_mark, expected):
+    assert find_decimal_mark(cell) in (decimal_mark, None)
+    assert parse_number(cell, decimal_mark) == expected
+
+
+def test_number_that_could_be_a_thousand_times_larger(tmp_path):
+    rows = [ROWS[0], *([row[0], "1.250", "2", "1"] for row in ROWS[1:])]
+    assert build_scenario(tmp_path, profiles=rows).forecast.columns["base_load"][0] == 1.25
+    with pytest.raises(InputError, match="could be a decimal mark or a thousands separator"):
+        build_scenario(tmp_path, profiles=format_rows(rows, ";"))
+
+
+@pytest.mark.parametrize(
+    ("limit_name", "limit", "expected_message"),
+    [
+        ("MAX_PROFILE_FILE_MIB", 0, "the limit is 0 MiB"),
+        ("MAX_ROW_COUNT", 95, "more than 95 rows"),
+        ("MAX_LINE_COUNT", 50, "more than 50 lines"),
+        ("MAX_COLUMN_COUNT", 2, "more than 2 columns"),
+    ],
+)
+def test_size_limit(tmp_path, monkeypatch, limit_name, limit, expected_message):
+    monkeypatch.setattr(profile_table, limit_name, limit)
+    with pytest.raises(InputError, match=expected_message):
+        build_scenario(tmp_path)
