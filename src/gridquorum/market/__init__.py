@@ -1,1 +1,30 @@
 """The replicated state machine: admission, exchange, metering, demand response and settlement."""
+
+from gridquorum.market.block import BlockInput
+from gridquorum.market.roster import Roster
+from gridquorum.market.state import State, create_state, encode_state, restore_state
+from gridquorum.market.transition import (
+    OpenRound,
+    Transition,
+    execute_block,
+    get_due_time_ms,
+    get_open_round,
+    get_requests,
+    is_pending,
+)
+
+__all__ = [
+    "BlockInput",
+    "OpenRound",
+    "Roster",
+    "State",
+    "Transition",
+    "create_state",
+    "encode_state",
+    "execute_block",
+    "get_due_time_ms",
+    "get_open_round",
+    "get_requests",
+    "is_pending",
+    "restore_state",
+]

@@ -23,6 +23,20 @@ class Reason(IntEnum):
     EQUIVOCATION = 7
     # An identical entry is already on the ledger, so the sender may treat this one as saved.
     DUPLICATE = 8
+    # A bid for a later round of the same site is on the ledger. Normal for a slow site.
+    SUPERSEDED = 9
+    # The site's vector is held for the rest of this solve.
+    CONTAINED = 10
+    # A site's first vector of a solve arrived during closing.
+    CLOSING = 11
+    INVALID_EVIDENCE = 12
+
+
+class FailureCause(IntEnum):
+    INFEASIBLE = 0
+    TIMEOUT = 1
+    # The ledger halted during the solve.
+    INTERRUPTED = 2
 
 
 class Rejection(Record, frozen=True):
@@ -34,6 +48,7 @@ class Rejection(Record, frozen=True):
 class Flag(Record, frozen=True):
     site: Index | None
     rule: Name
+    validator: Index | None = None
 
 
 class OpenSolve(Record, frozen=True):
@@ -53,6 +68,7 @@ class SolveFailure(Record, frozen=True):
     market: Index
     interval: Counter
     imbalance_w: int
+    cause: FailureCause = FailureCause.INFEASIBLE
 
 
 class SolveEnd(Record, frozen=True):
@@ -62,6 +78,8 @@ class SolveEnd(Record, frozen=True):
     submission_count: Counter
     max_imbalance_w: Counter
     failure: SolveFailure | None
+    # Whether the solve that the same block opens replaces this failed one.
+    is_retried: bool = False
 
 
 class ScheduleReference(Record, frozen=True):
@@ -70,6 +88,8 @@ class ScheduleReference(Record, frozen=True):
     solve: Counter
     height: Counter
     root: Digest
+    # The first interval that the schedule binds. None in the publishing block: the next one's time sets it.
+    binding_interval: Counter | None = None
 
 
 class Outcome(Record, frozen=True):

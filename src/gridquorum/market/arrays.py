@@ -1,0 +1,28 @@
+"""Array types, and conversions between a site's vector and arrays of all sites."""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.units import VECTOR_SHAPE, Int32Array, Int64Array
+
+Mask = NDArray[np.bool_]
+
+
+def stack_vectors(vectors: Iterable[bytes]) -> Int32Array:
+    return np.frombuffer(b"".join(vectors), "<i4").reshape(-1, *VECTOR_SHAPE)
+
+
+def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, Int64Array]:
+    """Return the lower and upper limits in W, in a shape that broadcasts against stacked vectors."""
+    limits_w = np.array(
+        [[(-market.max_supply_w, market.max_draw_w) for market in site] for site in bounds], np.int64
+    ).reshape(-1, VECTOR_SHAPE[0], 2)
+    return limits_w[:, :, :1], limits_w[:, :, 1:]
+
+
+def find_out_of_bounds(power_w: Int32Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:
+    is_outside = (power_w.min(2, keepdims=True) < lower_w) | (power_w.max(2, keepdims=True) > upper_w)
+    return np.asarray(is_outside.any((1, 2)))

@@ -1,0 +1,61 @@
+"""Which sites a round waits for, and whether a solve may close without the others."""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.arrays import Mask
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.units import Int64Array
+
+# A bid counts until this many rounds after the one that it answers.
+MAX_LATE_ROUND_COUNT: Final = 12
+# A site stays awaited for this many rounds after its last punctual bid.
+PUNCTUAL_ROUND_COUNT: Final = 4
+# Every so many rounds, late sites are awaited too, so that they can catch up.
+PROBATION_PERIOD: Final = 8
+
+
+class Attendance(Record, frozen=True):
+    """Arrays by site. A round number of 0 means never."""
+
+    # Whether the site was still answering at the end of the last solve.
+    is_expected: Mask
+    # The latest round that the site has answered, and the round whose block held that answer.
+    heard_rounds: Int64Array
+    arrival_rounds: Int64Array
+    # The latest round that the site answered before it closed.
+    punctual_rounds: Int64Array
+
+    @classmethod
+    def create(cls, is_expected: Mask) -> "Attendance":
+        never = np.zeros(len(is_expected), np.int64)
+        return cls(is_expected, never, never, never)
+
+    def record_bids(self, heard_rounds: Int64Array, round_number: int) -> "Attendance":
+        return Attendance(
+            self.is_expected,
+            heard_rounds,
+            np.where(heard_rounds > self.heard_rounds, round_number, self.arrival_rounds),
+            np.where(heard_rounds == round_number, round_number, self.punctual_rounds),
+        )
+
+    def find_responsive(self, round_number: int) -> Mask:
+        return (self.arrival_rounds > 0) & (round_number - self.arrival_rounds <= MAX_LATE_ROUND_COUNT)
+
+    def find_unheard(self, round_number: int) -> Mask:
+        """Return the sites that a leader may be censoring, from the start or after their first bids."""
+        return (self.is_expected | (self.arrival_rounds > 0)) & ~self.find_responsive(round_number)
+
+    def find_awaited(self, round_number: int, is_in_grace: bool) -> Mask:
+        is_responsive = self.find_responsive(round_number)
+        is_awaited = (self.punctual_rounds > 0) & (
+            round_number - self.punctual_rounds <= PUNCTUAL_ROUND_COUNT
+        )
+        # A punctual minority must not set a pace at which the majority is always late.
+        if round_number % PROBATION_PERIOD == 0 or 2 * is_awaited.sum() <= is_responsive.sum():
+            is_awaited = is_responsive
+        if is_in_grace or round_number == 1:
+            is_awaited = is_awaited | self.find_unheard(round_number)
+        # With nobody to wait for, empty rounds would fill the ledger as fast as consensus runs.
+        return is_awaited if is_awaited.any() else np.ones_like(is_awaited)

@@ -1,0 +1,84 @@
+"""Applies the entries that are neither bids nor readings: sites' declarations and validators' notices."""
+
+from collections.abc import Sequence
+from typing import Final
+
+from msgspec import structs
+
+from gridquorum.market.block import Findings, IndexedEntry
+from gridquorum.market.standing import Declaration, apply_declaration, is_fresh
+from gridquorum.market.state import State
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.outcome import Flag, Reason
+from gridquorum.protocol.payloads import Rejoin, SolveRequest, VoteEvidence
+
+# Older nonces are forgotten; committing one again is harmless.
+MAX_REJOIN_COUNT: Final = 256
+
+
+def apply_declarations(state: State, entries: Sequence[IndexedEntry], findings: Findings) -> State:
+    if not entries:
+        return state
+    standings = list(state.standings)
+    for index, entry in entries:
+        payload, site = entry.payload, state.roster.get_site(entry.public_key)
+        reason = _find_key_error(state, entry)
+        if reason is None and isinstance(payload, Declaration):
+            site = payload.site
+            standings[site], reason = apply_declaration(
+                standings[site], state.roster.sites[site], entry, payload
+            )
+            if reason == Reason.OUT_OF_BOUNDS:
+                findings.flag(site, reason)
+            elif reason is None and isinstance(payload, SolveRequest):
+                state = structs.replace(state, is_solve_requested=True)
+        elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
+            reason = _find_notice_error(state, payload)
+            if reason is None:
+                state = _apply_notice(state, payload, findings)
+        if reason is not None:
+            findings.reject(index, site, reason)
+    return structs.replace(state, standings=tuple(standings))
+
+
+def is_declaration_pending(state: State, entry: Entry) -> bool:
+    payload = entry.payload
+    if _find_key_error(state, entry) is not None:
+        return False
+    if isinstance(payload, Declaration):
+        return is_fresh(state.standings[payload.site], payload)
+    return isinstance(payload, Rejoin | VoteEvidence) and _find_notice_error(state, payload) is None
+
+
+def _find_key_error(state: State, entry: Entry) -> Reason | None:
+    payload, roster = entry.payload, state.roster
+    if isinstance(payload, Declaration):
+        is_authorized = roster.is_bidding_key(payload.site, entry.public_key)
+    elif isinstance(payload, Rejoin):
+        cards = roster.committee.cards
+        is_authorized = (
+            payload.validator < len(cards) and cards[payload.validator].signing_key == entry.public_key
+        )
+    else:
+        # Evidence proves itself, so anyone may submit it.
+        is_authorized = isinstance(payload, VoteEvidence)
+    return None if is_authorized else Reason.WRONG_KEY
+
+
+def _find_notice_error(state: State, notice: Rejoin | VoteEvidence) -> Reason | None:
+    if isinstance(notice, Rejoin):
+        return Reason.DUPLICATE if (notice.validator, notice.nonce) in state.rejoins else None
+    if notice.first.signer in state.flagged_validators:
+        return Reason.REPLAY
+    votes = (notice.first, notice.second)
+    if notice.first.conflicts_with(notice.second) and all(map(state.roster.committee.is_vote_valid, votes)):
+        return None
+    return Reason.INVALID_EVIDENCE
+
+
+def _apply_notice(state: State, notice: Rejoin | VoteEvidence, findings: Findings) -> State:
+    if isinstance(notice, Rejoin):
+        rejoins = (*state.rejoins, (notice.validator, notice.nonce))
+        return structs.replace(state, rejoins=rejoins[-MAX_REJOIN_COUNT:])
+    findings.flags.append(Flag(None, "vote_equivocation", notice.first.signer))
+    return structs.replace(state, flagged_validators=(*state.flagged_validators, notice.first.signer))

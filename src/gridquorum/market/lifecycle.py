@@ -1,0 +1,103 @@
+"""Opens a solve on the state, and turns an ended one into a schedule, a retry or a recorded failure."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import structs
+
+from gridquorum.market.admission import Register, Submission
+from gridquorum.market.arrays import stack_bounds
+from gridquorum.market.attendance import Attendance
+from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.exchange import start_exchange
+from gridquorum.market.schedule import compute_held_vectors, publish_plan
+from gridquorum.market.solve import Solve, Task, advance_time, close_round, compute_grace_end_ms
+from gridquorum.market.state import State
+from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+
+
+def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int64Array) -> State:
+    """Open a solve for the intervals after the block's. The sites' vectors are to sum to shift_w."""
+    first_interval = block.time_ms // INTERVAL_MS + 1
+    task = Task(trigger, first_interval, shift_w, block.time_ms + state.roster.parameters.solve_timeout_ms)
+    state = structs.replace(
+        state, rolled_interval=first_interval, solve_start_ms=block.time_ms, is_solve_requested=False
+    )
+    return _open_solve(state, block, task)
+
+
+def advance_solve(
+    state: State, block: BlockInput, submissions: Sequence[Submission], findings: Findings
+) -> State:
+    """Apply a block's time and bids to the open solve, if there is one."""
+    solve = state.solve
+    if solve is not None:
+        solve = advance_time(solve, block, state.roster.parameters)
+    open_number = solve.number if solve is not None and solve.failure_cause is None else None
+    current = []
+    for submission in submissions:
+        if submission.bid.solve != open_number:
+            findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_SOLVE)
+        elif not block.closes_round:
+            findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_ROUND)
+        else:
+            current.append(submission)
+    if solve is None:
+        return state
+    if block.closes_round and solve.failure_cause is None:
+        solve = close_round(solve, current, state.roster, findings)
+    if solve.is_balanced or solve.failure_cause is not None:
+        return _end_solve(state, solve, block, findings)
+    return structs.replace(state, solve=solve)
+
+
+def _open_solve(state: State, block: BlockInput, task: Task) -> State:
+    parameters = state.roster.parameters
+    lower_w, upper_w = stack_bounds([standing.bounds for standing in state.standings])
+    held_w = compute_held_vectors(state.schedule, state.standings, task.first_interval)
+    solve = Solve(
+        number=state.solve_count + 1,
+        task=task,
+        is_cold=state.warm_start is None,
+        exchange=start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval),
+        register=Register.create(lower_w, upper_w, held_w.astype(np.int64).clip(lower_w, upper_w)),
+        attendance=Attendance.create(state.is_site_expected),
+        term=block.term,
+        time_ms=block.time_ms,
+        grace_end_ms=compute_grace_end_ms(parameters, task, block.time_ms),
+    )
+    return structs.replace(state, solve=solve, solve_count=solve.number)
+
+
+def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
+    task = solve.task
+    state = structs.replace(state, solve=None)
+    if solve.failure_cause == FailureCause.INTERRUPTED:
+        state = _restart_after_halt(state, task, block)
+    else:
+        state = structs.replace(state, is_site_expected=solve.find_responsive_sites())
+    if solve.is_balanced:
+        schedule, document = publish_plan(solve.get_plan(), block.height)
+        findings.documents.insert(0, document)
+        warm_start = solve.exchange.get_warm_start(task.first_interval)
+        state = structs.replace(state, schedule=schedule, warm_start=warm_start)
+    elif solve.failure_cause == FailureCause.INFEASIBLE and task.shift_w.any():
+        # A new number, because a site freezes its inputs for a solve, and the shift is one of them.
+        state = _open_solve(state, block, structs.replace(task, shift_w=np.zeros_like(task.shift_w)))
+    findings.solve_end = SolveEnd(
+        solve.number,
+        task.trigger,
+        solve.round - 1,
+        solve.submission_count,
+        solve.max_imbalance_w,
+        solve.describe_failure(),
+        is_retried=state.solve is not None,
+    )
+    return state
+
+
+def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
+    if block.time_ms // INTERVAL_MS + 1 == task.first_interval:
+        return start_solve(state, block, task.trigger, task.shift_w)
+    return start_solve(state, block, Trigger.ROLL, np.zeros_like(task.shift_w))

@@ -1,0 +1,69 @@
+"""A published schedule, its document, and the vectors at which the next solve holds silent sites."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import structs
+
+from gridquorum.market.standing import Standing
+from gridquorum.protocol.encoding import Record, decode_vector32, encode, encode_vector32, encode_vector64
+from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int32Array, Int64Array
+
+
+class Plan(Record, frozen=True):
+    """The result of a solve. Arrays end in VECTOR_SHAPE; power_w and rounds begin with the site."""
+
+    solve: int
+    first_interval: int
+    prices: Int64Array
+    shift_w: Int64Array
+    power_w: Int32Array
+    # The round of each site's bid; 0 if the site is held.
+    rounds: Int64Array
+
+
+class Schedule(Record, frozen=True):
+    plan: Plan
+    reference: ScheduleReference
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.reference.binding_interval is not None
+
+
+def publish_plan(plan: Plan, height: int) -> tuple[Schedule, Document]:
+    summary = ScheduleSummary(
+        plan.solve, plan.first_interval, encode_vector64(plan.prices), encode_vector32(plan.shift_w)
+    )
+    rows = (
+        ScheduleRow(site, plan.first_interval, round_number, encode_vector32(plan.power_w[site]))
+        for site, round_number in enumerate(plan.rounds.tolist())
+    )
+    document = Document(map(encode, (summary, *rows)))
+    return Schedule(plan, ScheduleReference(plan.solve, height, document.root)), document
+
+
+def confirm_schedule(schedule: Schedule, time_ms: int) -> Schedule:
+    """time_ms is that of the block after the publishing one, whose finality a halt may have delayed."""
+    binding_interval = max(schedule.plan.first_interval, time_ms // INTERVAL_MS + 1)
+    return Schedule(schedule.plan, structs.replace(schedule.reference, binding_interval=binding_interval))
+
+
+def compute_held_vectors(
+    schedule: Schedule | None, standings: Sequence[Standing], first_interval: int
+) -> Int32Array:
+    """Return each site's last row, extended by its fallback or, without one, by that row's daily repeat."""
+    power_w = np.zeros((len(standings), *VECTOR_SHAPE), np.int32)
+    covered_count = 0
+    if schedule is not None:
+        elapsed_count = first_interval - schedule.plan.first_interval
+        power_w = np.roll(schedule.plan.power_w, -elapsed_count % HORIZON, axis=2)
+        covered_count = max(HORIZON - elapsed_count, 0)
+    intervals = np.arange(covered_count, HORIZON) + first_interval
+    for site, standing in enumerate(standings):
+        if fallback := standing.fallback:
+            columns = (intervals - fallback.first_interval) % HORIZON
+            power_w[site, :, covered_count:] = decode_vector32(fallback.power_w)[:, columns]
+    return power_w

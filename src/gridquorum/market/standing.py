@@ -1,0 +1,58 @@
+"""What a site has signed that outlasts a solve: its bounds, its fallback and its requests for a re-solve."""
+
+from msgspec import structs
+
+from gridquorum.market.arrays import find_out_of_bounds, stack_bounds, stack_vectors
+from gridquorum.protocol.encoding import ZERO_DIGEST, Record
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.genesis import Bounds, SiteCard
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
+
+Declaration = Fallback | BoundsChange | SolveRequest
+# Each type has its own sequence, so that entries of different types may overtake each other.
+_DECLARATION_TYPES = (Fallback, BoundsChange, SolveRequest)
+
+
+class Standing(Record, frozen=True):
+    bounds: tuple[Bounds, Bounds]
+    fallback: Fallback | None = None
+    # The sequence number and digest of the last entry of each of _DECLARATION_TYPES.
+    last_entries: tuple[tuple[int, bytes], ...] = ((-1, ZERO_DIGEST),) * len(_DECLARATION_TYPES)
+
+
+def is_fresh(standing: Standing, declaration: Declaration) -> bool:
+    last_sequence, _ = standing.last_entries[_DECLARATION_TYPES.index(type(declaration))]
+    return declaration.sequence > last_sequence
+
+
+def apply_declaration(
+    standing: Standing, card: SiteCard, entry: Entry, declaration: Declaration
+) -> tuple[Standing, Reason | None]:
+    """A fresh entry uses up its sequence number even if it is rejected, so it counts against a site once."""
+    type_index = _DECLARATION_TYPES.index(type(declaration))
+    last_entries = list(standing.last_entries)
+    if not is_fresh(standing, declaration):
+        return standing, Reason.DUPLICATE if entry.digest == last_entries[type_index][1] else Reason.REPLAY
+    is_valid = _is_within_bounds(standing, card, declaration)
+    last_entries[type_index] = (declaration.sequence, entry.digest if is_valid else ZERO_DIGEST)
+    standing = structs.replace(standing, last_entries=tuple(last_entries))
+    if not is_valid:
+        return standing, Reason.OUT_OF_BOUNDS
+    if isinstance(declaration, Fallback):
+        standing = structs.replace(standing, fallback=declaration)
+    elif isinstance(declaration, BoundsChange):
+        standing = structs.replace(standing, bounds=declaration.bounds)
+    return standing, None
+
+
+def _is_within_bounds(standing: Standing, card: SiteCard, declaration: Declaration) -> bool:
+    if isinstance(declaration, Fallback):
+        power_w = stack_vectors([declaration.power_w])
+        return not find_out_of_bounds(power_w, *stack_bounds([standing.bounds]))[0]
+    if isinstance(declaration, BoundsChange):
+        return all(
+            bounds.max_draw_w <= limits.max_draw_w and bounds.max_supply_w <= limits.max_supply_w
+            for bounds, limits in zip(declaration.bounds, card.bounds, strict=True)
+        )
+    return True

@@ -1,0 +1,83 @@
+"""The market's state, and its snapshot encoding. No value reachable from a State is ever modified."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec import structs
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.exchange import WarmStart
+from gridquorum.market.roster import Roster
+from gridquorum.market.schedule import Schedule
+from gridquorum.market.solve import Solve
+from gridquorum.market.standing import Standing
+from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_bytes, hash_record
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.genesis import Genesis
+
+
+class State(Record, frozen=True):
+    roster: Roster
+    root: Digest
+    standings: tuple[Standing, ...]
+    # The sites that the next solve waits for.
+    is_site_expected: Mask
+    # The first interval of the latest roll solve's plan.
+    rolled_interval: int
+    time_ms: int = 0
+    checkpoint_height: int = 0
+    solve_count: int = 0
+    solve_start_ms: int = 0
+    is_solve_requested: bool = False
+    solve: Solve | None = None
+    schedule: Schedule | None = None
+    # From the last published solve, never a failed one.
+    warm_start: WarmStart | None = None
+    flagged_validators: tuple[int, ...] = ()
+    # The validator and nonce of the latest Rejoin entries.
+    rejoins: tuple[tuple[int, bytes], ...] = ()
+
+
+def create_state(genesis: Genesis) -> State:
+    return State(
+        Roster(genesis),
+        genesis.fingerprint,
+        tuple(Standing(card.bounds) for card in genesis.sites),
+        np.ones(len(genesis.sites), np.bool_),
+        rolled_interval=genesis.first_interval - 1,
+    )
+
+
+def encode_state(state: State) -> bytes:
+    """Encode everything but the root, which is derived from these bytes, and the genesis."""
+    if state.solve is not None:
+        raise ValueError(f"a state cannot be encoded while solve {state.solve.number} is open")
+    return msgspec.msgpack.encode(structs.replace(state, root=ZERO_DIGEST), enc_hook=_encode_custom_value)
+
+
+def compute_checkpoint_root(district: Digest, data: bytes) -> Digest:
+    return hash_record(b"checkpoint", (district, hash_bytes(data)))
+
+
+def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
+    if compute_checkpoint_root(genesis.fingerprint, data) != state_root:
+        raise VerificationError(f"the snapshot does not match state root {state_root.hex()}")
+
+    def decode_custom_value(expected_type: Any, value: Any) -> object:
+        if expected_type is Roster:
+            return Roster(genesis)
+        dtype, shape, buffer = value
+        return np.frombuffer(buffer, dtype).reshape(shape)
+
+    state = msgspec.msgpack.decode(data, type=State, dec_hook=decode_custom_value)
+    return structs.replace(state, root=state_root)
+
+
+def _encode_custom_value(value: object) -> object:
+    if isinstance(value, Roster):
+        return None
+    if isinstance(value, np.ndarray) and value.dtype.kind in "biu":
+        dtype = value.dtype.newbyteorder("<")
+        return dtype.str, value.shape, value.astype(dtype, copy=False).tobytes()
+    raise TypeError(f"the state holds a {type(value).__name__}, which has no canonical encoding")
