@@ -18,6 +18,9 @@ from gridquorum.protocol.keys import SigningKey
 def _create_context(protocol: int) -> ssl.SSLContext:
     context = ssl.SSLContext(protocol)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    # With the default groups a handshake cost 7 times as much (journal/transport.md). X25519 is slightly
+    # faster still, but `ssl` can select it only with OpenSSL 3.
+    context.set_ecdh_curve("prime256v1")
     return context
 
 
