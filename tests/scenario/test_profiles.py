@@ -166,7 +166,7 @@ def test_number_that_could_be_a_thousand_times_larger(tmp_path):
         ("MAX_PROFILE_FILE_MIB", 0, "the limit is 0 MiB"),
         ("MAX_ROW_COUNT", 95, "more than 95 rows"),
         ("MAX_LINE_COUNT", 50, "more than 50 lines"),
-        ("MAX_COLUMN_COUNT", 2, "more than 2 columns"),
+        ("MAX_LINE_LENGTH", 20, "line 1: more than 20 characters"),
     ],
 )
 def test_size_limit(tmp_path, monkeypatch, limit_name, limit, expected_message):

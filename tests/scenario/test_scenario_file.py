@@ -83,6 +83,7 @@ INVALID_DOCUMENTS = {
     "(at line 1, column 5): 'name\\xa0= \"test\"'": TEXT.replace("name =", "name\N{NO-BREAK SPACE}="),
     "line 1: invalid UTF-8": TEXT.replace("test", "café").encode("cp1252"),
     "nested too deeply": "a = " + "[" * 100_000,
+    "tables are nested too deeply": "a." * 100_000 + "a = 1",
     "the file is empty": "",
 }
 

@@ -1,11 +1,10 @@
 """Splits one profile CSV file into timestamps and numbers."""
 
 import csv
-import io
 import itertools
 import re
 import unicodedata
-from collections.abc import Collection, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from zoneinfo import ZoneInfo
@@ -22,12 +21,13 @@ from gridquorum.site.text_files import read_text
 MAX_PROFILE_FILE_MIB = 256
 MAX_ROW_COUNT = 400_000  # Over 11 years of intervals.
 MAX_LINE_COUNT = 3 * MAX_ROW_COUNT
-MAX_COLUMN_COUNT = 50_000
+MAX_LINE_LENGTH = 1_000_000
 MAX_HEADER_LINE_NUMBER = 100
 TIMESTAMP_COLUMN = "timestamp"
 
 _DELIMITERS = ",;\t|"
 _CELL_SEPARATOR = "\x1f"
+_LINE = re.compile(r"(?!\Z)[^\r\n]*+(?:\r\n?|\n)?")
 _DIGIT = re.compile(r"\d")
 
 
@@ -44,12 +44,20 @@ class ProfileTable:
     values: FloatArray
 
 
-def read_profile_table(path: Path, requested_names: Collection[str], timezone: ZoneInfo) -> ProfileTable:
-    """Read the timestamps and the requested columns. Other columns may hold anything."""
+def group_column_names(names: Iterable[str]) -> dict[str, list[str]]:
+    """Group `names` and the timestamp column by their spelling without letter case and spacing."""
+    names_by_key: dict[str, list[str]] = {}
+    for name in sorted({TIMESTAMP_COLUMN, *names}):
+        names_by_key.setdefault(_normalize_name(name), []).append(name)
+    return names_by_key
+
+
+def read_profile_table(path: Path, names_by_key: Mapping[str, list[str]], timezone: ZoneInfo) -> ProfileTable:
+    """Read the timestamps and the columns in `names_by_key`. Other columns may hold anything."""
     # A replaced byte is harmless: in a requested name or a number it causes an error that quotes it.
-    lines = io.StringIO(read_text(path, MAX_PROFILE_FILE_MIB, errors="replace"), newline=None)
+    lines = _iterate_lines(path, read_text(path, MAX_PROFILE_FILE_MIB, errors="replace"))
     header_line_number, delimiter, header = _find_header(path, lines)
-    indexes = _match_columns(f"{path}, line {header_line_number}", header, requested_names)
+    indexes = _match_columns(f"{path}, line {header_line_number}", header, names_by_key)
     timestamp_index = indexes.pop(TIMESTAMP_COLUMN)
     value_indexes = list(indexes.values())
 
@@ -67,7 +75,7 @@ def read_profile_table(path: Path, requested_names: Collection[str], timezone: Z
             if timestamp_index < len(cells) and _DIGIT.search(cells[timestamp_index]):
                 raise row_error from None
             # A row such as "Total" is an error only if data follows it.
-            footer_error = footer_error or row_error
+            footer_error = footer_error or InputError(f"{row_error}; remove a row of units or totals")
             continue
         if footer_error:
             raise footer_error
@@ -88,14 +96,22 @@ def _normalize_name(name: str) -> str:
     return re.sub(r"[\s_]+", "_", unicodedata.normalize("NFKC", name).strip().casefold())
 
 
-def _find_header(path: Path, lines: io.StringIO) -> tuple[int, str, list[str]]:
+def _iterate_lines(path: Path, text: str) -> Iterator[str]:
+    for line_number, match in enumerate(_LINE.finditer(text), start=1):
+        if line_number > MAX_LINE_COUNT:
+            raise InputError(f"{path}: the file has more than {MAX_LINE_COUNT:,} lines")
+        if match.end() - match.start() > MAX_LINE_LENGTH:
+            raise InputError(f"{path}, line {line_number}: more than {MAX_LINE_LENGTH:,} characters")
+        yield match.group()
+
+
+def _find_header(path: Path, lines: Iterator[str]) -> tuple[int, str, list[str]]:
     """Consume `lines` up to the header; return its line number, its delimiter and its cells."""
+    line_number = 0
     for line_number, line in enumerate(itertools.islice(lines, MAX_HEADER_LINE_NUMBER), start=1):
         if TIMESTAMP_COLUMN not in line.casefold():
             continue
         for delimiter in _DELIMITERS:
-            if line.count(delimiter) > MAX_COLUMN_COUNT:
-                raise InputError(f"{path}, line {line_number}: more than {MAX_COLUMN_COUNT:,} columns")
             try:
                 cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
             except csv.Error:
@@ -104,7 +120,7 @@ def _find_header(path: Path, lines: io.StringIO) -> tuple[int, str, list[str]]:
                 while not cells[-1].strip():
                     cells.pop()
                 return line_number, delimiter, cells
-    if lines.tell() == 0:
+    if line_number == 0:
         raise InputError(f"{path}: the file is empty")
     raise InputError(
         f"{path}: no CSV header with a `{TIMESTAMP_COLUMN}` column in the first "
@@ -112,34 +128,31 @@ def _find_header(path: Path, lines: io.StringIO) -> tuple[int, str, list[str]]:
     )
 
 
-def _match_columns(location: str, header: list[str], requested_names: Collection[str]) -> dict[str, int]:
+def _match_columns(location: str, header: list[str], names_by_key: Mapping[str, list[str]]) -> dict[str, int]:
     """Map each requested name that is present to its index. An exact match beats a normalized one."""
     indexes_by_key: dict[str, list[int]] = {}
     for index, name in enumerate(header):
         indexes_by_key.setdefault(_normalize_name(name), []).append(index)
     indexes = {}
-    for name in (TIMESTAMP_COLUMN, *requested_names):
-        candidates = indexes_by_key.get(_normalize_name(name), [])
-        candidates = [index for index in candidates if header[index].strip() == name] or candidates
-        if len(candidates) > 1:
-            raise InputError(
-                f"{location}: columns {candidates[0] + 1} and {candidates[1] + 1} are both named {name!r}"
-            )
-        if candidates:
-            indexes[name] = candidates[0]
-    return dict(sorted(indexes.items(), key=lambda item: item[1]))
+    for key, similar_indexes in indexes_by_key.items():
+        for name in names_by_key.get(key, ()):
+            matches = [index for index in similar_indexes if header[index].strip() == name] or similar_indexes
+            if len(matches) > 1:
+                raise InputError(
+                    f"{location}: columns {matches[0] + 1} and {matches[1] + 1} are both named {name!r}"
+                )
+            indexes[name] = matches[0]
+    return indexes
 
 
 def _iterate_rows(
-    path: Path, lines: io.StringIO, delimiter: str, header_line_number: int
+    path: Path, lines: Iterator[str], delimiter: str, header_line_number: int
 ) -> Iterator[tuple[int, list[str]]]:
     """Yield each row that is neither empty nor a comment, with its first line number."""
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
     line_number = header_line_number + 1
     try:
         for cells in reader:
-            if line_number > MAX_LINE_COUNT:
-                raise InputError(f"{path}: the file has more than {MAX_LINE_COUNT:,} lines")
             if any(map(str.strip, cells)) and not cells[0].startswith("# "):
                 yield line_number, cells
             line_number = header_line_number + reader.line_num + 1
@@ -180,7 +193,7 @@ def _parse_values(
 
 
 def _parse_plain_row(row: str, decimal_mark: str | None, output: FloatArray) -> bool:
-    """Fill `output` if every cell is an unformatted number in range; 30 times faster than `parse_number`."""
+    """Fill `output` if every cell is an unformatted number in range, which is the common, quick case."""
     if "_" in row or (decimal_mark != "." and "." in row):
         return False
     cells = (row.replace(",", ".") if decimal_mark == "," else row).split(_CELL_SEPARATOR)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.forecast import FloatArray, Forecast
-from gridquorum.site.profile_table import ProfileTable, read_profile_table
+from gridquorum.site.profile_table import ProfileTable, group_column_names, read_profile_table
 
 INTERVAL_SECONDS = INTERVAL_MS // 1000
 ROW_SPACINGS = (1, 2, 4)  # In intervals: quarter-hourly, half-hourly and hourly rows.
@@ -64,8 +64,9 @@ def read_profiles(
     files = []
     columns: dict[str, FloatArray] = {}
     file_by_column: dict[str, ProfileFile] = {}
-    for path in paths:
-        table = read_profile_table(path, column_names, timezone)
+    names_by_key = group_column_names(column_names)
+    for path in dict.fromkeys(paths):
+        table = read_profile_table(path, names_by_key, timezone)
         file_first_interval, row_indexes = _map_intervals_to_rows(table, timezone)
         file = ProfileFile(path, table.header, file_first_interval, table.line_numbers[row_indexes])
         files.append(file)

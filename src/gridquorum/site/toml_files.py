@@ -2,13 +2,13 @@
 
 import difflib
 import re
-import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 import msgspec.inspect
+import tomli
 
 from gridquorum.protocol.errors import InputError
 from gridquorum.site.profile_cells import quote_cell
@@ -28,7 +28,8 @@ _ITEM_NAMES = {"sites": "site", "devices": "device", "events": "event"}
 def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
     text = read_text(path, MAX_TOML_FILE_MIB, errors="strict")
     try:
-        document = tomllib.loads(text)
+        # Unlike Python 3.11's tomllib, tomli is compiled and limits the depth of keys.
+        document = tomli.loads(text)
     except ValueError as error:
         raise InputError(f"{path}: invalid TOML: {error}{_quote_line(text, str(error))}") from error
     except RecursionError:
