@@ -96,7 +96,8 @@ class FakeLedger:
 
     def finalize(self, publishes=False):
         self.height += 1
-        entries, self.pending = self.pending, []
+        entries = self.pending.copy()
+        self.pending.clear()
         for entry in entries:
             if isinstance(entry.payload, Bid) and entry.payload.solve == self.solve:
                 self.latest_bids[entry.payload.site] = entry.payload

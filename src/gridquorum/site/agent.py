@@ -1,0 +1,100 @@
+"""Connects an agent core to the validators."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import Final
+
+from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRow, Verifier
+from gridquorum.protocol.entries import Entry
+from gridquorum.site.agent_core import AgentCore
+
+# A fallback costs a problem and a solve. The delay lets other agents of the process receive their rows first.
+FALLBACK_DELAY_S: Final = 0.05
+
+RowCallback = Callable[[VerifiedRow], None]
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class SiteAgent:
+    """Runs from its creation, inside a running event loop, until `close`.
+
+    `on_row` is called when the site holds a new verified row, and `on_adoption` when the planner's set-points
+    follow it. An error, such as a failed sync, goes to the loop's exception handler.
+    """
+
+    def __init__(
+        self,
+        core: AgentCore,
+        verifier: Verifier,
+        on_row: RowCallback | None = None,
+        on_adoption: RowCallback | None = None,
+    ) -> None:
+        self.core = core
+        self.client = SiteClient(verifier, core.key, core.site, self._handle_change)
+        self._on_row, self._on_adoption = on_row, on_adoption
+        self._loop = asyncio.get_running_loop()
+        self._reported_row: VerifiedRow | None = None
+        self._is_recording = self._is_closed = False
+        self._loop.call_soon(self._update_fallback)
+
+    def request_solve(self) -> None:
+        """Call after changing the planner's inputs, such as on an outage."""
+        self.submit_entry(self.core.sign_solve_request())
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.client.close()
+
+    def submit_bid(self, entry: Entry) -> None:
+        self.client.submit_bid(entry)
+
+    def submit_entry(self, entry: Entry) -> None:
+        try:
+            self.client.submit(entry).add_done_callback(self._log_rejection)
+        except QueueFullError as error:
+            _logger.warning("site %d dropped a %s: %s", self.core.site, type(entry.payload).__name__, error)
+
+    def _handle_change(self) -> None:
+        if (row := self.client.row) is not self._reported_row and row is not None:
+            self._reported_row = row
+            if self._on_row is not None:
+                self._on_row(row)
+            self._loop.call_soon(self._adopt_row, row)
+        else:
+            self._answer_request()
+
+    def _adopt_row(self, row: VerifiedRow) -> None:
+        if self._is_closed:
+            return
+        self.core.adopt_row(*row)
+        if self._on_adoption is not None:
+            self._on_adoption(row)
+        self._loop.call_later(FALLBACK_DELAY_S, self._update_fallback)
+        self._answer_request()
+
+    def _answer_request(self) -> None:
+        if (request := self.client.request) is None or self._is_recording or self._is_closed:
+            return
+        if (solve := self.core.get_unrecorded_solve(request.header)) is None:
+            for entry in self.core.answer_request(*request):
+                self.submit_bid(entry)
+            return
+        # The sync overlaps the first local step, and the syncs of the process's other agents.
+        self._is_recording = True
+        self._loop.run_in_executor(None, self.core.record_solve, solve).add_done_callback(self._finish_record)
+        self.core.plan_answer(*request)
+
+    def _finish_record(self, recording: asyncio.Future[None]) -> None:
+        recording.result()  # After an error `_is_recording` stays set, so no further bid is signed.
+        self._is_recording = False
+        self._answer_request()
+
+    def _update_fallback(self) -> None:
+        if not self._is_closed and (entry := self.core.update_fallback()) is not None:
+            self.submit_entry(entry)
+
+    def _log_rejection(self, result: asyncio.Future[SubmitResult]) -> None:
+        if not result.cancelled() and not result.result().is_saved:
+            _logger.warning("site %d: an entry was rejected: %s", self.core.site, result.result())

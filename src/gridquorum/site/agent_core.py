@@ -1,0 +1,168 @@
+"""What a site signs: verified requests and rows go in, and signed entries come out. It has no sockets."""
+
+import logging
+from typing import Final
+
+import numpy as np
+
+from gridquorum.network.clock import Clock
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode_vector32
+from gridquorum.protocol.entries import Entry, sign_entry
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
+from gridquorum.protocol.payloads import Bid, Fallback, Payload, SolveRequest
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, Int32Array
+from gridquorum.site.agent_history import SolveHistory
+from gridquorum.site.agent_store import SolveStore
+from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
+
+# The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
+# connection's width.
+FALLBACK_REVIEW_INTERVAL_COUNT: Final = 4
+FALLBACK_CHANGE_PER_WIDTH: Final = 0.02
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class AgentCore:
+    """Pass it only finalized headers, with leaves that were verified against them.
+
+    `key` is the site's bidding key, and `start_interval` is the one that `planner` was created with.
+    """
+
+    def __init__(
+        self,
+        genesis: Genesis,
+        site: int,
+        key: SigningKey,
+        planner: SitePlanner,
+        start_interval: int,
+        store: SolveStore,
+        clock: Clock,
+    ) -> None:
+        self.genesis, self.site, self.key, self.planner = genesis, site, key, planner
+        # The latest adopted row.
+        self.row: ScheduleRow | None = None
+        self._start_interval, self._store, self._clock = start_interval, store, clock
+        stored_solve = store.read_solve()
+        self._recorded_solve = -1 if stored_solve is None else stored_solve
+        # What was signed in the stored solve is unknown, so the rest of it goes unanswered.
+        self._min_round_id = (self._recorded_solve + 1, 0)
+        self._schedule_solve = -1
+        self._history: SolveHistory | None = None
+        self._unsigned_plan: tuple[tuple[int, int], LocalPlan] | None = None
+        self._sequence = 0
+        self._fallback: Fallback | None = None
+        self._fallback_review_interval = 0
+
+    def answer_request(self, header: Header, request: Request) -> list[Entry]:
+        """Return the bid for the open round; none for an old round, or if the vector fails its own check."""
+        solve, plan = header.outcome.open_solve, self.plan_answer(header, request)
+        if solve is None or plan is None or self._history is None:
+            return []
+        self._min_round_id = (solve.solve, solve.round + 1)
+        if not self._history.try_add(solve.round, request, decode_vector64(header.outcome.prices), plan):
+            _logger.warning("site %d: round %d's vector fails the convexity check", self.site, solve.round)
+            return []
+        if solve.solve > self._recorded_solve:
+            self.record_solve(solve.solve)
+        return self.sign_bid(solve, plan.power_w)
+
+    def plan_answer(self, header: Header, request: Request) -> LocalPlan | None:
+        """Run the local step, which `answer_request` then reuses. Signs nothing."""
+        solve, schedule = header.outcome.open_solve, header.outcome.schedule
+        if solve is None or (round_id := (solve.solve, solve.round)) < self._min_round_id:
+            return None
+        # Device states follow from the row in force, so a solve's inputs are not frozen before it is adopted.
+        is_row_adopted = self._schedule_solve == (-1 if schedule is None else schedule.solve)
+        if not is_row_adopted or solve.first_interval < self._start_interval:
+            return None
+        self._min_round_id = round_id
+        if self._history is None or self._history.solve != solve.solve:
+            self._history = SolveHistory(solve.solve, self._create_problem(solve))
+        if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
+            reference_w, step_w = decode_vector32(request.reference_w), decode_vector64(request.step_w)
+            prices = decode_vector64(header.outcome.prices)
+            self._unsigned_plan = (round_id, self._history.problem.solve_step(reference_w, step_w, prices))
+        return self._unsigned_plan[1]
+
+    def get_unrecorded_solve(self, header: Header) -> int | None:
+        solve = header.outcome.open_solve
+        return solve.solve if solve is not None and solve.solve > self._recorded_solve else None
+
+    def record_solve(self, solve: int) -> None:
+        """Sync ahead of `answer_request`. It may run on another thread, concurrently with `plan_answer`."""
+        self._store.write_solve(solve)
+        self._recorded_solve = solve
+
+    def sign_bid(self, solve: OpenSolve, power_w: Int32Array) -> list[Entry]:
+        return [self.sign_payload(Bid(self.site, solve.solve, solve.round, encode_vector32(power_w)))]
+
+    def sign_payload(self, payload: Payload) -> Entry:
+        return sign_entry(payload, self.key, self.genesis.fingerprint)
+
+    def adopt_row(self, header: Header, row: ScheduleRow) -> None:
+        """Put in force the plan behind the published bid, or else the feasible plan nearest to the row."""
+        outcome = header.outcome
+        if outcome.schedule is None or outcome.schedule.solve <= self._schedule_solve:
+            return
+        if self.row is None:
+            self._fallback_review_interval = 0  # The first prices improve the fallback most.
+        self._schedule_solve, self.row = outcome.schedule.solve, row
+        power_w = decode_vector32(row.power_w)
+        plan = None
+        if self._history is not None and self._history.solve == outcome.schedule.solve:
+            plan, self._history = self._history.get_plan(row.round), None
+            self._min_round_id = max(self._min_round_id, (outcome.schedule.solve + 1, 0))
+        if plan is not None and np.array_equal(plan.power_w, power_w):
+            self.planner.adopt_plan(row.first_interval, plan)
+            return
+        # After a restart the row may begin before the planner does.
+        first_interval = max(row.first_interval, self._start_interval)
+        offset = first_interval - row.first_interval
+        has_prices = outcome.open_solve is None and offset == 0
+        prices = decode_vector64(outcome.prices) if has_prices else None
+        self.planner.adopt_row(first_interval, _rotate(power_w, offset), prices)
+
+    def update_fallback(self) -> Entry | None:
+        """Return a new fallback at the start, and when it has changed materially."""
+        first_interval = max(self._start_interval, 0 if self.row is None else self.row.first_interval)
+        if first_interval < self._fallback_review_interval:
+            return None
+        self._fallback_review_interval = first_interval + FALLBACK_REVIEW_INTERVAL_COUNT
+        power_w = self.planner.compute_fallback(first_interval)
+        if self._fallback is not None:
+            offset = first_interval - self._fallback.first_interval
+            standing_w = _rotate(decode_vector32(self._fallback.power_w), offset)
+            change_w = np.abs(power_w.astype(np.int64) - standing_w).mean(axis=1)
+            widths_w = [limits.upper_w - limits.lower_w for limits in self.planner.specification.limits]
+            if (change_w <= FALLBACK_CHANGE_PER_WIDTH * np.array(widths_w)).all():
+                return None
+        self._fallback = Fallback(self.site, self._take_sequence(), first_interval, encode_vector32(power_w))
+        return self.sign_payload(self._fallback)
+
+    def sign_solve_request(self) -> Entry:
+        """The changed inputs apply from the next solve, and to the next fallback."""
+        self._fallback_review_interval = 0
+        return self.sign_payload(SolveRequest(self.site, self._take_sequence()))
+
+    def _create_problem(self, solve: OpenSolve) -> LocalProblem:
+        if self.row is None:
+            return self.planner.create_problem(solve.first_interval)
+        offset = solve.first_interval - self.row.first_interval
+        is_scheduled = np.arange(HORIZON) + offset < HORIZON
+        shifted_mask = (decode_vector32(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
+        scheduled_w = _rotate(decode_vector32(self.row.power_w), offset)
+        return self.planner.create_problem(solve.first_interval, shifted_mask, scheduled_w)
+
+    def _take_sequence(self) -> int:
+        # Starting from the clock keeps the numbers increasing across restarts, without a disk write.
+        self._sequence = max(self._sequence + 1, self._clock.get_time_ms())
+        return self._sequence
+
+
+def _rotate(power_w: Int32Array, interval_count: int) -> Int32Array:
+    """Return the daily profile that begins `interval_count` intervals later."""
+    return np.roll(power_w, -interval_count, axis=1)

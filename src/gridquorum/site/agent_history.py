@@ -1,0 +1,66 @@
+"""One solve's frozen problem, and the signed answers that validators may still compare or publish."""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
+from gridquorum.protocol.encoding import decode_vector32, decode_vector64
+from gridquorum.protocol.outcome import Request
+from gridquorum.protocol.units import Int64Array
+from gridquorum.site.planner import LocalPlan, LocalProblem
+
+# Reached only while bids go unheard.
+MAX_RECORD_COUNT: Final = 16
+
+
+@dataclass(slots=True)
+class _Record:
+    plan: LocalPlan
+    answer: Answers
+    is_heard: bool = False
+
+
+class SolveHistory:
+    """The site does not learn of every acceptance, so it checks against all answers that may be accepted."""
+
+    def __init__(self, solve: int, problem: LocalProblem) -> None:
+        self.solve = solve
+        self.problem = problem
+        self._records: dict[int, _Record] = {}
+
+    def get_plan(self, round_number: int) -> LocalPlan | None:
+        record = self._records.get(round_number)
+        return None if record is None else record.plan
+
+    def try_add(self, round_number: int, request: Request, prices: Int64Array, plan: LocalPlan) -> bool:
+        """Record `plan` as the answer to `request`, unless validators could reject it as non-convex."""
+        self._discard_old_records(request.last_heard_round)
+        answer = derive_answers(
+            plan.power_w.astype(np.int64)[None],
+            decode_vector32(request.reference_w).astype(np.int64),
+            decode_vector64(request.step_w)[None],
+            prices,
+        )
+        if earlier := [record.answer for record in self._records.values()]:
+            stacked = Answers(
+                np.concatenate([item.power_w for item in earlier]),
+                np.concatenate([item.gradient for item in earlier]),
+                np.concatenate([item.step_w for item in earlier]),
+            )
+            if find_non_convex(answer, stacked).any():
+                return False
+        self._records[round_number] = _Record(plan, answer)
+        return True
+
+    def _discard_old_records(self, last_heard_round: int) -> None:
+        records = self._records
+        if last_heard_round in records:
+            records[last_heard_round].is_heard = True
+        heard_rounds = [number for number, record in records.items() if record.is_heard]
+        if len(heard_rounds) >= HISTORY_LENGTH:
+            for number in [number for number in records if number < heard_rounds[-HISTORY_LENGTH]]:
+                del records[number]
+        if len(records) >= MAX_RECORD_COUNT:
+            del records[next(number for number, record in records.items() if not record.is_heard)]

@@ -1,0 +1,220 @@
+import asyncio
+import dataclasses
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from gridquorum.client import Verifier
+from gridquorum.protocol.encoding import decode, decode_vector32
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.outcome import Request, ScheduleRow
+from gridquorum.protocol.payloads import Bid, Fallback, SolveRequest
+from gridquorum.site import specification as spec
+from gridquorum.site.agent import SiteAgent
+from gridquorum.site.agent_core import AgentCore
+from gridquorum.site.agent_store import FileSolveStore, MemorySolveStore
+from gridquorum.site.problem import LocalProblem
+from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
+from tests.network.support import run_in_loop, wait_until
+from tests.site.builders import create_planner
+
+SITE = 2
+# Draws 100 kW below 0.2 per kWh, and nothing above.
+LOAD = spec.CurtailableLoad("electricity", 1.0, 100, 0.0, 0.2)
+
+
+class FixedClock:
+    def get_time_ms(self):
+        return 5000
+
+
+@pytest.fixture
+def ledger():
+    return FakeLedger(create_genesis([1] * 4))
+
+
+def create_core(ledger, store=None, devices=(LOAD,), start=FIRST_INTERVAL):
+    planner = create_planner(*devices, start=start)
+    store = store or MemorySolveStore()
+    return AgentCore(ledger.genesis, SITE, create_key("site", SITE), planner, start, store, FixedClock())
+
+
+def open_round(ledger):
+    return ledger.open_round(), decode(ledger.requests.leaves[SITE], Request)
+
+
+def publish_row(ledger):
+    return ledger.publish(), decode(ledger.schedule.leaves[1 + SITE], ScheduleRow)
+
+
+def get_electricity_w(entry):
+    return decode_vector32(entry.payload.power_w)[0]
+
+
+def get_draw_kw(core, interval=FIRST_INTERVAL):
+    return core.planner.get_set_points(interval)[0].draw_kw[0]
+
+
+def test_bid_is_the_signed_proximal_step_and_each_round_is_answered_once(ledger):
+    core = create_core(ledger)
+    ledger.reference_w, ledger.step_w, ledger.price = 20_000, 100_000, 0.1
+    first, second = open_round(ledger), open_round(ledger)
+    [entry] = core.answer_request(*second)
+    assert (entry.payload.site, entry.payload.solve, entry.payload.round) == (SITE, 1, 2)
+    assert entry.is_signature_valid(ledger.genesis.fingerprint)
+    assert_array_equal(get_electricity_w(entry), 30_000)
+    assert core.answer_request(*second) == core.answer_request(*first) == []
+
+
+def test_restarted_agent_signs_nothing_more_in_that_solve(ledger, tmp_path):
+    core = create_core(ledger, FileSolveStore.create(tmp_path / "solve"))
+    assert len(core.answer_request(*open_round(ledger))) == 1
+    core = create_core(ledger, FileSolveStore(tmp_path / "solve"))
+    assert core.answer_request(*open_round(ledger)) == []
+    core.adopt_row(*publish_row(ledger))
+    assert [entry.payload.solve for entry in core.answer_request(*open_round(ledger))] == [2]
+
+
+def test_solve_file_survives_a_torn_write_and_is_never_reset(tmp_path):
+    path = tmp_path / "solve"
+    with pytest.raises(InputError, match="missing"):
+        FileSolveStore(path)
+    store = FileSolveStore.create(path)
+    assert store.read_solve() is None
+    for solve in (0, 300, 70_000):
+        before, previous_solve = path.read_bytes(), store.read_solve()
+        store.write_solve(solve)
+        after = path.read_bytes()
+        assert FileSolveStore(path).read_solve() == solve
+        changed = [index for index in range(len(after)) if before[index] != after[index]]
+        for index in changed:
+            (tmp_path / "torn").write_bytes(after[:index] + before[index:])
+            assert FileSolveStore(tmp_path / "torn").read_solve() == previous_solve
+    with pytest.raises(FileExistsError):
+        FileSolveStore.create(path)
+    path.write_bytes(bytes(8192))
+    with pytest.raises(InputError, match="corrupt"):
+        FileSolveStore(path)
+
+
+def test_inputs_are_frozen_until_the_next_solve(ledger):
+    core = create_core(ledger, devices=[spec.Pv(1.0, 30)])
+    core.answer_request(*open_round(ledger))
+    core.planner.set_outage("pv", FIRST_INTERVAL, True)
+    assert_array_equal(get_electricity_w(*core.answer_request(*open_round(ledger))), -30_000)
+    core.adopt_row(*publish_row(ledger))
+    assert_array_equal(get_electricity_w(*core.answer_request(*open_round(ledger))), 0)
+
+
+def test_vector_that_fails_the_convexity_check_is_not_signed(ledger, monkeypatch):
+    core = create_core(ledger)
+    ledger.step_w = 100_000
+    for _ in range(30):
+        ledger.pending += core.answer_request(*open_round(ledger))
+        assert len(ledger.pending) == 1
+    solve_step = LocalProblem.solve_step
+
+    def solve_inaccurately(*arguments):
+        plan = solve_step(*arguments)
+        return dataclasses.replace(plan, power_w=plan.power_w + np.int32(1000))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(LocalProblem, "solve_step", solve_inaccurately)
+        assert core.answer_request(*open_round(ledger)) == []
+    assert len(core.answer_request(*open_round(ledger))) == 1
+
+
+def test_published_round_is_adopted_and_not_the_latest_one(ledger, monkeypatch):
+    core = create_core(ledger)
+    monkeypatch.delattr(LocalProblem, "find_nearest_plan")
+    ledger.step_w = 100_000
+    ledger.pending += core.answer_request(*open_round(ledger))
+    ledger.reference_w = 50_000
+    for _ in range(40):
+        core.answer_request(*open_round(ledger))
+    core.adopt_row(*publish_row(ledger))
+    assert get_draw_kw(core) == pytest.approx(10, abs=1e-3)
+
+
+@pytest.mark.parametrize("start", [FIRST_INTERVAL, FIRST_INTERVAL + 3])
+def test_held_site_adopts_the_nearest_plan_before_it_answers_again(ledger, start):
+    core = create_core(ledger, start=start)
+    ledger.open_round()
+    row = publish_row(ledger)
+    ledger.first_interval = start
+    request = open_round(ledger)
+    assert core.answer_request(*request) == []
+    core.adopt_row(*row)
+    assert get_draw_kw(core, start) == pytest.approx(2, abs=1e-3)
+    assert len(core.answer_request(*request)) == 1
+
+
+def test_grid_connection_keeps_its_row_only_where_the_target_is_shifted(ledger):
+    core = create_core(ledger, devices=[spec.Grid(500, 500, 0.1, 0.1)])
+    ledger.reference_w = -40_000
+    ledger.pending += core.answer_request(*open_round(ledger))
+    core.adopt_row(*publish_row(ledger))
+    ledger.reference_w, ledger.first_interval = -50_000, FIRST_INTERVAL + 1
+    ledger.shift_w[0, [0, 1, 95]] = -1000
+    [entry] = core.answer_request(*open_round(ledger))
+    assert get_electricity_w(entry) == pytest.approx([-40_000] * 2 + [-50_000] * 94, abs=1)
+
+
+def test_fallback_is_replaced_only_after_a_material_change(ledger):
+    core = create_core(ledger, devices=[spec.FixedLoad("electricity", 1.0, 100)])
+    first = core.update_fallback()
+    assert_array_equal(get_electricity_w(first), 100_000)
+    for _ in range(6):
+        ledger.pending += core.answer_request(*open_round(ledger))
+        core.adopt_row(*publish_row(ledger))
+        assert core.update_fallback() is None
+        ledger.first_interval += 1
+    core.planner.set_outage("fixed_load", ledger.first_interval - 1, True)
+    request, second = core.sign_solve_request(), core.update_fallback()
+    assert_array_equal(get_electricity_w(second), 0)
+    assert [entry.payload.sequence for entry in (first, request, second)] == [5000, 5001, 5002]
+
+
+@run_in_loop
+async def test_agent_bids_reports_its_row_and_then_adopts_it(tmp_path):
+    cluster = await FakeCluster.start()
+    ledger, events = cluster.ledger, []
+    core = create_core(ledger, FileSolveStore.create(tmp_path / "solve"))
+    agent = SiteAgent(
+        core,
+        Verifier(cluster.genesis),
+        on_row=lambda verified: events.append((verified.row.round, core.row)),
+        on_adoption=lambda _: events.append(get_draw_kw(core)),
+    )
+    agent.request_solve()
+    for advance_ledger in (ledger.finalize, ledger.open_round, ledger.open_round, ledger.publish):
+        await wait_until(lambda: ledger.pending and cluster.get_subscription_count() == 2)
+        advance_ledger()
+        cluster.announce()
+    await wait_until(lambda: len(events) == 2)
+    assert events == [(2, None), pytest.approx(100, abs=0.01)]
+    payloads = [entry.payload for finalized in ledger.blocks.values() for entry in finalized.block.entries]
+    assert list(map(type, payloads)) == [SolveRequest, Fallback, Bid, Bid]
+    assert FileSolveStore(tmp_path / "solve").read_solve() == 1
+
+
+@run_in_loop
+async def test_failed_sync_is_reported_and_no_bid_is_signed():
+    class FullStore(MemorySolveStore):
+        def write_solve(self, solve):
+            raise OSError("disk full")
+
+    errors = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: errors.append(context["exception"]))
+    cluster = await FakeCluster.start()
+    cluster.ledger.open_round()
+    agent = SiteAgent(create_core(cluster.ledger, FullStore()), Verifier(cluster.genesis))
+    await wait_until(lambda: errors)
+    request = open_round(cluster.ledger)
+    cluster.announce()
+    await wait_until(lambda: agent.client.height == 2)
+    with pytest.raises(OSError, match="disk full"):
+        agent.core.answer_request(*request)
+    assert [str(error) for error in errors] == ["disk full"]
+    assert {type(entry.payload) for item in cluster.validators for entry in item.entries} <= {Fallback}
