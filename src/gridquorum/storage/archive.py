@@ -1,0 +1,160 @@
+"""Archive segments: compressed files of finalized blocks, each for a fixed range of heights.
+
+A file's name follows from a height, so nothing in memory grows with the history. A file holds chunks, then
+their index, then the index's size. A chunk holds the headers, the documents and the bodies of some blocks as
+three streams, so that each can be read without decompressing the others.
+"""
+
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, Final, NamedTuple, TypeVar
+from zlib import crc32
+
+import zstandard
+from msgspec import Raw
+
+from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header
+from gridquorum.protocol.encoding import Digest, Record, decode, encode
+from gridquorum.protocol.votes import Certificate
+from gridquorum.storage.body_codec import DecodedBodies, encode_bodies
+from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
+from gridquorum.storage.envelope import unwrap_payload, wrap_payload
+from gridquorum.storage.errors import DamageError
+
+T = TypeVar("T")
+Documents = tuple[tuple[bytes, ...], ...]
+
+# Larger chunks compress better, but a read at a random height decompresses a whole one.
+MAX_CHUNK_BODY_BYTES: Final = 4 << 20
+MAX_CHUNK_BLOCK_COUNT: Final = 256
+COMPRESSION_LEVEL: Final = 3
+# A file with this suffix says that the operator has moved the segment to other storage.
+MOVED_SUFFIX: Final = ".moved"
+_TRAILER_SIZE: Final = 4
+_SEGMENT_NAME: Final = re.compile(rf"{ARCHIVE_DIRECTORY}/(\d+)-(\d+)\.blocks(\.moved)?")
+
+
+class CertifiedHeader(NamedTuple):
+    header: Header
+    certificate: Certificate | None
+
+
+class _Stream(NamedTuple):
+    offset: int
+    size: int
+    checksum: int
+
+
+class _Chunk(Record, frozen=True):
+    heights: tuple[int, ...]
+    headers: _Stream
+    documents: _Stream
+    bodies: _Stream
+
+
+def get_segment_heights(height: int, block_count: int) -> range:
+    first_height = height - (height - 1) % block_count
+    return range(first_height, first_height + block_count)
+
+
+def get_segment_name(heights: range) -> str:
+    return f"{ARCHIVE_DIRECTORY}/{heights[0]:012}-{heights[-1]:012}.blocks"
+
+
+def list_archive_segments(disk: Disk) -> list[range]:
+    """The heights of each segment in ascending order, whether it is present or moved."""
+    matches = filter(None, map(_SEGMENT_NAME.fullmatch, disk.list_files(ARCHIVE_DIRECTORY)))
+    return list(dict.fromkeys(range(int(match[1]), int(match[2]) + 1) for match in matches))
+
+
+def write_segment(disk: Disk, name: str, fingerprint: Digest, blocks: Iterable[FinalizedBlock]) -> list[int]:
+    """Write and sync a file of ascending blocks, and return their heights."""
+    compressor = zstandard.ZstdCompressor(level=COMPRESSION_LEVEL)
+    offset = 0
+
+    def write_stream(parts: list[bytes]) -> _Stream:
+        nonlocal offset
+        data = encode([compressor.compress(part) for part in parts])
+        disk.write(name, offset, data)
+        offset += len(data)
+        return _Stream(offset - len(data), len(data), crc32(data))
+
+    disk.remove(name)
+    chunks = [
+        _Chunk(
+            tuple(item.block.header.context.height for item in group),
+            write_stream([encode([(item.block.header, item.certificate) for item in group])]),
+            write_stream([encode([item.documents for item in group])]),
+            write_stream(encode_bodies([item.block.batches for item in group])),
+        )
+        for group in _group_into_chunks(blocks)
+    ]
+    index = wrap_payload(encode(chunks), fingerprint)
+    disk.write(name, offset, index + len(index).to_bytes(_TRAILER_SIZE, "little"))
+    disk.sync(name)
+    return [height for chunk in chunks for height in chunk.heights]
+
+
+def _group_into_chunks(blocks: Iterable[FinalizedBlock]) -> Iterator[list[FinalizedBlock]]:
+    group, body_bytes = [], 0
+    for finalized in blocks:
+        group.append(finalized)
+        body_bytes += sum(sum(map(len, batch.entry_bytes)) for batch in finalized.block.batches)
+        if body_bytes >= MAX_CHUNK_BODY_BYTES or len(group) >= MAX_CHUNK_BLOCK_COUNT:
+            yield group
+            group, body_bytes = [], 0
+    if group:
+        yield group
+
+
+class ArchiveReader:
+    """Reads raise DamageError if the height is absent or damaged. For one thread."""
+
+    def __init__(self, disk: Disk, fingerprint: Digest, block_count: int) -> None:
+        self._disk = disk
+        self._fingerprint = fingerprint
+        self.block_count = block_count
+        # The last stream of each kind. The index is not cached, because an operator may move files.
+        self._cache: dict[str, tuple[tuple[str, _Stream], Any]] = {}
+
+    def is_moved(self, height: int) -> bool:
+        return self._disk.get_size(self._get_name(height) + MOVED_SUFFIX) > 0
+
+    def read_header(self, height: int) -> CertifiedHeader:
+        raw_headers, index = self._load_stream(height, "headers", _split_items)
+        return decode(memoryview(raw_headers[index]), CertifiedHeader)
+
+    def read_documents(self, height: int) -> Documents:
+        raw_documents, index = self._load_stream(height, "documents", _split_items)
+        return decode(memoryview(raw_documents[index]), Documents)
+
+    def read_batches(self, height: int) -> tuple[Batch, ...]:
+        bodies, index = self._load_stream(height, "bodies", DecodedBodies)
+        return bodies[index]
+
+    def _get_name(self, height: int) -> str:
+        return get_segment_name(get_segment_heights(height, self.block_count))
+
+    def _load_stream(self, height: int, kind: str, parse: Callable[[Sequence[bytes]], T]) -> tuple[T, int]:
+        name = self._get_name(height)
+        chunk = next((chunk for chunk in self._read_index(name) if height in chunk.heights), None)
+        if chunk is None:
+            raise DamageError(f"{name} lacks height {height}")
+        stream: _Stream = getattr(chunk, kind)
+        if kind not in self._cache or self._cache[kind][0] != (name, stream):
+            data = self._disk.read(name, stream.offset, stream.size)
+            if crc32(data) != stream.checksum:
+                raise DamageError(f"the {kind} at offset {stream.offset} of {name} are damaged")
+            parts = [zstandard.decompress(part) for part in decode(data, list[bytes])]
+            self._cache[kind] = ((name, stream), parse(parts))
+        return self._cache[kind][1], chunk.heights.index(height)
+
+    def _read_index(self, name: str) -> list[_Chunk]:
+        index_end = max(self._disk.get_size(name) - _TRAILER_SIZE, 0)
+        index_size = min(int.from_bytes(self._disk.read(name, index_end, _TRAILER_SIZE), "little"), index_end)
+        data = self._disk.read(name, index_end - index_size, index_size)
+        return decode(unwrap_payload(data, self._fingerprint, name), list[_Chunk])
+
+
+def _split_items(parts: Sequence[bytes]) -> list[Raw]:
+    return decode(parts[0], list[Raw])

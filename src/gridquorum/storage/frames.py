@@ -1,0 +1,98 @@
+"""The format of the log: segments of checksummed frames, addressed by one ever-growing position."""
+
+import re
+import struct
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
+from enum import IntEnum
+from typing import Final, NamedTuple
+from zlib import crc32
+
+from gridquorum.storage.disk import Disk
+from gridquorum.storage.errors import DamageError
+
+SALT_SIZE: Final = 8
+_SEGMENT_NAME: Final = re.compile(r"log-(\d{20})-([0-9a-f]{16})")
+# The segment's salt, and the checksum of the fields and the payload.
+_PREFIX: Final = struct.Struct(f"<{SALT_SIZE}sI")
+# The kind, the payload's size, and the position up to which the log was durable before this write.
+_FIELDS: Final = struct.Struct("<BIQ")
+FRAME_OVERHEAD_BYTES: Final = _PREFIX.size + _FIELDS.size
+
+
+class FrameKind(IntEnum):
+    # Opens each segment with the format version and the district.
+    START = 0
+    # Follows each sync, so that damage to the frames before it cannot pass for a torn tail.
+    SYNCED = 1
+    # Follows a segment's last frame once its successor exists, so that the loss of that file shows.
+    CONTINUED = 2
+    VOTE = 3
+    CERTIFICATE = 4
+    BATCHES = 5
+    BLOCK = 6
+    DOCUMENTS = 7
+    COMMIT = 8
+
+
+class Location(NamedTuple):
+    position: int
+    size: int
+
+
+class Frame(NamedTuple):
+    kind: int
+    location: Location
+    synced_position: int
+    payload: memoryview
+
+
+class Segment(NamedTuple):
+    start: int
+    # Random, so that neither a recycled file's old frames nor bytes inside an entry can pass for a frame.
+    salt: bytes
+
+    @property
+    def name(self) -> str:
+        return f"log-{self.start:020}-{self.salt.hex()}"
+
+
+def list_segments(disk: Disk) -> list[Segment]:
+    matches = filter(None, map(_SEGMENT_NAME.fullmatch, disk.list_files()))
+    return [Segment(int(match[1]), bytes.fromhex(match[2])) for match in matches]
+
+
+def encode_frame(segment: Segment, kind: FrameKind, synced_position: int, payload: bytes) -> bytes:
+    fields = _FIELDS.pack(kind, len(payload), synced_position)
+    return b"".join((_PREFIX.pack(segment.salt, crc32(payload, crc32(fields))), fields, payload))
+
+
+def scan_frames(segment: Segment, data: bytes) -> Iterator[Frame]:
+    """Every intact frame of a segment's content, also those after damage."""
+    offset = 0
+    while (offset := data.find(segment.salt, offset)) >= 0:
+        frame = _parse_frame(memoryview(data)[offset:], segment.start + offset)
+        offset += frame.location.size if frame else 1
+        if frame:
+            yield frame
+
+
+def read_payload(disk: Disk, segments: Sequence[Segment], location: Location) -> memoryview:
+    index = bisect_right(segments, location.position, key=lambda segment: segment.start) - 1
+    if index >= 0:
+        segment = segments[index]
+        data = disk.read(segment.name, location.position - segment.start, location.size)
+        if data.startswith(segment.salt) and (frame := _parse_frame(memoryview(data), location.position)):
+            return frame.payload
+    raise DamageError(f"the log frame at position {location.position} is missing or damaged")
+
+
+def _parse_frame(data: memoryview, position: int) -> Frame | None:
+    if len(data) < FRAME_OVERHEAD_BYTES:
+        return None
+    _, checksum = _PREFIX.unpack_from(data)
+    kind, payload_size, synced_position = _FIELDS.unpack_from(data, _PREFIX.size)
+    size = FRAME_OVERHEAD_BYTES + payload_size
+    if size > len(data) or crc32(data[_PREFIX.size : size]) != checksum:
+        return None
+    return Frame(kind, Location(position, size), synced_position, data[FRAME_OVERHEAD_BYTES:size])

@@ -1,0 +1,28 @@
+"""A set of heights whose size depends on the number of runs, not on the number of heights."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable
+
+
+class HeightSet:
+    def __init__(self, boundaries: Iterable[int] = ()) -> None:
+        # Ascending; each pair is the start and the exclusive stop of a run.
+        self.boundaries = list(boundaries)
+
+    def __contains__(self, height: int) -> bool:
+        return bisect_right(self.boundaries, height) % 2 == 1
+
+    def add(self, start: int, stop: int) -> None:
+        self._assign(start, stop, outside_parity=0)
+
+    def discard(self, start: int, stop: int) -> None:
+        self._assign(start, stop, outside_parity=1)
+
+    def get_highest_run(self) -> range | None:
+        return range(*self.boundaries[-2:]) if self.boundaries else None
+
+    def _assign(self, start: int, stop: int, outside_parity: int) -> None:
+        if start < stop:
+            low, high = bisect_left(self.boundaries, start), bisect_right(self.boundaries, stop)
+            edges = ((start, low), (stop, high))
+            self.boundaries[low:high] = [edge for edge, index in edges if index % 2 == outside_parity]

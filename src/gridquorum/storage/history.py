@@ -1,0 +1,117 @@
+"""The finalized blocks by height, wherever they are: in the log, in the archive, or missing."""
+
+from collections.abc import Callable
+from typing import NamedTuple, TypeVar
+
+from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header
+from gridquorum.protocol.encoding import Digest, decode
+from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
+from gridquorum.storage.archive import ArchiveReader, CertifiedHeader, Documents
+from gridquorum.storage.disk import Disk
+from gridquorum.storage.errors import DamageError
+from gridquorum.storage.frames import Location, Segment, read_payload
+from gridquorum.storage.height_set import HeightSet
+from gridquorum.storage.log_records import BlockRecord, CommitRecord
+
+T = TypeVar("T")
+
+
+class LoggedBlock(NamedTuple):
+    # The batches come first in the log.
+    batches: Location
+    block: Location
+    documents: Location | None
+    commit: Location
+
+
+class History:
+    """For one thread. A read that meets damage returns None and adds the height to the gaps."""
+
+    def __init__(self, disk: Disk, fingerprint: Digest, segments: list[Segment], block_count: int) -> None:
+        self._disk = disk
+        self._fingerprint = fingerprint
+        self.segments = segments
+        self.archive = ArchiveReader(disk, fingerprint, block_count)
+        self.height = 0
+        self.gaps = HeightSet()
+        self.logged: dict[int, LoggedBlock] = {}
+
+    def copy_for_heights(self, heights: range) -> "History":
+        """An independent reader, for another thread."""
+        copy = History(self._disk, self._fingerprint, list(self.segments), self.archive.block_count)
+        copy.height = self.height
+        copy.logged = {height: self.logged[height] for height in heights if height in self.logged}
+        return copy
+
+    def advance_height(self, height: int) -> None:
+        self.gaps.add(self.height + 1, height + 1)
+        self.height = max(self.height, height)
+
+    def add_commit(self, location: Location, commit: CommitRecord) -> None:
+        self.advance_height(commit.height)
+        self.gaps.discard(commit.height, commit.height + 1)
+        self.logged[commit.height] = LoggedBlock(commit.batches, commit.block, commit.documents, location)
+
+    def mark_missing(self, height: int) -> None:
+        if self.logged.pop(height, None) or not self.archive.is_moved(height):
+            self.gaps.add(height, height + 1)
+
+    def list_unsealed_boundaries(self) -> tuple[int, ...]:
+        unsealed = HeightSet(self.gaps.boundaries)
+        for height in self.logged:
+            unsealed.add(height, height + 1)
+        return tuple(unsealed.boundaries)
+
+    def read_block(self, height: int) -> FinalizedBlock | None:
+        return self._try_read(self.load_block, height)
+
+    def read_documents(self, height: int) -> Documents | None:
+        return self._try_read(self._load_documents, height)
+
+    def read_header(self, height: int) -> Header | None:
+        certified = self._try_read(self._load_header, height)
+        return certified.header if certified else None
+
+    def read_proof(self, height: int) -> Proof | None:
+        headers: list[Header] = []
+        while len(headers) < MAX_PROOF_HEADER_COUNT:
+            certified = self._try_read(self._load_header, height + len(headers))
+            if certified is None:
+                break
+            headers.append(certified.header)
+            if certified.certificate is not None:
+                return Proof(tuple(headers), certified.certificate)
+        return None
+
+    def load_block(self, height: int) -> FinalizedBlock:
+        """Raises DamageError, which names the cause."""
+        header, certificate = self._load_header(height)
+        logged = self.logged.get(height)
+        batches = self.load_logged_batches(logged.batches) if logged else self.archive.read_batches(height)
+        return FinalizedBlock(Block(header, batches), self._load_documents(height), certificate)
+
+    def load_logged_batches(self, location: Location) -> tuple[Batch, ...]:
+        return self._load_frame(location, tuple[Batch, ...])
+
+    def _load_header(self, height: int) -> CertifiedHeader:
+        if (logged := self.logged.get(height)) is None:
+            return self.archive.read_header(height)
+        header = self._load_frame(logged.block, BlockRecord).header
+        return CertifiedHeader(header, self._load_frame(logged.commit, CommitRecord).certificate)
+
+    def _load_documents(self, height: int) -> Documents:
+        if (logged := self.logged.get(height)) is None:
+            return self.archive.read_documents(height)
+        return self._load_frame(logged.documents, Documents) if logged.documents else ()
+
+    def _load_frame(self, location: Location, expected_type: type[T]) -> T:
+        return decode(read_payload(self._disk, self.segments, location), expected_type)
+
+    def _try_read(self, load: Callable[[int], T], height: int) -> T | None:
+        if not 1 <= height <= self.height:
+            return None
+        try:
+            return load(height)
+        except DamageError:
+            self.mark_missing(height)
+            return None

@@ -1,0 +1,83 @@
+"""Appends frames to the write-ahead log, and starts and recycles its segments."""
+
+import os
+from typing import Final
+
+from gridquorum.protocol.encoding import Digest
+from gridquorum.storage.disk import Disk
+from gridquorum.storage.envelope import wrap_payload
+from gridquorum.storage.frames import SALT_SIZE, FrameKind, Location, Segment, encode_frame, list_segments
+
+# Dropped segments are overwritten instead of deleted: a sync of allocated blocks needs no journal commit.
+MAX_SPARE_COUNT: Final = 4
+SPARE_NAMES: Final = tuple(f"spare-{index}" for index in range(MAX_SPARE_COUNT))
+
+
+class Log:
+    def __init__(
+        self, disk: Disk, fingerprint: Digest, segments: list[Segment], position: int, segment_bytes: int
+    ) -> None:
+        """Continue a durable log at position, in a new segment, so that a torn tail never resurfaces."""
+        self._disk = disk
+        self._fingerprint = fingerprint
+        self._segment_bytes = segment_bytes
+        # Shared with the readers, and therefore changed in place.
+        self.segments = segments
+        self.position = self.synced_position = position
+        self._is_dirty = False
+        self._start_segment()
+
+    def append(self, kind: FrameKind, payload: bytes) -> Location:
+        if self.position - self.segments[-1].start >= self._segment_bytes:
+            self._disk.sync(self.segments[-1].name)
+            self._start_segment()
+        self._is_dirty = True
+        return self._write_frame(kind, payload)
+
+    def start_writeback(self, location: Location) -> None:
+        """For the frame that was appended last."""
+        segment = self.segments[-1]
+        self._disk.start_writeback(segment.name, location.position - segment.start, location.size)
+
+    def sync(self) -> None:
+        if self._is_dirty:
+            self._disk.sync(self.segments[-1].name)
+            self.synced_position, self._is_dirty = self.position, False
+            self._write_frame(FrameKind.SYNCED, b"")
+
+    def find_segment_start(self, position: int) -> int:
+        starts = [segment.start for segment in self.segments]
+        return max((start for start in starts if start <= position), default=starts[0])
+
+    def drop_segments(self, log_start: int) -> None:
+        """The durable manifest must already begin the log at log_start."""
+        self.segments[:] = [segment for segment in self.segments if segment.start >= log_start]
+        names = self._disk.list_files()
+        free_names = [name for name in SPARE_NAMES if name not in names]
+        for segment in list_segments(self._disk):
+            if segment.start < log_start and free_names:
+                self._disk.rename(segment.name, free_names.pop())
+            elif segment.start < log_start:
+                self._disk.remove(segment.name)
+
+    def _write_frame(self, kind: FrameKind, payload: bytes) -> Location:
+        segment = self.segments[-1]
+        frame = encode_frame(segment, kind, self.synced_position, payload)
+        self._disk.write(segment.name, self.position - segment.start, frame)
+        location = Location(self.position, len(frame))
+        self.position += len(frame)
+        return location
+
+    def _start_segment(self) -> None:
+        disk, segment = self._disk, Segment(self.position, os.urandom(SALT_SIZE))
+        spare_name = max(SPARE_NAMES, key=disk.get_size)
+        frame = encode_frame(segment, FrameKind.START, segment.start, wrap_payload(b"", self._fingerprint))
+        # A segment gets its name only with a durable first frame, so one without that frame is damaged.
+        disk.write(spare_name, 0, frame)
+        disk.sync(spare_name)
+        disk.rename(spare_name, segment.name)
+        disk.sync_directory()
+        if self.segments:
+            self._write_frame(FrameKind.CONTINUED, b"")
+        self.segments.append(segment)
+        self.position = self.synced_position = segment.start + len(frame)

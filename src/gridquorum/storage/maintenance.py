@@ -1,0 +1,76 @@
+"""The slow work that runs beside the store: writing a snapshot, and sealing an archive segment."""
+
+from dataclasses import dataclass
+from typing import Final
+
+from gridquorum.protocol.encoding import Digest
+from gridquorum.storage.archive import get_segment_heights, get_segment_name, write_segment
+from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
+from gridquorum.storage.history import History
+from gridquorum.storage.snapshots import write_snapshot
+
+_SEALING_NAME: Final = f"{ARCHIVE_DIRECTORY}/sealing.tmp"
+# The fraction of a segment's heights that stays in the log above it, for peers that lag a little.
+_RECENT_FRACTION: Final = 1 / 8
+
+
+class Sealing:
+    """Merges a range's logged blocks with whatever its archive segment already holds."""
+
+    def __init__(self, disk: Disk, fingerprint: Digest, history: History, heights: range) -> None:
+        self._disk = disk
+        self._fingerprint = fingerprint
+        self._heights = heights
+        self._source = history.copy_for_heights(heights)
+        self._logged = dict(self._source.logged)
+        self._sealed_heights: set[int] = set()
+
+    def write(self) -> None:
+        blocks = filter(None, map(self._source.read_block, self._heights))
+        self._sealed_heights = set(write_segment(self._disk, _SEALING_NAME, self._fingerprint, blocks))
+
+    def publish(self, history: History) -> None:
+        """On the store's thread, so that no read sees one file's index and another's chunks."""
+        self._disk.rename(_SEALING_NAME, get_segment_name(self._heights))
+        self._disk.sync_directory(ARCHIVE_DIRECTORY)
+        for height in self._heights:
+            if height in self._sealed_heights:
+                history.logged.pop(height, None)
+                history.gaps.discard(height, height + 1)
+            # A block that was logged while the job ran waits for the next one.
+            elif history.logged.get(height) == self._logged.get(height):
+                history.mark_missing(height)
+
+
+@dataclass
+class Job:
+    disk: Disk
+    fingerprint: Digest
+    snapshot: tuple[int, bytes] | None
+    sealing: Sealing | None
+    is_complete: bool = False
+
+    def run(self) -> None:
+        """May run on any thread while the store is in use. Raises StorageError."""
+        if self.snapshot:
+            write_snapshot(self.disk, self.fingerprint, *self.snapshot)
+        if self.sealing:
+            self.sealing.write()
+        self.is_complete = True
+
+
+def select_heights_to_seal(history: History, overdue_position: int) -> range | None:
+    """The finished range that pins the oldest part of the log.
+
+    The range that is being backfilled waits until it is complete, or until it pins the log before
+    overdue_position, so that it is not rewritten for every few blocks.
+    """
+    block_count, gap = history.archive.block_count, history.gaps.get_highest_run()
+    # The dictionary is in commit order.
+    for height, logged in history.logged.items():
+        heights = get_segment_heights(height, block_count)
+        is_finished = heights[-1] + int(block_count * _RECENT_FRACTION) <= history.height
+        is_filling = gap is not None and gap[-1] in heights and logged.batches.position >= overdue_position
+        if is_finished and not is_filling:
+            return heights
+    return None

@@ -1,0 +1,278 @@
+"""A validator's durable state: its votes, the blocks that it holds, the finalized history and snapshots.
+
+Everything is first appended to the log. Maintenance seals finalized blocks into the archive, records that in
+the manifest, and only then drops log segments. After a StorageError the store must be opened again.
+"""
+
+import logging
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Final
+
+from msgspec import structs
+
+from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header
+from gridquorum.protocol.encoding import Digest, encode
+from gridquorum.protocol.errors import SafetyError
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Certificate, Vote
+from gridquorum.storage import snapshots
+from gridquorum.storage.archive import Documents, list_archive_segments
+from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
+from gridquorum.storage.envelope import TEMPORARY_SUFFIX
+from gridquorum.storage.errors import DamageError, StorageError
+from gridquorum.storage.fail_stop_disk import FailStopDisk
+from gridquorum.storage.frames import FrameKind, Location, list_segments
+from gridquorum.storage.log import Log
+from gridquorum.storage.log_records import BlockRecord, CommitRecord
+from gridquorum.storage.maintenance import Job, Sealing, select_heights_to_seal
+from gridquorum.storage.manifest import MANIFEST_NAME, Manifest, write_manifest
+from gridquorum.storage.replay import Replay
+
+__all__ = ["Job", "StorageError", "Store", "StoreLimits"]
+
+# A half-filled range is sealed once it keeps this many log segments from being dropped.
+MAX_PINNED_SEGMENT_COUNT: Final = 4
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class StoreLimits:
+    log_segment_bytes: int = 16 << 20
+    # Heights per archive segment. A data directory keeps the value with which it was created.
+    archive_block_count: int = 1024
+
+
+DEFAULT_LIMITS: Final = StoreLimits()
+
+
+class Store:
+    @classmethod
+    def create(cls, disk: Disk, fingerprint: Digest, limits: StoreLimits = DEFAULT_LIMITS) -> "Store":
+        """The first boot of a validator, which has therefore never voted."""
+        checked = FailStopDisk(disk)
+        if MANIFEST_NAME in checked.list_files() or list_segments(checked) or list_archive_segments(checked):
+            raise StorageError("the data directory already holds a ledger")
+        log = Log(checked, fingerprint, [], 0, limits.log_segment_bytes)
+        write_manifest(checked, fingerprint, Manifest(limits.archive_block_count, 0, log_end=log.position))
+        return cls(disk, fingerprint, limits)
+
+    @classmethod
+    def open(cls, disk: Disk, fingerprint: Digest, limits: StoreLimits = DEFAULT_LIMITS) -> "Store":
+        return cls(disk, fingerprint, limits)
+
+    def __init__(self, disk: Disk, fingerprint: Digest, limits: StoreLimits) -> None:
+        self._disk = FailStopDisk(disk)
+        self._fingerprint = fingerprint
+        self._limits = limits
+        replay = Replay(self._disk, fingerprint, limits.archive_block_count)
+        self._manifest, self._history, self._voting = replay.manifest, replay.history, replay.voting
+        self._make_replay_durable(replay)
+        self._log = Log(self._disk, fingerprint, replay.segments, replay.log_end, limits.log_segment_bytes)
+        self._staged: tuple[tuple[Batch, ...], Location] | None = None
+        self._pending_snapshot: tuple[int, bytes] | None = None
+        self._job: Job | None = None
+        self.recovered_records = self._load_voting_records()
+        for name in self._disk.list_files():
+            if name.startswith("snapshot-") and name.endswith(TEMPORARY_SUFFIX):
+                self._disk.remove(name)
+        snapshots.prune_snapshots(self._disk, self.height)
+
+    # Voting.
+
+    @property
+    def voting_floor(self) -> int | None:
+        """The first view in which this validator may vote; None if it may have lost votes."""
+        return self._manifest.voting_floor
+
+    def set_voting_floor(self, view: int | None) -> None:
+        self._save_manifest(structs.replace(self._manifest, voting_floor=view))
+
+    def stage_batches(self, batches: tuple[Batch, ...]) -> None:
+        """Start writing the body of a block that is about to be appended, without waiting for the disk."""
+        location = self._append_batches(batches)
+        self._staged = (batches, location)
+        if batches and location.position >= self._log.segments[-1].start:
+            self._log.start_writeback(location)
+
+    def append(self, record: Vote | Certificate | Block) -> None:
+        if isinstance(record, Block):
+            self._voting.add(*self._append_block(record))
+        else:
+            kind = FrameKind.VOTE if isinstance(record, Vote) else FrameKind.CERTIFICATE
+            self._voting.add(self._log.append(kind, encode(record)), record)
+
+    def sync(self) -> None:
+        self._disk.check_usable()
+        self._log.sync()
+
+    # Finalized blocks.
+
+    @property
+    def height(self) -> int:
+        return self._history.height
+
+    def commit(self, finalized: FinalizedBlock) -> None:
+        """Durable with the next sync; if it is lost before, the synced votes finalize the block again."""
+        _check_heights([finalized], self.height + 1)
+        self._append_commit(finalized)
+
+    def read_block(self, height: int) -> FinalizedBlock | None:
+        return self._history.read_block(height)
+
+    def read_header(self, height: int) -> Header | None:
+        return self._history.read_header(height)
+
+    def read_proof(self, height: int) -> Proof | None:
+        return self._history.read_proof(height)
+
+    def read_documents(self, height: int) -> Documents | None:
+        return self._history.read_documents(height)
+
+    def get_gap(self) -> range | None:
+        """The highest run of heights that are missing or known to be damaged."""
+        return self._history.gaps.get_highest_run()
+
+    def fill_gap(self, blocks: Sequence[FinalizedBlock]) -> None:
+        """Store verified consecutive blocks, in ascending order, that end at the top of the gap."""
+        gap = self.get_gap() or range(0)
+        if len(blocks) > len(gap):
+            raise SafetyError(f"{len(blocks)} blocks do not fit a gap of {len(gap)} heights")
+        _check_heights(blocks, gap.stop - len(blocks))
+        # Downwards, so that a crash leaves one gap whose top is still checkable against its child.
+        for finalized in reversed(blocks):
+            self._append_commit(finalized)
+
+    # Snapshots.
+
+    def save_snapshot(self, height: int, state_bytes: bytes) -> None:
+        """The next maintenance job writes it."""
+        if height > self.height:
+            raise SafetyError(f"the snapshot of height {height} is ahead of the log at height {self.height}")
+        self._pending_snapshot = (height, state_bytes)
+
+    def read_snapshot(self) -> tuple[int, bytes] | None:
+        """The latest intact snapshot whose block is not in a gap."""
+        for height in snapshots.list_snapshot_heights(self._disk):
+            if height > self.height or height in self._history.gaps:
+                continue
+            if (state_bytes := snapshots.read_state(self._disk, self._fingerprint, height)) is not None:
+                return height, state_bytes
+        return None
+
+    def install_snapshot(self, blocks: Sequence[FinalizedBlock], state_bytes: bytes) -> None:
+        """Jump ahead to blocks[0], leaving a gap below it. Durable on return."""
+        height = blocks[0].block.header.context.height
+        _check_heights(blocks, max(height, self.height + 1))
+        # The state first: the log cannot be replayed across the gap, while an early snapshot is ignored.
+        snapshots.write_snapshot(self._disk, self._fingerprint, height, state_bytes)
+        for finalized in blocks:
+            self._append_commit(finalized)
+        self.sync()
+        snapshots.prune_snapshots(self._disk, self.height)
+
+    # Maintenance.
+
+    def take_maintenance_job(self) -> Job | None:
+        """None if there is nothing to do, or if the previous job has not been finished."""
+        if self._job is not None:
+            return None
+        overdue_position = self._log.position - MAX_PINNED_SEGMENT_COUNT * self._limits.log_segment_bytes
+        heights = select_heights_to_seal(self._history, overdue_position)
+        if heights is None and self._pending_snapshot is None:
+            return None
+        # Neither a snapshot nor the archive may be ahead of the durable log.
+        self.sync()
+        sealing = Sealing(self._disk, self._fingerprint, self._history, heights) if heights else None
+        self._job = Job(self._disk, self._fingerprint, self._pending_snapshot, sealing)
+        self._pending_snapshot = None
+        return self._job
+
+    def finish_maintenance_job(self, job: Job) -> None:
+        self._disk.check_usable()
+        if job is not self._job or not job.is_complete:
+            raise SafetyError("the maintenance job is not the current one, or has not run")
+        self._job = None
+        if job.snapshot:
+            snapshots.prune_snapshots(self._disk, self.height)
+        if job.sealing:
+            job.sealing.publish(self._history)
+            self._compact_log()
+
+    def _make_replay_durable(self, replay: Replay) -> None:
+        # A killed process leaves unsynced writes readable, and the caller is about to resend those votes.
+        for segment in replay.segments[-1:]:
+            self._disk.sync(segment.name)
+        self._disk.sync_directory()
+        self._disk.sync_directory(ARCHIVE_DIRECTORY)
+        if replay.damage:
+            logger.warning("votes may have been lost: %s", "; ".join(replay.damage))
+            manifest = self._summarize_log(self._manifest.log_start, replay.log_end)
+            self._save_manifest(structs.replace(manifest, voting_floor=None, damage_end=replay.log_end))
+
+    def _load_voting_records(self) -> list[Vote | Certificate | Block]:
+        records: list[Vote | Certificate | Block] = []
+        for record in self._voting.list_records():
+            if isinstance(record, BlockRecord):
+                # Peers supply a body that has become unreadable since the replay.
+                with suppress(DamageError):
+                    records.append(Block(record.header, self._history.load_logged_batches(record.batches)))
+            else:
+                records.append(record)
+        return records
+
+    def _append_batches(self, batches: tuple[Batch, ...]) -> Location:
+        if self._staged is not None and self._staged[0] == batches:
+            return self._staged[1]
+        return self._log.append(FrameKind.BATCHES, encode(batches))
+
+    def _append_block(self, block: Block) -> tuple[Location, BlockRecord]:
+        record = BlockRecord(block.header, self._append_batches(block.batches))
+        # A body is never shared, or a run of empty blocks would pin one old segment for ever.
+        self._staged = None
+        return self._log.append(FrameKind.BLOCK, encode(record)), record
+
+    def _append_commit(self, finalized: FinalizedBlock) -> None:
+        block, context = finalized.block, finalized.block.header.context
+        location, record = self._voting.find_block(block.header.digest) or self._append_block(block)
+        documents = None
+        if finalized.documents:
+            documents = self._log.append(FrameKind.DOCUMENTS, encode(finalized.documents))
+        commit = CommitRecord(
+            context.height, context.view, location, record.batches, documents, finalized.certificate
+        )
+        self._history.add_commit(self._log.append(FrameKind.COMMIT, encode(commit)), commit)
+        self._voting.advance_tip(context.view)
+
+    def _compact_log(self) -> None:
+        self.sync()
+        self._staged = None
+        positions = [logged.batches.position for logged in self._history.logged.values()]
+        positions += self._voting.list_pinned_positions()
+        log_start = self._log.find_segment_start(min(positions, default=self._log.position))
+        self._save_manifest(self._summarize_log(log_start, self._log.synced_position))
+        self._log.drop_segments(log_start)
+
+    def _summarize_log(self, log_start: int, log_end: int) -> Manifest:
+        return structs.replace(
+            self._manifest,
+            log_start=log_start,
+            log_end=log_end,
+            height=self.height,
+            tip_view=self._voting.tip_view,
+            unsealed_heights=self._history.list_unsealed_boundaries(),
+            carried_votes=self._voting.list_carried_votes(log_start),
+        )
+
+    def _save_manifest(self, manifest: Manifest) -> None:
+        write_manifest(self._disk, self._fingerprint, manifest)
+        self._manifest = manifest
+
+
+def _check_heights(blocks: Sequence[FinalizedBlock], first_height: int) -> None:
+    for expected_height, finalized in enumerate(blocks, first_height):
+        height = finalized.block.header.context.height
+        if height != expected_height:
+            raise SafetyError(f"cannot store the block of height {height}; expected {expected_height}")
