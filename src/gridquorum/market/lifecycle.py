@@ -5,10 +5,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.admission import Register, Submission
+from gridquorum.market.accounts import plan_target
+from gridquorum.market.admission import MAX_VIOLATION_COUNT, Register, Submission
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.attendance import Attendance
 from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.cases import get_quarantined_sites
 from gridquorum.market.exchange import start_exchange
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.solve import Solve, Task, advance_time, close_round, compute_grace_end_ms
@@ -25,6 +27,12 @@ def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int6
         state, rolled_interval=first_interval, solve_start_ms=block.time_ms, is_solve_requested=False
     )
     return _open_solve(state, block, task)
+
+
+def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:
+    """Open a solve whose target repays the balancing account's drift."""
+    accounts, shift_w = plan_target(state.roster.topology, state.accounts, block.time_ms)
+    return start_solve(structs.replace(state, accounts=accounts), block, trigger, shift_w)
 
 
 def advance_solve(
@@ -56,12 +64,15 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     parameters = state.roster.parameters
     lower_w, upper_w = stack_bounds([standing.bounds for standing in state.standings])
     held_w = compute_held_vectors(state.schedule, state.standings, task.first_interval)
+    register = Register.create(lower_w, upper_w, held_w.astype(np.int64).clip(lower_w, upper_w))
+    violation_counts = register.violation_counts.copy()
+    violation_counts[get_quarantined_sites(state.accounts.cases)] = MAX_VIOLATION_COUNT
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
         is_cold=state.warm_start is None,
         exchange=start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval),
-        register=Register.create(lower_w, upper_w, held_w.astype(np.int64).clip(lower_w, upper_w)),
+        register=structs.replace(register, violation_counts=violation_counts),
         attendance=Attendance.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
@@ -84,7 +95,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
     elif solve.failure_cause == FailureCause.INFEASIBLE and task.shift_w.any():
         # A new number, because a site freezes its inputs for a solve, and the shift is one of them.
-        state = _open_solve(state, block, structs.replace(task, shift_w=np.zeros_like(task.shift_w)))
+        state = _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))
     findings.solve_end = SolveEnd(
         solve.number,
         task.trigger,
@@ -97,7 +108,16 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     return state
 
 
+def _drop_shift(solve: Solve) -> Int64Array:
+    """Keep the other market's shift if the market that failed has one of its own."""
+    failure, shift_w = solve.describe_failure(), solve.task.shift_w.copy()
+    if failure is None or not shift_w[failure.market].any():
+        return np.zeros_like(shift_w)
+    shift_w[failure.market] = 0
+    return shift_w
+
+
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
     if block.time_ms // INTERVAL_MS + 1 == task.first_interval:
         return start_solve(state, block, task.trigger, task.shift_w)
-    return start_solve(state, block, Trigger.ROLL, np.zeros_like(task.shift_w))
+    return start_shifted_solve(state, block, Trigger.ROLL)

@@ -1,5 +1,6 @@
 """The district's members, indexed by their keys."""
 
+from gridquorum.market.topology import Topology
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.votes import Committee
@@ -11,6 +12,7 @@ class Roster:
         self.district = genesis.fingerprint
         self.parameters = genesis.parameters
         self.committee = Committee.from_genesis(genesis)
+        self.topology = Topology(genesis, self.committee.quorum)
         self.sites = genesis.sites
         self.bidding_keys = tuple(card.bidding_key for card in self.sites)
         self._sites_by_key = {
@@ -21,6 +23,7 @@ class Roster:
         self._member_keys = {
             *self._sites_by_key,
             *(card.check_meter.key for card in genesis.feeders),
+            *(card.owner_key for card in genesis.feeders),
             *(card.owner_key for card in genesis.validators),
             *genesis.auditor_keys,
         }

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
+from gridquorum.market.accounts import Accounts, create_accounts
 from gridquorum.market.arrays import Mask
 from gridquorum.market.exchange import WarmStart
 from gridquorum.market.roster import Roster
@@ -25,6 +26,7 @@ class State(Record, frozen=True):
     is_site_expected: Mask
     # The first interval of the latest roll solve's plan.
     rolled_interval: int
+    accounts: Accounts
     time_ms: int = 0
     checkpoint_height: int = 0
     solve_count: int = 0
@@ -40,12 +42,14 @@ class State(Record, frozen=True):
 
 
 def create_state(genesis: Genesis) -> State:
+    roster = Roster(genesis)
     return State(
-        Roster(genesis),
+        roster,
         genesis.fingerprint,
         tuple(Standing(card.bounds) for card in genesis.sites),
         np.ones(len(genesis.sites), np.bool_),
         rolled_interval=genesis.first_interval - 1,
+        accounts=create_accounts(roster.topology),
     )
 
 

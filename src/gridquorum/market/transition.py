@@ -4,10 +4,18 @@ from typing import NamedTuple
 
 from msgspec import structs
 
+from gridquorum.market.account_entries import (
+    ACCOUNT_PAYLOAD_TYPES,
+    apply_account_entries,
+    is_account_entry_pending,
+)
+from gridquorum.market.accounts import Accounts, advance_drift_interval, book_plan
 from gridquorum.market.admission import Submission
 from gridquorum.market.block import BlockInput, Findings, IndexedEntry
+from gridquorum.market.cases import Cases, list_changes, quarantine_equivocators
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
 from gridquorum.market.exchange import get_starting_prices
+from gridquorum.market.interval_end import get_settlement_due_ms, settle_due_interval
 from gridquorum.market.lifecycle import advance_solve
 from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import confirm_schedule
@@ -16,7 +24,7 @@ from gridquorum.market.triggers import get_next_solve, start_due_solve
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import Outcome, Reason
+from gridquorum.protocol.outcome import DocumentKind, Outcome, Reason
 from gridquorum.protocol.payloads import Bid
 
 
@@ -38,14 +46,15 @@ class OpenRound(NamedTuple):
 def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings = Findings()
-    if state.schedule is not None and not state.schedule.is_confirmed:
-        state = structs.replace(state, schedule=confirm_schedule(state.schedule, block.time_ms))
-    submissions, declarations = _sort_entries(state.roster, block, findings)
+    parent_cases = state.accounts.cases
+    state = _confirm_schedule(state, block.time_ms)
+    submissions, declarations, account_entries = _sort_entries(state.roster, block, findings)
     state = apply_declarations(state, declarations, findings)
     state = advance_solve(state, block, submissions, findings)
+    state = structs.replace(state, accounts=_advance_accounts(state, block, account_entries, findings))
     if state.solve is None and findings.solve_end is None:
         state = start_due_solve(state, block)
-    return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings)
+    return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings, parent_cases)
 
 
 def get_requests(state: State) -> Document | None:
@@ -61,7 +70,7 @@ def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
     if state.schedule is not None and not state.schedule.is_confirmed:
         return state.time_ms
-    return get_next_solve(state, state.time_ms)[0]
+    return min(get_next_solve(state, state.time_ms)[0], get_settlement_due_ms(state.accounts))
 
 
 def is_pending(state: State, entry: Entry) -> bool:
@@ -73,28 +82,62 @@ def is_pending(state: State, entry: Entry) -> bool:
             and state.roster.is_bidding_key(payload.site, entry.public_key)
             and state.solve.is_bid_pending(payload)
         )
+    if isinstance(payload, ACCOUNT_PAYLOAD_TYPES):
+        return is_account_entry_pending(state.roster.topology, state.accounts, entry, state.time_ms)
     return is_declaration_pending(state, entry)
+
+
+def _confirm_schedule(state: State, time_ms: int) -> State:
+    """Trading in the block after the publishing one also keeps that work off the solve's critical path."""
+    if state.schedule is None or state.schedule.is_confirmed:
+        return state
+    schedule = confirm_schedule(state.schedule, time_ms)
+    binding_interval = schedule.reference.binding_interval or schedule.plan.first_interval
+    accounts = book_plan(state.roster.topology, state.accounts, schedule.plan, binding_interval)
+    return structs.replace(state, schedule=schedule, accounts=accounts)
+
+
+def _advance_accounts(
+    state: State, block: BlockInput, entries: list[IndexedEntry], findings: Findings
+) -> Accounts:
+    topology = state.roster.topology
+    accounts = advance_drift_interval(topology, state.accounts, block.time_ms)
+    accounts, rejections = apply_account_entries(topology, accounts, entries, block.time_ms, block.height)
+    findings.rejections += rejections
+    if findings.flags:
+        cases = quarantine_equivocators(accounts.cases, findings.flags, block.height)
+        accounts = structs.replace(accounts, cases=cases)
+    # Bills can wait for the solve, whose rounds are the critical path.
+    if state.solve is None and findings.solve_end is None:
+        accounts, bills = settle_due_interval(topology, accounts, block.time_ms, block.height)
+        if bills is not None:
+            findings.documents.append(bills)
+    return accounts
 
 
 def _sort_entries(
     roster: Roster, block: BlockInput, findings: Findings
-) -> tuple[list[Submission], list[IndexedEntry]]:
-    submissions, declarations = [], []
+) -> tuple[list[Submission], list[IndexedEntry], list[IndexedEntry]]:
+    submissions = []
+    declarations: list[IndexedEntry] = []
+    account_entries: list[IndexedEntry] = []
     for index, entry in enumerate(block.entries):
         payload = entry.payload
         if index in block.forged_indexes:
             findings.reject(index, roster.get_site(entry.public_key), Reason.BAD_SIGNATURE)
         elif not isinstance(payload, Bid):
-            declarations.append((index, entry))
+            (account_entries if isinstance(payload, ACCOUNT_PAYLOAD_TYPES) else declarations).append(
+                (index, entry)
+            )
         elif roster.is_bidding_key(payload.site, entry.public_key):
             submissions.append(Submission(index, entry, payload))
         else:
             findings.reject(index, roster.get_site(entry.public_key), Reason.WRONG_KEY)
-    return submissions, declarations
+    return submissions, declarations, account_entries
 
 
-def _seal_block(state: State, block: BlockInput, findings: Findings) -> Transition:
-    outcome = _build_outcome(state, findings)
+def _seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:
+    outcome = _build_outcome(state, findings, parent_cases)
     # Not in a solve's last block, where encoding the state would delay the schedule.
     is_checkpoint = (
         state.solve is None
@@ -112,7 +155,7 @@ def _seal_block(state: State, block: BlockInput, findings: Findings) -> Transiti
     return Transition(structs.replace(state, root=root), outcome, documents, root, is_checkpoint)
 
 
-def _build_outcome(state: State, findings: Findings) -> Outcome:
+def _build_outcome(state: State, findings: Findings, parent_cases: Cases) -> Outcome:
     solve, schedule = state.solve, state.schedule
     if solve is not None:
         prices = solve.exchange.requests.prices
@@ -120,11 +163,18 @@ def _build_outcome(state: State, findings: Findings) -> Outcome:
         prices = schedule.plan.prices
     else:
         prices = get_starting_prices(state.roster.parameters)
+    case_flags, closed_cases = list_changes(parent_cases, state.accounts.cases)
+    # A block that ends a solve settles nothing, so it has at most one document.
+    document_kind = DocumentKind.BILLS if findings.solve_end is None else DocumentKind.SCHEDULE
     return Outcome(
         encode_vector64(prices),
         None if solve is None else solve.describe(),
         findings.solve_end,
         None if schedule is None else schedule.reference,
         tuple(sorted(findings.rejections, key=lambda rejection: rejection.entry_index)),
-        tuple(findings.flags),
+        (*findings.flags, *case_flags),
+        closed_cases,
+        state.accounts.drift.accounts,
+        state.accounts.bills,
+        (document_kind,) * len(findings.documents),
     )

@@ -2,6 +2,7 @@
 
 from enum import IntEnum
 
+from gridquorum.protocol.bills import BillsReference, DriftAccount
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
 
 
@@ -30,6 +31,12 @@ class Reason(IntEnum):
     # A site's first vector of a solve arrived during closing.
     CLOSING = 11
     INVALID_EVIDENCE = 12
+    # A register fell, or advanced by more than the meter's rating allows.
+    IMPLAUSIBLE_REGISTER = 13
+    METER_SUSPENDED = 14
+    # The reading's time is ahead of the block's. It may be sent again.
+    FUTURE_READING = 15
+    UNKNOWN_CASE = 16
 
 
 class FailureCause(IntEnum):
@@ -45,10 +52,33 @@ class Rejection(Record, frozen=True):
     reason: Reason
 
 
+class Clearance(IntEnum):
+    """How a flag clears. A ruling clears every flag that has a case."""
+
+    NEXT_SOLVE = 0
+    COMPLETE_READINGS = 1
+    RULING = 2
+
+
 class Flag(Record, frozen=True):
+    """A finding against a site, a validator or, with neither, a feeder. It never limits power."""
+
     site: Index | None
     rule: Name
     validator: Index | None = None
+    # The feeder whose unexplained energy the finding concerns.
+    feeder: Index | None = None
+    numbers: tuple[tuple[Name, int], ...] = ()
+    # The first and last block with evidence; None if it is all in the block that raises the flag.
+    heights: tuple[Counter, Counter] | None = None
+    clearance: Clearance = Clearance.NEXT_SOLVE
+    # Names the flag in a Dispute or a Ruling, and counts from 1; 0 if the flag holds no money.
+    case: Counter = 0
+
+
+class DocumentKind(IntEnum):
+    SCHEDULE = 0
+    BILLS = 1
 
 
 class OpenSolve(Record, frozen=True):
@@ -100,6 +130,12 @@ class Outcome(Record, frozen=True):
     schedule: ScheduleReference | None
     rejections: tuple[Rejection, ...]
     flags: tuple[Flag, ...]
+    closed_cases: tuple[Counter, ...] = ()
+    # The balancing account, by market.
+    drift: tuple[DriftAccount, ...] = ()
+    bills: BillsReference | None = None
+    # In the order of the header's document roots. A schedule is always first.
+    document_kinds: tuple[DocumentKind, ...] = ()
 
 
 class Request(Record, frozen=True):

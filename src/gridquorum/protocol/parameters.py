@@ -4,11 +4,32 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Record
+from gridquorum.protocol.encoding import Counter, Index, Record
 from gridquorum.protocol.units import PRICE_SCALE
 
 Price = Annotated[int, Meta(ge=-(1 << 34), le=1 << 34)]
 Level = Annotated[int, Meta(ge=1 << 8, le=1 << 28)]
+PartsPerMillion = Annotated[int, Meta(ge=0, le=1_000_000)]
+Micros = Annotated[int, Meta(ge=0, le=1 << 32)]
+
+
+class MeteringParameters(Record, frozen=True):
+    # The largest gain error of an honest meter, and the standard deviation of an interval's energy.
+    meter_tolerance_ppm: PartsPerMillion = 15_000
+    meter_noise_ppm: PartsPerMillion = 3_000
+    # The surveyed losses of a feeder, per energy through its sites' meters.
+    feeder_loss_ppm: PartsPerMillion = 0
+    # The least drift that triggers a solve, per scheduled draw in one interval. Honest noise raises it.
+    drift_threshold_ppm: PartsPerMillion = 5_000
+    drift_solve_spacing_ms: Counter = 300_000
+    # The largest shift of the balance target, per scheduled draw.
+    shift_cap_ppm: PartsPerMillion = 50_000
+    # The largest shift that one meter can cause: a share of the scheduled draw, but at least a fixed power.
+    meter_shift_cap_ppm: PartsPerMillion = 20_000
+    min_meter_shift_cap_w: Index = 100_000
+    # In millionths of the currency. The deposit is per kW of a site's connection limits.
+    deviation_adder_micros_per_kwh: Micros = 30_000
+    deposit_micros_per_kw: Micros = 1_000_000
 
 
 class MarketParameters(Record, frozen=True):
@@ -30,3 +51,4 @@ class MarketParameters(Record, frozen=True):
     # The first round's step in 2^-16 widths of a site's bounds per currency/kWh. Inverse to the currency.
     cold_level: Level = 1 << 17
     warm_level: Level = 1 << 16
+    metering: MeteringParameters = MeteringParameters()

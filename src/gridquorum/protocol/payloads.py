@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, Vector32
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.votes import Vote
@@ -70,4 +71,15 @@ class VoteEvidence(Record, frozen=True, tag=7):
     second: Vote
 
 
-Payload = Bid | Fallback | BoundsChange | SolveRequest | Reading | Rejoin | VoteEvidence
+Payload = (
+    Bid
+    | Fallback
+    | BoundsChange
+    | SolveRequest
+    | Reading
+    | Rejoin
+    | VoteEvidence
+    | MeterService
+    | Dispute
+    | Ruling
+)

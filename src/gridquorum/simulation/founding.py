@@ -73,7 +73,7 @@ def found_district(
 ) -> District:
     """Return the same district for the same arguments, with one validator per (host, port) in `addresses`.
 
-    Sites keep the scenario's order. The scenario's balance tolerance replaces the one in `parameters`.
+    Sites keep the scenario's order. `parameters` are fitted to its tolerance, meters and losses.
     """
     feeder_names = sorted({site.feeder for site in scenario.sites if site.feeder is not None})
     keys = _derive_keys(secret_seed, len(addresses), len(scenario.sites), len(feeder_names))
@@ -91,11 +91,22 @@ def found_district(
             for name, feeder_keys in zip(feeder_names, keys.feeders, strict=True)
         ),
         auditor_keys=(keys.auditor.public_key,),
-        parameters=structs.replace(
-            parameters, balance_tolerance_w=round(scenario.balance_tolerance_kw * 1000)
-        ),
+        parameters=_fit_parameters(parameters, scenario),
     )
     return District(genesis, keys)
+
+
+def _fit_parameters(parameters: MarketParameters, scenario: Scenario) -> MarketParameters:
+    """A district knows its meters' class and its feeders' losses, though not each meter's error."""
+    metering = parameters.metering
+    metering = structs.replace(
+        metering,
+        meter_tolerance_ppm=max(metering.meter_tolerance_ppm, round(scenario.meter_error_fraction * 1e6)),
+        meter_noise_ppm=max(metering.meter_noise_ppm, round(scenario.meter_noise_fraction * 1e6)),
+        feeder_loss_ppm=round(scenario.feeder_loss_fraction * 1e6),
+    )
+    tolerance_w = round(scenario.balance_tolerance_kw * 1000)
+    return structs.replace(parameters, balance_tolerance_w=tolerance_w, metering=metering)
 
 
 def _derive_keys(

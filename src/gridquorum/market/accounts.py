@@ -1,0 +1,94 @@
+"""The meter and money half of the market's state, and its part in starting and publishing solves.
+
+Its dictionaries are never modified in place, and their order is the same on every replica.
+"""
+
+from msgspec.structs import replace
+
+from gridquorum.market import drift as drift_rules
+from gridquorum.market.cases import Approvals, Cases
+from gridquorum.market.drift import Drift
+from gridquorum.market.history import History, create_history
+from gridquorum.market.metering import Meter
+from gridquorum.market.positions import Position, trade_plan
+from gridquorum.market.reconciliation import Monitor
+from gridquorum.market.schedule import Plan
+from gridquorum.market.settlement import Funds, create_funds
+from gridquorum.market.topology import Topology
+from gridquorum.protocol.bills import BillsReference
+from gridquorum.protocol.encoding import PublicKey, Record
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
+
+_ZERO_PAIR = (0,) * MARKET_COUNT
+
+
+class Accounts(Record, frozen=True):
+    meters: tuple[Meter, ...]
+    meter_by_key: dict[PublicKey, int]
+    # By meter: the service records that have not taken effect.
+    services: dict[int, Approvals]
+    # By interval: those that a plan has covered and that are not settled.
+    positions: dict[int, Position]
+    drift: Drift
+    # By feeder and market.
+    monitors: tuple[tuple[Monitor, ...], ...]
+    cases: Cases
+    funds: Funds
+    history: History
+    unsettled_interval: int
+    # When that interval is settled even if readings are missing; None until a block has seen its end.
+    settlement_deadline_ms: int | None = None
+    # They also apply to an interval that no plan has covered.
+    settled_prices_micros_per_kwh: tuple[int, ...] = _ZERO_PAIR
+    bills: BillsReference | None = None
+
+
+def create_accounts(topology: Topology) -> Accounts:
+    return Accounts(
+        meters=tuple(map(Meter, topology.meter_cards)),
+        meter_by_key={card.key: meter for meter, card in enumerate(topology.meter_cards)},
+        services={},
+        positions={},
+        drift=drift_rules.create_drift(topology),
+        monitors=((Monitor(),) * MARKET_COUNT,) * len(topology.feeder_sites),
+        cases=Cases({}, {}),
+        funds=create_funds(topology),
+        history=create_history(topology.site_count),
+        unsettled_interval=topology.genesis.first_interval,
+    )
+
+
+def get_draw_w(accounts: Accounts, time_ms: int) -> tuple[int, ...]:
+    position = accounts.positions.get(time_ms // INTERVAL_MS)
+    return position.draw_w if position else _ZERO_PAIR
+
+
+def advance_drift_interval(topology: Topology, accounts: Accounts, time_ms: int) -> Accounts:
+    if time_ms // INTERVAL_MS <= accounts.drift.interval:
+        return accounts
+    drift = drift_rules.begin_interval(
+        topology, accounts.drift, time_ms // INTERVAL_MS, get_draw_w(accounts, time_ms)
+    )
+    return replace(accounts, drift=drift)
+
+
+def get_drift_trigger_ms(topology: Topology, accounts: Accounts, time_ms: int) -> int | None:
+    """Return the earliest time for a drift solve, if the drift at `time_ms` asks for one."""
+    is_due = drift_rules.is_past_threshold(topology, accounts.drift, get_draw_w(accounts, time_ms))
+    return accounts.drift.next_trigger_ms if is_due else None
+
+
+def plan_target(topology: Topology, accounts: Accounts, time_ms: int) -> tuple[Accounts, Int64Array]:
+    """Return the shift of a solve that starts now. A solve of any trigger plans the drift so far."""
+    drift = accounts.drift
+    shift_w = drift_rules.plan_shift(topology, drift, accounts.positions, time_ms // INTERVAL_MS + 1)
+    if get_drift_trigger_ms(topology, accounts, time_ms) is not None:
+        drift = replace(drift, next_trigger_ms=time_ms + topology.parameters.drift_solve_spacing_ms)
+    drift = replace(drift, fresh_qwh=_ZERO_PAIR, is_shift_requested=tuple(bool(row.any()) for row in shift_w))
+    return replace(accounts, drift=drift), shift_w
+
+
+def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interval: int) -> Accounts:
+    positions = trade_plan(topology, accounts.positions, plan, binding_interval)
+    drift = drift_rules.record_shifts(accounts.drift, positions, plan.shift_w)
+    return replace(accounts, positions=positions, drift=drift)

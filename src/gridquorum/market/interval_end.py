@@ -1,0 +1,194 @@
+"""Settles an interval once its readings are in: deliveries, feeder findings, history, drift and bills."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market import cases as case_rules
+from gridquorum.market import reconciliation
+from gridquorum.market.accounts import Accounts
+from gridquorum.market.arithmetic import PPM, QWH_PER_WH
+from gridquorum.market.cases import Cases
+from gridquorum.market.delivery import Delivery, settle_usage
+from gridquorum.market.drift import record_repayment
+from gridquorum.market.history import record_interval
+from gridquorum.market.metering import Meter
+from gridquorum.market.positions import Position
+from gridquorum.market.reconciliation import GROSS, NET, Finding, compute_expected_loss_wh
+from gridquorum.market.settlement import SettlementInput, create_empty_position, settle_interval
+from gridquorum.market.topology import Topology
+from gridquorum.protocol.bills import BillsReference
+from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.outcome import Clearance, Flag
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+
+# Counted from the first block after the interval's end, so that meters can catch up after a halt.
+READING_TIMEOUT_MS: Final = 120_000
+MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
+RULE_SILENT_METER: Final = "meter_silent"
+RULE_FEEDER_GAP: Final = "feeder_gap"
+RULE_FALSE_METER: Final = "false_meter"
+
+
+def get_settlement_due_ms(accounts: Accounts) -> int:
+    return accounts.settlement_deadline_ms or (accounts.unsettled_interval + 1) * INTERVAL_MS
+
+
+def settle_due_interval(
+    topology: Topology, accounts: Accounts, time_ms: int, height: int
+) -> tuple[Accounts, Document | None]:
+    """Settle at most one interval, which bounds a block's work. Return its bills."""
+    end_ms = (accounts.unsettled_interval + 1) * INTERVAL_MS
+    if time_ms < end_ms:
+        return accounts, None
+    deadline_ms = accounts.settlement_deadline_ms or time_ms + READING_TIMEOUT_MS
+    if time_ms < deadline_ms and any(
+        meter.last_time_ms < end_ms and not meter.is_suspended for meter in accounts.meters
+    ):
+        return replace(accounts, settlement_deadline_ms=deadline_ms), None
+    return _settle(topology, accounts, height)
+
+
+def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accounts, Document]:
+    interval, site_count = accounts.unsettled_interval, topology.site_count
+    positions = dict(accounts.positions)
+    planned = positions.pop(interval, None)
+    position = planned or create_empty_position(topology, accounts.settled_prices_micros_per_kwh)
+    scheduled_w = _extend_to_check_meters(topology, position)
+    meters, deliveries = [], []
+    for meter, power_w in zip(accounts.meters, scheduled_w.tolist(), strict=True):
+        usage, delivery = settle_usage(meter.usage, interval, power_w, position.prices_micros_per_kwh)
+        meters.append(replace(meter, usage=usage))
+        deliveries.append(delivery)
+    net_wh = np.array([delivery.net_wh for delivery in deliveries], np.int64)
+    accounts = replace(
+        accounts, meters=tuple(meters), cases=_flag_silent_meters(topology, accounts.cases, meters, height)
+    )
+    accounts, expected_losses_wh = _reconcile_feeders(
+        topology, accounts, deliveries, net_wh, scheduled_w, height
+    )
+
+    undecided_feeders = {
+        feeder for feeder, pair in enumerate(accounts.monitors) if any(map(reconciliation.is_undecided, pair))
+    }
+    previous_height = accounts.bills.height if accounts.bills else 0
+    inputs = SettlementInput(
+        interval,
+        position,
+        planned is not None,
+        deliveries,
+        expected_losses_wh,
+        undecided_feeders,
+        accounts.cases,
+        previous_height,
+    )
+    funds, summary, bills = settle_interval(topology, accounts.funds, inputs)
+    document = Document([encode(summary), *map(encode, bills)])
+    history = accounts.history
+    if planned:
+        is_measured = np.array([not bill.is_estimated for bill in bills])
+        history = record_interval(
+            history, interval, planned.power_w, QWH_PER_WH * net_wh[:site_count], is_measured
+        )
+    return replace(
+        accounts,
+        positions=positions,
+        drift=record_repayment(topology, accounts.drift, position, net_wh[:site_count]),
+        cases=replace(accounts.cases, resolutions=()),
+        funds=funds,
+        history=history,
+        unsettled_interval=interval + 1,
+        settlement_deadline_ms=None,
+        settled_prices_micros_per_kwh=position.prices_micros_per_kwh,
+        bills=BillsReference(interval, height, document.root),
+    ), document
+
+
+def _extend_to_check_meters(topology: Topology, position: Position) -> Int64Array:
+    """Return the scheduled power through every meter, with the expected losses."""
+    sites_w = position.power_w
+    through_w = sites_w + np.abs(sites_w) * topology.parameters.feeder_loss_ppm // PPM
+    return np.vstack((sites_w, *(through_w[sites].sum(axis=0) for sites in topology.feeder_sites)))
+
+
+def _flag_silent_meters(topology: Topology, cases: Cases, meters: Sequence[Meter], height: int) -> Cases:
+    for flag in case_rules.list_flags(cases):
+        if flag.rule == RULE_SILENT_METER and not meters[dict(flag.numbers)["meter"]].usage.incomplete_count:
+            cases = case_rules.close_case(cases, flag.case)
+    flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
+    for index, meter in enumerate(meters):
+        count = meter.usage.incomplete_count
+        if count >= MAX_INCOMPLETE_INTERVAL_COUNT and index not in flagged_sites:
+            numbers = (("meter", index), ("incomplete_interval_count", count))
+            site, feeder = topology.get_meter_site(index), topology.get_meter_feeder(index)
+            first_height = meter.base.height if meter.base else 0
+            flag = Flag(
+                site,
+                RULE_SILENT_METER,
+                None,
+                feeder,
+                numbers,
+                (first_height, height),
+                Clearance.COMPLETE_READINGS,
+            )
+            cases = case_rules.open_case(cases, flag)
+    return cases
+
+
+def _reconcile_feeders(
+    topology: Topology,
+    accounts: Accounts,
+    deliveries: Sequence[Delivery],
+    net_wh: Int64Array,
+    scheduled_w: Int64Array,
+    height: int,
+) -> tuple[Accounts, list[list[int]]]:
+    """Also return the expected losses by feeder and market."""
+    corrections_wh = np.array([delivery.correction_wh for delivery in deliveries], np.int64)
+    gross_wh = np.array([delivery.gross_wh for delivery in deliveries], np.int64)
+    samples = np.stack((net_wh, gross_wh, scheduled_w // QWH_PER_WH))
+    # A correction belongs to an estimate in a pending sample, and its sign against the flow is unknown.
+    samples[NET] += corrections_wh
+    samples[GROSS] += np.abs(corrections_wh)
+    cases, monitors, expected_losses_wh = accounts.cases, [], []
+    for feeder, pair in enumerate(accounts.monitors):
+        meters = topology.list_feeder_meters(feeder)
+        is_complete = not any(accounts.meters[meter].usage.incomplete_count for meter in meters)
+        has_gap = any(deliveries[meter].has_gap for meter in meters)
+        updated = []
+        for market, monitor in enumerate(pair):
+            sample = samples[:, meters, market]
+            monitor, finding = reconciliation.reconcile(
+                monitor, sample, is_complete, has_gap, height, topology.parameters
+            )
+            updated.append(monitor)
+            if finding:
+                cases = _record_finding(topology, cases, feeder, market, finding, height)
+        monitors.append(tuple(updated))
+        throughput_wh = gross_wh[meters[:-1]].sum(axis=0).tolist()
+        expected_losses_wh.append(
+            [compute_expected_loss_wh(energy_wh, topology.parameters) for energy_wh in throughput_wh]
+        )
+    return replace(accounts, cases=cases, monitors=tuple(monitors)), expected_losses_wh
+
+
+def _record_finding(
+    topology: Topology, cases: Cases, feeder: int, market: int, finding: Finding, height: int
+) -> Cases:
+    """A feeder has one such case, which names a site as soon as a finding does."""
+    site = None if finding.position is None else topology.feeder_sites[feeder][finding.position]
+    rule, numbers = (
+        RULE_FEEDER_GAP if site is None else RULE_FALSE_METER,
+        (("market", market), *finding.numbers),
+    )
+    flag = Flag(site, rule, None, feeder, numbers, (finding.first_height, height), Clearance.RULING)
+    for other in case_rules.list_flags(cases):
+        if other.feeder == feeder and other.rule in (RULE_FEEDER_GAP, RULE_FALSE_METER):
+            if other.site is None and site is not None:
+                heights = (min(finding.first_height, *(other.heights or (height,))), height)
+                return case_rules.amend_case(cases, other.case, replace(flag, heights=heights))
+            return cases
+    return case_rules.open_case(cases, flag)

@@ -1,0 +1,171 @@
+"""Compares a feeder's check meter with the sum of its sites in one market, and locates a false meter.
+
+The residual is the check meter's energy less the sites' and the expected losses. Two tests detect:
+
+- Band: honest meters cannot differ by more than their tolerances. The excess over that is accumulated.
+- Regression: a smaller residual that follows one meter's energy over many intervals.
+
+Two tests locate. Either must also rule out every other site and the check meter:
+
+- Shortfall: the residual equals what one site's meter shows less than its schedule. It works within hours.
+- Regression: the residual has the shape of one site's load. It also finds a site that bids as it meters.
+"""
+
+from math import isqrt
+from typing import Final, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market import regression
+from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
+from gridquorum.market.regression import Regression
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.parameters import MeteringParameters
+from gridquorum.protocol.units import HORIZON, Int64Array
+
+# Rows of a sample. Its columns are the feeder's sites and then its check meter.
+NET, GROSS, SCHEDULED = range(3)
+
+LOSS_UNCERTAINTY_PPM: Final = 5_000
+# The accumulated excess that raises the alarm, in standard deviations of one meter's noise.
+BAND_ALARM_NOISE_MULTIPLE: Final = 10
+# Added to the throughput per meter, so that rounding to Wh on an idle feeder stays inside the band.
+THROUGHPUT_FLOOR_WH: Final = 200
+# Scores are squared standard deviations.
+ALARM_SCORE: Final = 36
+LOCATING_SCORE_MARGIN: Final = 25
+MAX_REGRESSION_SAMPLE_COUNT: Final = 14 * HORIZON
+MIN_LOCATING_SAMPLE_COUNT: Final = 6
+# A site's shortfall must leave this many times less squared residual than any other explanation.
+SHORTFALL_MARGIN: Final = 3
+MAX_SHORTFALL_PPM: Final = 4 * PPM
+
+
+class Monitor(Record, frozen=True):
+    # The sum of the samples since all meters last had a reading at an interval's end; empty if none.
+    packed_pending: bytes = b""
+    has_pending_gap: bool = False
+    excess_ppm: int = 0
+    regression: Regression | None = None
+    # The height at which the evidence in `regression` and `excess_ppm` begins.
+    first_height: int = 0
+    # Over the samples outside the band: the squared residual that each site's shortfall leaves, and then
+    # the whole squared residual.
+    packed_misfits: bytes = b""
+    shortfall_sample_count: int = 0
+
+
+class Finding(NamedTuple):
+    # The position among the feeder's sites; None if the site is unknown.
+    position: int | None
+    first_height: int
+    numbers: tuple[tuple[str, int], ...]
+
+
+def compute_expected_loss_wh(throughput_wh: int, parameters: MeteringParameters) -> int:
+    return throughput_wh * parameters.feeder_loss_ppm // PPM
+
+
+def is_undecided(monitor: Monitor) -> bool:
+    """Whether recent unexplained energy may still be corrected by late readings, or lead to a finding."""
+    return bool(monitor.packed_pending or monitor.excess_ppm)
+
+
+def reconcile(
+    monitor: Monitor,
+    sample: Int64Array,
+    is_complete: bool,
+    has_gap: bool,
+    height: int,
+    parameters: MeteringParameters,
+) -> tuple[Monitor, Finding | None]:
+    """Add one interval. Intervals that lack a reading at their end are judged together with the next."""
+    if monitor.packed_pending:
+        sample = sample + unpack_array(monitor.packed_pending, sample.shape[1])
+    has_gap |= monitor.has_pending_gap
+    if not is_complete:
+        return replace(monitor, packed_pending=pack_array(sample), has_pending_gap=has_gap), None
+    monitor = replace(
+        monitor, packed_pending=b"", has_pending_gap=False, first_height=monitor.first_height or height
+    )
+    if has_gap or not sample[GROSS].any():
+        return replace(monitor, excess_ppm=0), None
+
+    gross_wh = int(sample[GROSS, :-1].sum())
+    residual_wh = int(sample[NET, -1] - sample[NET, :-1].sum()) - compute_expected_loss_wh(
+        gross_wh, parameters
+    )
+    # The check meter's own throughput is left out, or it could widen the band by reading high.
+    throughput_wh = gross_wh + THROUGHPUT_FLOOR_WH * sample.shape[1]
+    residual_ppm = clip_magnitude(residual_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM)
+    band_ppm = (
+        2 * parameters.meter_tolerance_ppm * (PPM + parameters.feeder_loss_ppm) // PPM + LOSS_UNCERTAINTY_PPM
+    )
+    alarm_ppm = max(BAND_ALARM_NOISE_MULTIPLE * parameters.meter_noise_ppm, LOSS_UNCERTAINTY_PPM)
+    monitor = replace(
+        monitor, excess_ppm=min(max(monitor.excess_ppm + abs(residual_ppm) - band_ppm, 0), alarm_ppm)
+    )
+    position = None
+    if abs(residual_ppm) > band_ppm:
+        monitor, position = _test_shortfalls(monitor, sample, residual_ppm, throughput_wh)
+    elif not monitor.excess_ppm:
+        monitor = replace(monitor, packed_misfits=b"", shortfall_sample_count=0)
+    first_height = monitor.first_height
+    monitor, score, regression_position = _test_shapes(monitor, sample, residual_wh, height, parameters)
+    if monitor.excess_ppm < alarm_ppm and score < ALARM_SCORE:
+        return monitor, None
+    numbers = (
+        ("residual_wh", residual_wh),
+        ("residual_ppm", residual_ppm),
+        ("band_ppm", band_ppm),
+        ("standard_deviations", isqrt(score)),
+        ("intervals_outside_band", monitor.shortfall_sample_count),
+    )
+    return monitor, Finding(regression_position if position is None else position, first_height, numbers)
+
+
+def _test_shortfalls(
+    monitor: Monitor, sample: Int64Array, residual_ppm: int, throughput_wh: int
+) -> tuple[Monitor, int | None]:
+    shortfalls_wh = (sample[SCHEDULED, :-1] - sample[NET, :-1]).tolist()
+    shortfalls_ppm = [
+        clip_magnitude(energy_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM) for energy_wh in shortfalls_wh
+    ]
+    misfits = (residual_ppm - np.array([*shortfalls_ppm, 0], np.int64)) ** 2
+    if monitor.packed_misfits:
+        previous = unpack_array(monitor.packed_misfits)
+        misfits += previous - previous // HORIZON  # The decay bounds the sums.
+    count = monitor.shortfall_sample_count + 1
+    monitor = replace(monitor, packed_misfits=pack_array(misfits), shortfall_sample_count=count)
+    best, *others = np.argsort(misfits, kind="stable").tolist()
+    is_located = (
+        count >= MIN_LOCATING_SAMPLE_COUNT
+        and best < len(shortfalls_wh)
+        and SHORTFALL_MARGIN * misfits[best] < misfits[others[0]]
+    )
+    return monitor, best if is_located else None
+
+
+def _test_shapes(
+    monitor: Monitor, sample: Int64Array, residual_wh: int, height: int, parameters: MeteringParameters
+) -> tuple[Monitor, int, int | None]:
+    """Return the highest score, and its site's position if no other meter explains the samples as well."""
+    meter_count = sample.shape[1]
+    if not 2 <= meter_count <= regression.MAX_METER_COUNT:
+        return monitor, 0, None
+    prior = monitor.regression or regression.create_regression(meter_count)
+    posterior = regression.add_sample(prior, sample[NET].tolist(), residual_wh, parameters)
+    scores = regression.compute_scores(posterior)
+    second_score, score = sorted(scores)[-2:]
+    position = scores.index(score)
+    # One constant error does not fit if a meter has changed, or if several are false. Then start again.
+    does_fit = regression.get_chi_squared(posterior) - score <= 3 * posterior.sample_count // 2 + ALARM_SCORE
+    if not does_fit or posterior.sample_count >= MAX_REGRESSION_SAMPLE_COUNT:
+        return replace(monitor, regression=None, first_height=height), score, None
+    is_located = (
+        posterior.sample_count >= MIN_LOCATING_SAMPLE_COUNT
+        and position < meter_count - 1
+        and score - second_score >= LOCATING_SCORE_MARGIN
+    )
+    return replace(monitor, regression=posterior), score, position if is_located else None

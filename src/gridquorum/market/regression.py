@@ -1,0 +1,86 @@
+"""Bayesian regression of a feeder's unexplained energy on its meters, as a fixed-point Kalman filter.
+
+The model is `residual = sum(error[i] * energy[i]) + noise`. Under honest meters each gain error has the
+prior standard deviation 1, in units of the meters' tolerance. Meter i's score is its estimated error squared
+over that estimate's variance: chi-squared with one degree of freedom if all are honest, and also the amount
+by which "only meter i is false" lowers the chi-squared of all samples. A sample costs O(n^2).
+"""
+
+from math import isqrt
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.arithmetic import PPM, pack_array, pack_zeros, unpack_array
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.parameters import MeteringParameters
+from gridquorum.protocol.units import Int64Array
+
+# With these scales, and the limits below, no product exceeds 2^62.
+VALUE_BITS: Final = 12
+COVARIANCE_BITS: Final = 28
+MAX_TOLERANCE_TO_NOISE_RATIO: Final = 8
+MAX_RESIDUAL: Final = 1 << (VALUE_BITS + 12)
+MAX_METER_COUNT: Final = 256
+# Registers count whole Wh, and both ends of an interval are rounded.
+ROUNDING_NOISE_WH: Final = 2
+
+
+class Regression(Record, frozen=True):
+    packed_errors: bytes
+    packed_covariance: bytes
+    sample_count: int = 0
+    # The sum of the squared normalised innovations, scaled by 2^VALUE_BITS.
+    chi_squared: int = 0
+
+
+def create_regression(meter_count: int) -> Regression:
+    covariance = np.eye(meter_count, dtype=np.int64) << COVARIANCE_BITS
+    return Regression(pack_zeros(meter_count), pack_array(covariance))
+
+
+def add_sample(
+    regression: Regression, energies_wh: list[int], residual_wh: int, parameters: MeteringParameters
+) -> Regression:
+    count = len(energies_wh)
+    tolerance_ppm = max(parameters.meter_tolerance_ppm, 1)
+    # A uniform gain error within the tolerance has 0.58 of it as its standard deviation.
+    prior_ppm = tolerance_ppm * 2 // 3
+    noise_ppm = max(parameters.meter_noise_ppm * 9 // 8, tolerance_ppm // MAX_TOLERANCE_TO_NOISE_RATIO, 1)
+    norm_wh = isqrt(sum([energy_wh * energy_wh for energy_wh in energies_wh]))
+    noise_microwh = noise_ppm * (norm_wh + 1) + ROUNDING_NOISE_WH * isqrt(count) * PPM
+    row = np.array(
+        [(energy_wh * prior_ppm << VALUE_BITS) // noise_microwh for energy_wh in energies_wh], np.int64
+    )
+    observed = (residual_wh * PPM << VALUE_BITS) // noise_microwh
+
+    errors, covariance = (
+        unpack_array(regression.packed_errors),
+        unpack_array(regression.packed_covariance, count),
+    )
+    innovation = max(-MAX_RESIDUAL, min(observed - (int(row @ errors) >> VALUE_BITS), MAX_RESIDUAL))
+    projected: Int64Array = covariance @ row >> VALUE_BITS
+    variance = (1 << COVARIANCE_BITS) + max(int(row @ projected) >> VALUE_BITS, 0)
+    gain = (projected << COVARIANCE_BITS) // variance
+    half = 1 << (COVARIANCE_BITS - 1)
+    return Regression(
+        pack_array(errors + ((gain * innovation + half) >> COVARIANCE_BITS)),
+        pack_array(covariance - ((np.outer(gain, projected) + half) >> COVARIANCE_BITS)),
+        regression.sample_count + 1,
+        regression.chi_squared + (innovation * innovation << (COVARIANCE_BITS - VALUE_BITS)) // variance,
+    )
+
+
+def compute_scores(regression: Regression) -> list[int]:
+    errors = unpack_array(regression.packed_errors)
+    posterior = unpack_array(regression.packed_covariance, len(errors)).diagonal()
+    # The floor keeps rounding errors from giving a score to a meter that has measured almost nothing.
+    variances = np.maximum((1 << COVARIANCE_BITS) - posterior, 1 << (COVARIANCE_BITS - VALUE_BITS - 2))
+    return [
+        (error * error << (COVARIANCE_BITS - 2 * VALUE_BITS)) // variance
+        for error, variance in zip(errors.tolist(), variances.tolist(), strict=True)
+    ]
+
+
+def get_chi_squared(regression: Regression) -> int:
+    return regression.chi_squared >> VALUE_BITS

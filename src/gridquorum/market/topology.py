@@ -1,0 +1,52 @@
+"""Indexes into the genesis for metering and settlement. Meter `i` is site `i`'s; check meters follow."""
+
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.genesis import Genesis
+
+
+class Topology:
+    def __init__(self, genesis: Genesis, quorum: int) -> None:
+        sites = genesis.sites
+        self.genesis = genesis
+        self.parameters = genesis.parameters.metering
+        self.site_count = len(sites)
+        self.meter_cards = (*(site.meter for site in sites), *(card.check_meter for card in genesis.feeders))
+        feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(genesis.feeders)}
+        self.site_feeders = tuple(feeder_indexes.get(site.feeder) for site in sites)
+        self.feeder_sites: tuple[list[int], ...] = tuple([] for _ in genesis.feeders)
+        for site, feeder in enumerate(self.site_feeders):
+            if feeder is not None:
+                self.feeder_sites[feeder].append(site)
+        self.grid_sites = [index for index, site in enumerate(sites) if site.is_grid_connection]
+        # The sites whose deviations are their own; the grid connection only absorbs them.
+        self.member_sites = [index for index, site in enumerate(sites) if not site.is_grid_connection]
+        self.site_by_key = {
+            key: index for index, site in enumerate(sites) for key in (site.owner_key, site.bidding_key)
+        }
+        self.required_deposits_micros = [
+            sum(max(bounds.max_draw_w, bounds.max_supply_w) for bounds in site.bounds)
+            * self.parameters.deposit_micros_per_kw
+            // 1000
+            for site in sites
+        ]
+        self.validator_owner_keys = tuple(card.owner_key for card in genesis.validators)
+        self.quorum = quorum
+
+    def get_meter_site(self, meter: int) -> int | None:
+        return meter if meter < self.site_count else None
+
+    def get_meter_feeder(self, meter: int) -> int | None:
+        return self.site_feeders[meter] if meter < self.site_count else meter - self.site_count
+
+    def is_member_meter(self, meter: int) -> bool:
+        return meter < self.site_count and not self.genesis.sites[meter].is_grid_connection
+
+    def get_owner_key(self, site: int | None, feeder: int | None) -> PublicKey | None:
+        """Return the key of the site's owner or, without a site, of the feeder's."""
+        if site is not None:
+            return self.genesis.sites[site].owner_key
+        return None if feeder is None else self.genesis.feeders[feeder].owner_key
+
+    def list_feeder_meters(self, feeder: int) -> list[int]:
+        """Return the meters of the feeder's sites, and then its check meter."""
+        return [*self.feeder_sites[feeder], self.site_count + feeder]

@@ -1,0 +1,93 @@
+"""An interval's bills and the balancing account's figures.
+
+Money is in millionths of the currency (`micros`). A positive amount is paid by its account.
+"""
+
+from enum import IntEnum
+
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record
+
+MICROS_PER_CURRENCY = 1_000_000
+
+
+class LineKind(IntEnum):
+    # Price times the change in position, summed over the published plans.
+    TRADE = 0
+    # Metered minus scheduled energy, at the interval's last published price.
+    DEVIATION = 1
+    DEVIATION_ADDER = 2
+    # A late reading replaces an estimate in earlier bills, which never change.
+    CORRECTION = 3
+    # The site's share of its feeder's losses and unexplained energy.
+    FEEDER_LOSS = 4
+    # The site's share of the balancing account's surplus or deficit.
+    BALANCING = 5
+    # Into escrow while the site is flagged; negative when it is released.
+    HELD = 6
+    DEPOSIT = 7
+    RESTITUTION = 8
+    PENALTY = 9
+
+
+class Line(Record, frozen=True):
+    kind: LineKind
+    market: Index | None
+    amount_micros: int
+
+
+class Bill(Record, frozen=True):
+    """Leaf 1 + site of a bills document. Pairs are by market; lines of amount 0 are left out."""
+
+    site: Index
+    interval: Counter
+    scheduled_w: tuple[int, ...]
+    metered_wh: tuple[int, ...]
+    correction_wh: tuple[int, ...]
+    is_estimated: bool
+    lines: tuple[Line, ...]
+    # The site's escrow balances after this bill.
+    held_micros: int
+    deposit_micros: int
+
+    @property
+    def total_micros(self) -> int:
+        return sum(line.amount_micros for line in self.lines)
+
+
+class BillsSummary(Record, frozen=True):
+    """Leaf 0 of a bills document. Its payments and the sites' totals sum to zero."""
+
+    interval: Counter
+    # The height of the previous interval's bills; 0 for the first.
+    previous_height: Counter
+    prices_micros_per_kwh: tuple[int, ...]
+    # By feeder: unexplained energy that no site has been charged for yet.
+    feeder_payments_micros: tuple[int, ...]
+    escrow_payment_micros: int
+    balancing_payment_micros: int
+
+
+class BillsReference(Record, frozen=True):
+    """The latest bills: a document of the block at this height."""
+
+    interval: Counter
+    height: Counter
+    root: Digest
+
+
+class DriftAccount(Record, frozen=True):
+    """One market's running totals in quarter Wh, the energy of 1 W in one interval. Positive is excess draw.
+
+    drift = repaid + scheduled + carried + written_off, exactly.
+    """
+
+    drift_qwh: int = 0
+    # Shifts of the balance target in settled intervals.
+    repaid_qwh: int = 0
+    # Shifts in the schedule in force whose intervals are not settled yet.
+    scheduled_qwh: int = 0
+    # Not in any schedule yet.
+    carried_qwh: int = 0
+    written_off_qwh: int = 0
+    # How much of `repaid_qwh` the grid connection's meter shows; 0 for heat.
+    grid_repaid_qwh: int = 0

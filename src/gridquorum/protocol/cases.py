@@ -1,0 +1,59 @@
+"""The entries by which people service meters and resolve flags."""
+
+from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record
+from gridquorum.protocol.genesis import MeterCard
+
+
+class MeterService(Record, frozen=True, tag=20):
+    """One signer's record of a meter exchange or, with the installed meter's card, of a rebase.
+
+    The first reading from `time_ms` on becomes the new base. The record takes effect once the feeder's
+    owner and the site's owner, or else a quorum of validator owners, have signed equal ones.
+    """
+
+    # Increases with each record or ruling of its signer on one subject, so that the latest counts.
+    sequence: Counter
+    # A site's index, or the site count plus a feeder's index.
+    meter: Index
+    # The number of records that have taken effect for this meter.
+    service_count: Counter
+    card: MeterCard
+    time_ms: Counter
+
+
+class Dispute(Record, frozen=True, tag=21):
+    """A flagged site's objection, signed by its owner. It is kept with the case for those who rule."""
+
+    case: Counter
+    statement: Annotated[str, Meta(max_length=1000)]
+
+
+class Verdict(IntEnum):
+    # Nobody is at fault: held money is released, and the feeder's sites share its unexplained energy.
+    DISMISSED = 0
+    # `liable_site` pays the feeder's unexplained energy, and the penalty from its deposit.
+    SITE_LIABLE = 1
+    # The unexplained energy never existed, so no site pays for it.
+    CHECK_METER_FALSE = 2
+
+
+class Ruling(Record, frozen=True, tag=22):
+    """One validator owner's vote. A quorum of equal votes closes the case."""
+
+    sequence: Counter
+    case: Counter
+    verdict: Verdict
+    liable_site: Index | None = None
+    penalty_micros: Counter = 0
+
+
+class Approval(Record, frozen=True):
+    """A signer's latest MeterService or Ruling on one subject."""
+
+    sequence: Counter
+    proposal_digest: Digest
