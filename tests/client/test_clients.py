@@ -122,6 +122,26 @@ async def test_backlog_yields_only_the_latest_request_and_old_updates_change_not
     assert (rounds, client.height) == ([3], 3)
 
 
+@run_in_loop
+async def test_much_older_update_is_verified_only_if_it_has_a_new_row(monkeypatch):
+    cluster = await FakeCluster.start()
+    client, _ = await start_site(cluster)
+    ledger, heights, verify_proof = cluster.ledger, [], client.verifier.verify_proof
+    steps = (ledger.open_round, ledger.publish, ledger.finalize)
+    old_updates = [advance_ledger() and ledger.create_update(SITE) for advance_ledger in steps]
+    ledger.height = 999
+    ledger.finalize()
+
+    def record_height(proof):
+        heights.append(proof.header.context.height)
+        return verify_proof(proof)
+
+    monkeypatch.setattr(client.verifier, "verify_proof", record_height)
+    for update in (ledger.create_update(None), *old_updates):
+        client.links.receive_frame(SITE, encode(update))
+    assert (heights, client.row.row.site, client.height) == ([1000, 2], SITE, 1000)
+
+
 @pytest.mark.parametrize("forgery", ["header", "request", "other request", "other row", "receipt", "bytes"])
 @run_in_loop
 async def test_invented_data_is_dropped_and_its_validator_replaced(forgery):

@@ -72,7 +72,7 @@ class Client:
             raise DecodeError(f"unrequested {type(message).__name__}")
 
     def handle_update(self, validator: int, update: Update) -> None:
-        if update.receipts and self.outbox.queued_count:
+        if self.outbox.awaits_any(update.receipts):
             header = self.verifier.verify_header(update.proof)
             for receipt in update.receipts:
                 self.outbox.handle_receipt(receipt, header)

@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 from gridquorum.client.client import Client
 from gridquorum.client.outbox import SubmitResult, verify_receipt
 from gridquorum.client.relay_monitor import RelayMonitor, RoundId, Verdict
-from gridquorum.client.verifier import Verifier, verify_site_leaf
+from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier, verify_site_leaf
 from gridquorum.network import SystemClock
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Submit, Subscribe, Update
@@ -19,6 +19,8 @@ from gridquorum.protocol.outcome import Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid
 
 MAX_TRACKED_BID_COUNT: Final = 64
+# Within the verifier's cache, so that replayed updates cannot keep a site checking certificates.
+MAX_UPDATE_LAG: Final = MAX_CACHED_HEADER_COUNT // 2
 
 
 class VerifiedRequest(NamedTuple):
@@ -100,6 +102,8 @@ class SiteClient(Client):
             self._send_to_relay(self._bid_frame)
 
     def handle_update(self, validator: int, update: Update) -> None:
+        if update.proof.header.context.height < self.height - MAX_UPDATE_LAG and not self._is_useful(update):
+            return
         header = self.verifier.verify_header(update.proof)
         if header.context.height > self.height:
             self._advance_height(header)
@@ -112,6 +116,11 @@ class SiteClient(Client):
             if self.on_bid_result is not None and receipt.entry_digest in self._tracked_bids:
                 result = verify_receipt(receipt, header)
                 self.on_bid_result(self._tracked_bids.pop(receipt.entry_digest), result)
+
+    def _is_useful(self, old_update: Update) -> bool:
+        schedule = old_update.schedule_row and old_update.proof.header.outcome.schedule
+        has_new_row = schedule is not None and schedule.height > self._schedule_height
+        return has_new_row or self.outbox.awaits_any(old_update.receipts)
 
     def _advance_height(self, header: Header) -> None:
         self.height = header.context.height

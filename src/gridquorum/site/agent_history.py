@@ -43,14 +43,8 @@ class SolveHistory:
             decode_vector64(request.step_w)[None],
             prices,
         )
-        if earlier := [record.answer for record in self._records.values()]:
-            stacked = Answers(
-                np.concatenate([item.power_w for item in earlier]),
-                np.concatenate([item.gradient for item in earlier]),
-                np.concatenate([item.step_w for item in earlier]),
-            )
-            if find_non_convex(answer, stacked).any():
-                return False
+        if any(_is_non_convex(answer, record.answer) for record in self._records.values()):
+            return False
         self._records[round_number] = _Record(plan, answer)
         return True
 
@@ -64,3 +58,11 @@ class SolveHistory:
                 del records[number]
         if len(records) >= MAX_RECORD_COUNT:
             del records[next(number for number, record in records.items() if not record.is_heard)]
+
+
+def _is_non_convex(answer: Answers, earlier: Answers) -> bool:
+    # Most pairs are monotone even without the check's allowances, which exceed any float64 rounding here.
+    gradient_change = (answer.gradient - earlier.gradient).astype(np.float64)
+    if np.vdot(gradient_change, answer.power_w - earlier.power_w) >= 0:
+        return False
+    return bool(find_non_convex(answer, earlier)[0])
