@@ -132,6 +132,16 @@ class ArchiveReader:
         bodies, index = self._load_stream(height, "bodies", DecodedBodies)
         return bodies[index]
 
+    def check_segment(self, heights: range) -> None:
+        """Raises DamageError unless the file is intact and holds every height."""
+        name = get_segment_name(heights)
+        chunks = self._read_index(name)
+        if [height for chunk in chunks for height in chunk.heights] != list(heights):
+            raise DamageError(f"{name} lacks some of its heights")
+        for chunk in chunks:
+            for stream in (chunk.headers, chunk.documents, chunk.bodies):
+                self._read_stream(name, stream)
+
     def _get_name(self, height: int) -> str:
         return get_segment_name(get_segment_heights(height, self.block_count))
 
@@ -142,12 +152,15 @@ class ArchiveReader:
             raise DamageError(f"{name} lacks height {height}")
         stream: _Stream = getattr(chunk, kind)
         if kind not in self._cache or self._cache[kind][0] != (name, stream):
-            data = self._disk.read(name, stream.offset, stream.size)
-            if crc32(data) != stream.checksum:
-                raise DamageError(f"the {kind} at offset {stream.offset} of {name} are damaged")
-            parts = [zstandard.decompress(part) for part in decode(data, list[bytes])]
+            parts = [zstandard.decompress(part) for part in self._read_stream(name, stream)]
             self._cache[kind] = ((name, stream), parse(parts))
         return self._cache[kind][1], chunk.heights.index(height)
+
+    def _read_stream(self, name: str, stream: _Stream) -> list[bytes]:
+        data = self._disk.read(name, stream.offset, stream.size)
+        if crc32(data) != stream.checksum:
+            raise DamageError(f"{name} is damaged at offset {stream.offset}")
+        return decode(data, list[bytes])
 
     def _read_index(self, name: str) -> list[_Chunk]:
         index_end = max(self._disk.get_size(name) - _TRAILER_SIZE, 0)
