@@ -1,5 +1,6 @@
 """The canonical encoding: MessagePack arrays in field order, and SHA-256 digests of them."""
 
+from collections.abc import Callable
 from functools import cache
 from hashlib import sha256
 from typing import Annotated, Any, Final, TypeVar
@@ -34,11 +35,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
 
 encode: Final = msgspec.msgpack.Encoder().encode
-
-
-@cache
-def _get_decoder(expected_type: Any) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(expected_type)
+_get_decoder: Final[Callable[[Any], msgspec.msgpack.Decoder[Any]]] = cache(msgspec.msgpack.Decoder)
 
 
 def decode(data: bytes | memoryview, expected_type: type[T]) -> T:

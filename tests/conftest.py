@@ -1,0 +1,23 @@
+"""Applies the markers `district` and `many_cores`."""
+
+import os
+
+import pytest
+
+MANY_CORES_COUNT = 24
+
+
+def count_usable_cores():
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.get_closest_marker("district") is not None)
+
+
+def pytest_runtest_setup(item):
+    core_count = count_usable_cores()
+    if item.get_closest_marker("many_cores") and core_count < MANY_CORES_COUNT:
+        pytest.skip(f"needs {MANY_CORES_COUNT} cores; this machine has {core_count}")
+    if item.get_closest_marker("district") and "PYTEST_XDIST_WORKER" in os.environ:
+        pytest.skip("must run alone: use `pytest -m district` without --numprocesses")
