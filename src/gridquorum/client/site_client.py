@@ -118,7 +118,7 @@ class SiteClient(Client):
                 self.on_bid_result(self._tracked_bids.pop(receipt.entry_digest), result)
 
     def _is_useful(self, old_update: Update) -> bool:
-        schedule = old_update.schedule_row and old_update.proof.header.outcome.schedule
+        schedule = None if old_update.schedule_row is None else old_update.proof.header.outcome.schedule
         has_new_row = schedule is not None and schedule.height > self._schedule_height
         return has_new_row or self.outbox.awaits_any(old_update.receipts)
 
