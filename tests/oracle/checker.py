@@ -133,7 +133,9 @@ class RunChecker:
             inputs.states = state["sites"]
             inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in state["held_sites"]}
             for site in scenario.sites:
-                if site.id not in inputs.held_kw and len(inputs.states.get(site.id, ())) != len(site.devices):
+                if site.id not in inputs.held_kw and len(inputs.states.get(site.id) or ()) != len(
+                    site.devices
+                ):
                     raise RunFileError(f"{state_path}: {site.id} does not have one state per device")
         return schedule, inputs
 
