@@ -64,7 +64,7 @@ class Outbox:
         get_connections: Callable[[], list[Connection]],
         on_first_timeout: Callable[[list[Connection]], None],
     ) -> None:
-        self._queued_count = 0
+        self.queued_count = 0
         self._get_connections = get_connections
         self._on_first_timeout = on_first_timeout
         self._queues: dict[PublicKey, deque[_Submission]] = {}
@@ -80,11 +80,11 @@ class Outbox:
 
     def submit(self, entry: Entry) -> asyncio.Future[SubmitResult]:
         key_count = len(self._queues.get(entry.public_key, ()))
-        if key_count >= MAX_QUEUED_COUNT_PER_KEY or self._queued_count >= MAX_QUEUED_COUNT:
-            raise QueueFullError(f"{self._queued_count} entries await receipts, {key_count} of this key")
+        if key_count >= MAX_QUEUED_COUNT_PER_KEY or self.queued_count >= MAX_QUEUED_COUNT:
+            raise QueueFullError(f"{self.queued_count} entries await receipts, {key_count} of this key")
         submission = _Submission(entry, self._loop.create_future())
         self._queues.setdefault(entry.public_key, deque()).append(submission)
-        self._queued_count += 1
+        self.queued_count += 1
         if key_count == 0:
             self._start(submission)
         return submission.result
@@ -94,7 +94,7 @@ class Outbox:
             return
         result = verify_receipt(receipt, header)
         del self._in_flight[receipt.entry_digest]
-        self._queued_count -= 1
+        self.queued_count -= 1
         if submission.timer is not None:
             submission.timer.cancel()
         if not submission.result.cancelled():
@@ -120,7 +120,7 @@ class Outbox:
                     submission.timer.cancel()
         self._queues.clear()
         self._in_flight.clear()
-        self._queued_count = 0
+        self.queued_count = 0
 
     def _start(self, submission: _Submission) -> None:
         self._in_flight[submission.entry.digest] = submission

@@ -72,6 +72,14 @@ class ShiftableLoadModel(DeviceModel[ShiftableLoad]):
             return require_state(state) + INTERVAL_HOURS * controls_kw[0]
         return 0.0
 
+    def get_remaining_kwh(self, forecast: Forecast, interval: int, state: State) -> float | None:
+        """Return what the window in progress still needs at the start of `interval`; None if there is none."""
+        for window in self._find_windows(forecast.timezone, interval, interval + 1):
+            if window.start < interval:
+                counted_count = window.stop - max(window.start, self.start_interval)
+                return self.device.energy_kwh * counted_count / len(window) - require_state(state)
+        return None
+
     def _limit_energy(self, context: PlanContext, energy_kwh: float, interval_count: int) -> float:
         reachable_kwh = self.device.max_kw * INTERVAL_HOURS * interval_count
         if energy_kwh > reachable_kwh + MIN_REPORTED_SHORTFALL_KWH:

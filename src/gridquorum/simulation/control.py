@@ -1,0 +1,239 @@
+"""The messages between the launcher and its workers, validators and site hosts.
+
+The launcher sends requests, and gets one Reply to each, in order. Everything else that it receives is a
+notification. Messages are data only. Validators import this module, so it must not import `site`.
+"""
+
+from enum import StrEnum
+
+import msgspec
+
+from gridquorum.protocol.genesis import Genesis
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Role(StrEnum):
+    VALIDATOR = "validator"
+    SITES = "sites"
+
+
+# The first message of a connection.
+
+
+class WorkerHello(Message, frozen=True):
+    """A restarted worker is recognized by its role, host and data directory."""
+
+    role: Role
+    host: str
+    data_directory: str
+    core_count: int
+
+
+class ProcessHello(Message, frozen=True):
+    role: Role
+    index: int
+    # From the request that started the process.
+    boot: int
+
+
+# Requests to a worker.
+
+
+class ReservePorts(Message, frozen=True):
+    count: int
+
+
+class Disk(StrEnum):
+    """What a validator finds in its data directory."""
+
+    INITIALIZED = "initialized"
+    INTACT = "intact"
+    WIPED = "wiped"
+    ROLLED_BACK = "rolled_back"
+
+
+class StartValidator(Message, frozen=True):
+    index: int
+    boot: int
+    genesis: Genesis
+    signing_seed: bytes
+    tls_seed: bytes
+    disk: Disk
+
+
+class Signal(StrEnum):
+    KILL = "SIGKILL"
+    PAUSE = "SIGSTOP"
+    RESUME = "SIGCONT"
+
+
+class SignalValidator(Message, frozen=True):
+    index: int
+    signal: Signal
+
+
+class CopyDisk(Message, frozen=True):
+    """Keep the copy that Disk.ROLLED_BACK restores."""
+
+    index: int
+
+
+class StartSiteHost(Message, frozen=True):
+    index: int
+    # An encoded SiteHostSetup.
+    setup: bytes
+
+
+class Stop(Message, frozen=True):
+    pass
+
+
+WorkerRequest = ReservePorts | StartValidator | SignalValidator | CopyDisk | StartSiteHost | Stop
+
+
+# Requests to a validator or a site host.
+
+
+class Ping(Message, frozen=True):
+    pass
+
+
+class SetClock(Message, frozen=True):
+    """Simulated time minus the receiver's monotonic time. The first one starts the validator or the sites."""
+
+    offset_ms: float
+
+
+class GetStatus(Message, frozen=True):
+    pass
+
+
+class GetUsage(Message, frozen=True):
+    pass
+
+
+class StartFault(Message, frozen=True):
+    event: int
+    mode: str
+    sites: tuple[int, ...]
+
+
+class StartEvent(Message, frozen=True):
+    event: int
+
+
+class EndEvent(Message, frozen=True):
+    event: int
+
+
+class GetDeviceStates(Message, frozen=True):
+    solve: int
+
+
+class HashReplica(Message, frozen=True):
+    """Read and verify everything that `validator` serves to an auditor, up to `height`."""
+
+    validator: int
+    height: int
+
+
+ProcessRequest = (
+    Ping
+    | SetClock
+    | GetStatus
+    | GetUsage
+    | StartFault
+    | StartEvent
+    | EndEvent
+    | GetDeviceStates
+    | HashReplica
+)
+
+
+# Results.
+
+
+class Ports(Message, frozen=True):
+    ports: tuple[int, ...]
+
+
+class ValidatorStatus(Message, frozen=True):
+    height: int
+    view: int
+    leader: int
+    is_voting: bool
+    is_serving: bool
+    connected_peer_count: int
+    # When the market next needs a block, even without entries.
+    due_time_ms: int
+
+
+class SiteHostStatus(Message, frozen=True):
+    unconnected_site_count: int
+    unsaved_entry_count: int
+
+
+class Usage(Message, frozen=True):
+    """Since the process started. Only validators have the fields with defaults."""
+
+    cpu_seconds: float
+    peak_memory_bytes: int
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    round_count: int = 0
+    stage_totals_ms: dict[str, float] = {}
+
+
+DeviceState = dict[str, float | bool | None]
+
+
+class DeviceStates(Message, frozen=True):
+    by_site: dict[int, list[DeviceState]]
+
+
+class ReplicaHash(Message, frozen=True):
+    """`error` says why the replica could not be read, and then the digests are empty."""
+
+    content_digest: bytes = b""
+    block_digest: bytes = b""
+    state_root: bytes = b""
+    error: str | None = None
+
+
+Result = Ports | ValidatorStatus | SiteHostStatus | Usage | DeviceStates | ReplicaHash | None
+
+
+class Reply(Message, frozen=True):
+    monotonic_ms: float
+    result: Result
+
+
+# Notifications. Times are on the sender's monotonic clock.
+
+
+class ProcessExit(Message, frozen=True):
+    """A process ended without a request to end it."""
+
+    description: str
+
+
+class SolveFinalized(Message, frozen=True):
+    """A validator has finalized the first or the last block of a solve."""
+
+    solve: int
+    is_end: bool
+    monotonic_ms: float
+
+
+class RowsHeld(Message, frozen=True):
+    """When each site came to hold its verified row."""
+
+    solve: int
+    monotonic_ms_by_site: dict[int, float]
+
+
+Notification = ProcessExit | SolveFinalized | RowsHeld
+LauncherMessage = WorkerHello | ProcessHello | Reply | Notification

@@ -1,0 +1,89 @@
+"""Scheduled, metered and demand-response energy per interval, from finalized data only."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.client import Schedule
+from gridquorum.protocol.encoding import decode_vector32
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
+from gridquorum.simulation.launcher.output import Output
+from gridquorum.simulation.report import IntervalReport, MarketEnergy
+
+_KWH_PER_W: Final = INTERVAL_MS / 3_600_000 / 1000
+
+
+class _Planned(NamedTuple):
+    """By market."""
+
+    members_w: Int64Array
+    unshifted_w: Int64Array
+    shift_w: Int64Array
+    grid_w: Int64Array
+
+
+class EnergyLog:
+    def __init__(self, genesis: Genesis) -> None:
+        self._is_grid = np.array([card.is_grid_connection for card in genesis.sites])
+        self._planned: dict[int, _Planned] = {}
+        # By the interval at whose start they were read, and by site.
+        self._registers_wh: defaultdict[int, dict[int, Sequence[int]]] = defaultdict(dict)
+
+    def add_schedule(self, schedule: Schedule, binding_interval: int) -> None:
+        power_w = np.array([decode_vector32(row.power_w) for row in schedule.rows], np.int64)
+        members_w, grid_w = power_w[~self._is_grid].sum(axis=0).T, power_w[self._is_grid].sum(axis=0).T
+        shift_w = decode_vector32(schedule.summary.shift_w).astype(np.int64).T
+        first_interval = schedule.summary.first_interval
+        for column in range(max(binding_interval - first_interval, 0), HORIZON):
+            unshifted_w = members_w[column]
+            if previous := self._planned.get(first_interval + column):
+                unshifted_w = np.where(shift_w[column] != 0, previous.unshifted_w, unshifted_w)
+            planned = _Planned(members_w[column], unshifted_w, shift_w[column], grid_w[column])
+            self._planned[first_interval + column] = planned
+
+    def add_reading(self, meter: int, reading: Reading) -> None:
+        if reading.time_ms % INTERVAL_MS == 0 and meter < len(self._is_grid):
+            self._registers_wh[reading.time_ms // INTERVAL_MS][meter] = reading.registers_wh
+
+    def list_intervals(self, end_interval: int, output: Output) -> list[IntervalReport]:
+        """Report the scheduled intervals before `end_interval`."""
+        intervals = sorted(interval for interval in self._planned if interval < end_interval)
+        return [self._describe_interval(interval, output) for interval in intervals]
+
+    def _describe_interval(self, interval: int, output: Output) -> IntervalReport:
+        planned = self._planned[interval]
+        members_wh, grid_wh = (self._sum_wh(interval, mask) for mask in (~self._is_grid, self._is_grid))
+
+        def describe_market(market: int) -> MarketEnergy:
+            return MarketEnergy(
+                _convert_to_kwh(planned.members_w[market]),
+                _convert_to_kwh(planned.unshifted_w[market]),
+                _convert_to_kwh(planned.shift_w[market]),
+                None if members_wh is None else int(members_wh[market]) / 1000,
+            )
+
+        return IntervalReport(
+            output.format_interval(interval),
+            describe_market(ELECTRICITY),
+            describe_market(HEAT),
+            _convert_to_kwh(-planned.grid_w[ELECTRICITY]),
+            None if grid_wh is None else -int(grid_wh[ELECTRICITY]) / 1000,
+        )
+
+    def _sum_wh(self, interval: int, mask: Int64Array) -> Int64Array | None:
+        start_wh, end_wh = self._registers_wh[interval], self._registers_wh[interval + 1]
+        sites = np.flatnonzero(mask).tolist()
+        if not all(site in start_wh and site in end_wh for site in sites):
+            return None
+        advance_wh = np.array([np.subtract(end_wh[site], start_wh[site]) for site in sites], np.int64)
+        drawn_wh, supplied_wh = (advance_wh % REGISTER_MODULUS).reshape(-1, MARKET_COUNT, 2).sum(axis=0).T
+        net_wh: Int64Array = drawn_wh - supplied_wh
+        return net_wh
+
+
+def _convert_to_kwh(power_w: int) -> float:
+    return round(int(power_w) * _KWH_PER_W, 3)

@@ -1,0 +1,176 @@
+"""Starts and ends a scenario's events."""
+
+import asyncio
+from collections.abc import Iterator
+
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.votes import Committee
+from gridquorum.simulation import control
+from gridquorum.simulation.clock import SimulatedClock
+from gridquorum.simulation.events import Event, LoadStep, SiteAttack, SiteSilent, ValidatorFault
+from gridquorum.simulation.launcher.fleet import Fleet
+from gridquorum.simulation.launcher.meter_feed import MeterFeed
+from gridquorum.simulation.launcher.options import RunListener
+from gridquorum.simulation.launcher.validator_slot import PROCESS_FAULT_MODES
+from gridquorum.simulation.meters import STEP_REPORT_DELAY_MS
+from gridquorum.simulation.report import MINUTE_MS, EventReport, convert_to_minute
+from gridquorum.simulation.scenario import Scenario
+from gridquorum.simulation.worker.site_faults import ATTACK_BY_MODE, METER_ATTACK_MODES
+from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
+
+
+def check_events(scenario: Scenario, validator_count: int) -> None:
+    for number, event in enumerate(scenario.events, start=1):
+        location = f"event {number} ({event.type_name})"
+        modes = (*PROCESS_FAULT_MODES, *FAULT_BY_MODE, *METER_ATTACK_MODES)
+        if isinstance(event, SiteAttack):
+            modes = (*METER_ATTACK_MODES, *ATTACK_BY_MODE)
+        if isinstance(event, SiteAttack | ValidatorFault) and event.mode not in modes:
+            raise InputError(f"{location}: the simulator does not support `mode` = {event.mode!r}")
+        if isinstance(event, ValidatorFault):
+            needed_count = max(event.validators) + 1 if event.validators else event.count or 0
+            if needed_count > validator_count:
+                raise InputError(f"{location} needs {needed_count} validators; the run has {validator_count}")
+
+
+class Injector:
+    def __init__(
+        self,
+        scenario: Scenario,
+        committee: Committee,
+        fleet: Fleet,
+        meters: MeterFeed,
+        clock: SimulatedClock,
+        listener: RunListener,
+    ) -> None:
+        self.reports = [EventReport(event.type_name) for event in scenario.events]
+        # The highest view that a header or a validator's status has shown.
+        self.view = 0
+        self._scenario, self._committee, self._fleet = scenario, committee, fleet
+        self._meters, self._clock, self._listener = meters, clock, listener
+        self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+        self._height = 0
+        self._active: dict[int, Event] = {}
+        self._timers: dict[int, asyncio.TimerHandle] = {}
+        self._end_times_ms: dict[int, int] = {}
+        self._start_times_ms: dict[int, int] = {}
+        self._round_triggers: dict[int, tuple[int, int]] = {}
+        self._step_report_ms = 0
+        for index, event in enumerate(scenario.events):
+            if event.at_minute is None:
+                self._round_triggers[index] = (event.at_solve or 0, event.at_round or 0)
+            else:
+                start_ms = scenario.start_interval * INTERVAL_MS + round(event.at_minute * MINUTE_MS)
+                self._start_times_ms[index] = start_ms
+
+    @property
+    def will_fault_end_in_wall_time(self) -> bool:
+        return any(isinstance(self._active[index], ValidatorFault) for index in self._timers)
+
+    @property
+    def will_fault_end_in_simulated_time(self) -> bool:
+        return any(isinstance(self._active[index], ValidatorFault) for index in self._end_times_ms)
+
+    def list_due_times_ms(self) -> Iterator[int]:
+        """Yield the simulated times that a skip must not pass."""
+        yield from self._start_times_ms.values()
+        yield from self._end_times_ms.values()
+        if self._step_report_ms > self._clock.get_time_ms():
+            yield self._step_report_ms
+
+    def get_excused_sites(self) -> set[int]:
+        """Return the sites that are not responsive and honest now."""
+        events = (event for event in self._active.values() if isinstance(event, SiteSilent | SiteAttack))
+        return {self._site_indexes[site_id] for event in events for site_id in event.sites}
+
+    def handle_time(self) -> None:
+        """Apply what is due, in order, and each at its exact time as far as the meters can tell."""
+        while due := [
+            (time_ms, is_start, index)
+            for is_start, times_ms in ((False, self._end_times_ms), (True, self._start_times_ms))
+            for index, time_ms in times_ms.items()
+            if time_ms <= self._clock.get_time_ms()
+        ]:
+            time_ms, is_start, index = min(due)
+            del (self._start_times_ms if is_start else self._end_times_ms)[index]
+            (self._start if is_start else self._end)(index, time_ms)
+
+    def handle_header(self, header: Header) -> None:
+        self._height, self.view = header.context.height, max(self.view, header.context.view)
+        opened, end = header.outcome.open_solve, header.outcome.solve_end
+        for index, (solve, round_number) in list(self._round_triggers.items()):
+            is_open = opened is not None and opened.solve == solve and opened.round >= round_number
+            # A round is known to be the last only when its block is finalized.
+            if is_open or (end is not None and end.solve == solve):
+                del self._round_triggers[index]
+                self.handle_time()
+                self._start(index, self._clock.get_time_ms())
+
+    def close(self) -> None:
+        """Leave the faults as they are, and change nothing more."""
+        for timer in self._timers.values():
+            timer.cancel()
+        self._round_triggers.clear()
+
+    def _start(self, index: int, time_ms: int) -> None:
+        event = self._active[index] = self._scenario.events[index]
+        report = self.reports[index]
+        report.fired, report.start_height = True, self._height
+        report.start_minute = convert_to_minute(time_ms, self._scenario.start_interval)
+        if isinstance(event, ValidatorFault):
+            report.validators = self._select_validators(event)
+            sites = tuple(self._site_indexes[site_id] for site_id in event.sites)
+            for validator in report.validators:
+                self._fleet.validators[validator].start_fault(control.StartFault(index, event.mode, sites))
+        else:
+            self._notify_sites(control.StartEvent(index), time_ms)
+            self._meters.physics.start_event(event)
+        if isinstance(event, LoadStep):
+            self._step_report_ms = time_ms + STEP_REPORT_DELAY_MS
+        if event.duration_minutes is not None:
+            self._end_times_ms[index] = time_ms + round(event.duration_minutes * MINUTE_MS)
+        elif event.duration_seconds is not None:
+            loop = asyncio.get_running_loop()
+            self._timers[index] = loop.call_later(event.duration_seconds, self._end_on_timer, index)
+        self._listener.handle_message(f"started: {_describe_event(event, report)}")
+
+    def _end_on_timer(self, index: int) -> None:
+        del self._timers[index]
+        self.handle_time()
+        self._end(index, self._clock.get_time_ms())
+
+    def _end(self, index: int, time_ms: int) -> None:
+        event, report = self._active.pop(index), self.reports[index]
+        report.end_minute = convert_to_minute(time_ms, self._scenario.start_interval)
+        report.end_height = self._height
+        if isinstance(event, ValidatorFault):
+            for validator in report.validators:
+                self._fleet.validators[validator].end_fault(index)
+        else:
+            self._notify_sites(control.EndEvent(index), time_ms)
+            self._meters.physics.end_event(event)
+        self._listener.handle_message(f"ended: {_describe_event(event, report)}")
+
+    def _notify_sites(self, request: control.Message, time_ms: int) -> None:
+        for remote in self._fleet.site_hosts.values():
+            remote.request(request)
+        self._meters.advance(time_ms)
+
+    def _select_validators(self, event: ValidatorFault) -> list[int]:
+        if event.validators is not None:
+            return sorted(set(event.validators))
+        size, leader = self._committee.size, self._committee.get_leader(self.view)
+        order = [(leader + offset) % size for offset in range(size)]
+        # A validator that is already down does not lead, so it comes last.
+        return sorted(order, key=lambda index: not self._fleet.validators[index].is_available)[: event.count]
+
+
+def _describe_event(event: Event, report: EventReport) -> str:
+    if isinstance(event, ValidatorFault):
+        return f"{event.mode} of validator {', '.join(map(str, report.validators))}"
+    target = event.sites[0] if len(event.sites) == 1 else f"{len(event.sites)} sites"
+    if isinstance(event, LoadStep):
+        return f"load_step of {event.delta_kw * len(event.sites):,.0f} kW at {target}"
+    return f"{event.type_name} at {target}"

@@ -1,0 +1,69 @@
+"""Submits the simulated meters' readings, and knows when they are finalized."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from gridquorum.client import Client, Schedule, SubmitResult, Verifier
+from gridquorum.client.outbox import MAX_QUEUED_COUNT_PER_KEY
+from gridquorum.protocol.payloads import Reading
+from gridquorum.simulation.founding import District
+from gridquorum.simulation.launcher.energy import EnergyLog
+from gridquorum.simulation.meters import DueReading
+from gridquorum.simulation.physics import PhysicalDistrict
+from gridquorum.simulation.scenario import Scenario
+
+
+class MeterFeed:
+    """Meters share one connection per validator, which spreads them over the relays as their own would."""
+
+    def __init__(
+        self, scenario: Scenario, district: District, verifier: Verifier, on_drained: Callable[[], None]
+    ) -> None:
+        self.physics = PhysicalDistrict(scenario, district)
+        self.energy = EnergyLog(district.genesis)
+        self.unsaved_count = 0
+        self._on_drained = on_drained
+        keys = [site.meter for site in district.keys.sites[: verifier.committee.size]]
+        self._clients = [Client(verifier, key, validator) for validator, key in enumerate(keys)]
+        # A long halt produces more readings than a client queues.
+        self._backlogs: list[deque[DueReading]] = [deque() for _ in self._clients]
+
+    @property
+    def is_connected(self) -> bool:
+        return all(client.links.relay is not None for client in self._clients)
+
+    def advance(self, time_ms: int) -> None:
+        for reading in self.physics.advance(time_ms):
+            self._backlogs[reading.meter % len(self._clients)].append(reading)
+            self.unsaved_count += 1
+        for index in range(len(self._clients)):
+            self._submit_backlog(index)
+
+    def adopt_schedule(self, schedule: Schedule, binding_interval: int, time_ms: int) -> None:
+        """`time_ms` is that of the block that made the schedule binding."""
+        self.advance(time_ms)
+        self.physics.adopt_schedule(schedule.rows)
+        self.energy.add_schedule(schedule, binding_interval)
+
+    def close(self) -> None:
+        for client in self._clients:
+            client.close()
+
+    def _submit_backlog(self, index: int) -> None:
+        client, backlog = self._clients[index], self._backlogs[index]
+        while backlog and client.outbox.queued_count < MAX_QUEUED_COUNT_PER_KEY:
+            reading = backlog.popleft()
+            client.submit(reading.entry).add_done_callback(partial(self._handle_result, reading))
+
+    def _handle_result(self, reading: DueReading, result: asyncio.Future[SubmitResult]) -> None:
+        if result.cancelled():
+            return
+        if result.result().is_saved and isinstance(reading.entry.payload, Reading):
+            self.energy.add_reading(reading.meter, reading.entry.payload)
+        self.unsaved_count -= 1
+        if self.unsaved_count == 0:
+            self._on_drained()
+        else:
+            self._submit_backlog(reading.meter % len(self._clients))

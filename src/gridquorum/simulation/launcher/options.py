@@ -1,0 +1,42 @@
+"""What a run is asked to do, and how it reports progress."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from gridquorum.protocol.blocks import Header
+from gridquorum.simulation.channel import Address
+from gridquorum.simulation.report import SolveReport
+
+
+@dataclass(frozen=True)
+class WorkerPlan:
+    """The run waits at `listen_address` for this many workers, instead of starting its own."""
+
+    listen_address: Address
+    validator_worker_count: int
+    site_worker_count: int
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    """The run ends after `solve_count` solves or `minute_count` simulated minutes, whichever is set."""
+
+    output_directory: Path
+    validator_count: int
+    solve_count: int | None = None
+    minute_count: float | None = None
+    min_round_count: int = 0
+    workers: WorkerPlan | None = None
+
+
+class RunListener:
+    """The base class ignores everything."""
+
+    def handle_message(self, text: str) -> None:
+        """A phase of the run, or an event, has begun or ended."""
+
+    def handle_header(self, header: Header) -> None:
+        pass
+
+    def handle_solve(self, solve: SolveReport) -> None:
+        pass

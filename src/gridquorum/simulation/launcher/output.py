@@ -1,0 +1,93 @@
+"""The files of a run's output directory."""
+
+import csv
+import datetime
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Final
+from zoneinfo import ZoneInfo
+
+import msgspec
+
+from gridquorum.client import Schedule
+from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, PRICE_SCALE
+from gridquorum.simulation.control import DeviceState
+from gridquorum.simulation.report import Report
+from gridquorum.simulation.scenario import DEMAND_RESPONSE_SITE_ID, Scenario
+
+GENESIS_FILE_NAME: Final = "genesis.msgpack"
+REPORT_FILE_NAME: Final = "report.json"
+SCHEDULES: Final = "schedules"
+PRICES: Final = "prices"
+STATES: Final = "states"
+_RUN_NAMES: Final = (GENESIS_FILE_NAME, REPORT_FILE_NAME, SCHEDULES, PRICES, STATES, "validators", "sites")
+
+
+def get_solve_path(output_directory: Path, kind: str, solve: int) -> Path:
+    return output_directory / kind / f"solve-{solve:04}.{'json' if kind == STATES else 'csv'}"
+
+
+class Output:
+    def __init__(self, directory: Path, scenario: Scenario) -> None:
+        """Claim `directory`, unless it holds any part of an earlier run."""
+        self._directory = directory
+        self._timezone = ZoneInfo(scenario.timezone)
+        self._site_ids = [site.id for site in scenario.sites]
+        try:
+            for name in _RUN_NAMES:
+                if (directory / name).exists():
+                    raise InputError(
+                        f"{directory / name}: an earlier run's output exists; "
+                        "remove it or choose another output directory"
+                    )
+            for name in (SCHEDULES, PRICES, STATES):
+                (directory / name).mkdir(parents=True)
+        except OSError as error:
+            raise InputError(f"{error.filename}: {error.strerror}") from error
+
+    def format_interval(self, interval: int) -> str:
+        return datetime.datetime.fromtimestamp(interval * INTERVAL_MS // 1000, self._timezone).isoformat()
+
+    def write_genesis(self, genesis: Genesis) -> None:
+        (self._directory / GENESIS_FILE_NAME).write_bytes(encode(genesis))
+
+    def write_report(self, report: Report) -> None:
+        data = msgspec.json.format(msgspec.json.encode(report), indent=2)
+        (self._directory / REPORT_FILE_NAME).write_bytes(data + b"\n")
+
+    def write_schedule(self, schedule: Schedule) -> None:
+        summary = schedule.summary
+        starts = [self.format_interval(summary.first_interval + column) for column in range(HORIZON)]
+        vectors_w = {self._site_ids[row.site]: decode_vector32(row.power_w) for row in schedule.rows}
+        if (shift_w := decode_vector32(summary.shift_w)).any():
+            vectors_w[DEMAND_RESPONSE_SITE_ID] = -shift_w
+        rows = [
+            [site_id, start, f"{electricity_kw:.3f}", f"{heat_kw:.3f}"]
+            for site_id, vector_w in vectors_w.items()
+            for start, electricity_kw, heat_kw in zip(starts, *(vector_w / 1000).tolist(), strict=True)
+        ]
+        header = ["site_id", "interval_start", *(f"{market}_kw" for market in MARKETS)]
+        self._write_csv(SCHEDULES, summary.solve, [header, *rows])
+        prices = (decode_vector64(summary.prices) / PRICE_SCALE).T.tolist()
+        rows = [
+            [start, *(f"{price:.6f}" for price in pair)] for start, pair in zip(starts, prices, strict=True)
+        ]
+        header = ["interval_start", *(f"{market}_per_kwh" for market in MARKETS)]
+        self._write_csv(PRICES, summary.solve, [header, *rows])
+
+    def write_states(self, schedule: Schedule, states: Mapping[int, list[DeviceState]]) -> None:
+        document = {
+            "first_interval": schedule.summary.first_interval,
+            "held_sites": [self._site_ids[row.site] for row in schedule.rows if row.round == 0],
+            "sites": {self._site_ids[site]: states[site] for site in sorted(states)},
+        }
+        get_solve_path(self._directory, STATES, schedule.summary.solve).write_bytes(
+            msgspec.json.encode(document)
+        )
+
+    def _write_csv(self, kind: str, solve: int, rows: list[list[str]]) -> None:
+        with get_solve_path(self._directory, kind, solve).open("w", encoding="utf-8", newline="") as file:
+            csv.writer(file, lineterminator="\n").writerows(rows)

@@ -1,0 +1,138 @@
+"""Decides when simulated time is skipped, and when the run ends."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+from typing import Final
+
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.votes import Committee
+from gridquorum.simulation import control
+from gridquorum.simulation.clock import SimulatedClock
+from gridquorum.simulation.launcher.fleet import Fleet
+from gridquorum.simulation.launcher.injector import Injector
+from gridquorum.simulation.launcher.meter_feed import MeterFeed
+from gridquorum.simulation.launcher.options import RunOptions
+from gridquorum.simulation.launcher.recorder import Recorder
+from gridquorum.simulation.report import MINUTE_MS, HaltReport
+from gridquorum.simulation.scenario import Scenario
+
+MAX_STEP_MS: Final = 60_000
+# Within the validators' tolerance for a block's time, so it is safe while a block is in flight.
+BACKLOG_STEP_MS: Final = 1000
+POLL_S: Final = 0.05
+# How long without a block counts as a halt: if the events leave no quorum, and if they do.
+EVENT_HALT_TIMEOUT_MS: Final = 1000
+HALT_TIMEOUT_MS: Final = 30_000
+# A halt that no event explains may be a fault from outside, such as a machine that is rebooting.
+PERMANENT_HALT_TIMEOUT_MS: Final = 120_000
+# A run stops this long before a roll that its profiles do not cover.
+COVERAGE_MARGIN_MS: Final = 30_000
+
+
+def compute_end_time_ms(scenario: Scenario, minute_count: float | None) -> float:
+    """Return when the run ends at the latest. Raise InputError if the profiles end too early."""
+    start_ms = scenario.start_interval * INTERVAL_MS
+    uncovered_ms = (scenario.end_interval - HORIZON) * INTERVAL_MS if scenario.end_interval else float("inf")
+    if minute_count is not None and start_ms + minute_count * MINUTE_MS > uncovered_ms:
+        raise InputError(
+            f"the profiles cover the plans of {(uncovered_ms - start_ms) / MINUTE_MS:g} simulated minutes, "
+            f"but the run is to last {minute_count:g}"
+        )
+    end_ms = float("inf") if minute_count is None else start_ms + minute_count * MINUTE_MS
+    return min(end_ms, uncovered_ms - COVERAGE_MARGIN_MS)
+
+
+@dataclass
+class Pacer:
+    options: RunOptions
+    end_time_ms: float
+    committee: Committee
+    fleet: Fleet
+    meters: MeterFeed
+    injector: Injector
+    recorder: Recorder
+    clock: SimulatedClock
+    # Set when a block is finalized, the meters' readings are saved, or a solve is recorded.
+    changed: asyncio.Event
+
+    def __post_init__(self) -> None:
+        self._progress = (-1, -1)
+        self._progress_ms = 0.0
+
+    async def run(self) -> HaltReport | None:
+        """Return when the run is complete, or with the reason why the ledger will not resume."""
+        while not self._has_all_solves():
+            self.changed.clear()
+            self.injector.handle_time()
+            if self.recorder.is_solve_open:
+                self.meters.advance(self.clock.get_time_ms())
+            elif self._is_idle() and (due_time_ms := await self._find_due_time_ms()) is not None:
+                if self.clock.get_time_ms() >= self.end_time_ms:
+                    return None
+                await self._skip(min(due_time_ms, self.clock.get_time_ms() + MAX_STEP_MS))
+                continue
+            if halt := await self._handle_stall():
+                return halt
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.changed.wait(), POLL_S)
+        return None
+
+    def _has_all_solves(self) -> bool:
+        solve_count = self.options.solve_count
+        is_reached = solve_count is not None and len(self.recorder.solves) >= solve_count
+        return is_reached and not self.recorder.is_recording
+
+    def _is_idle(self) -> bool:
+        return not (self.recorder.is_solve_open or self.recorder.is_recording or self.meters.unsaved_count)
+
+    async def _find_due_time_ms(self) -> int | None:
+        """Return when the market next needs a block, or None unless the whole district is idle."""
+        hosts = await self.fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)
+        if any(host.unsaved_entry_count for host in hosts.values()):
+            return None
+        statuses = (await self.fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)).values()
+        if (latest := max(statuses, key=lambda status: status.height, default=None)) is None:
+            return None
+        self.injector.view = max(self.injector.view, *(status.view for status in statuses))
+        is_idle = latest.height == self.recorder.height and self._is_idle()
+        return latest.due_time_ms if is_idle and latest.due_time_ms > self.clock.get_time_ms() else None
+
+    async def _skip(self, limit_ms: float) -> None:
+        await self.fleet.set_time(int(min([limit_ms, self.end_time_ms, *self.injector.list_due_times_ms()])))
+        self.injector.handle_time()
+        self.meters.advance(self.clock.get_time_ms())
+        self._progress_ms = self.clock.get_monotonic_ms()
+
+    async def _handle_stall(self) -> HaltReport | None:
+        now_ms, quorum = self.clock.get_monotonic_ms(), self.committee.quorum
+        available_count = sum(slot.is_available for slot in self.fleet.validators)
+        if self._progress != (self.recorder.height, available_count):
+            self._progress, self._progress_ms = (self.recorder.height, available_count), now_ms
+        stall_ms, is_caused_by_events = now_ms - self._progress_ms, available_count < quorum
+        if stall_ms < (EVENT_HALT_TIMEOUT_MS if is_caused_by_events else HALT_TIMEOUT_MS):
+            await self._speed_up_backlog(stall_ms, is_caused_by_events)
+            return None
+        if self.injector.will_fault_end_in_wall_time:
+            return None
+        if self.injector.will_fault_end_in_simulated_time and self.clock.get_time_ms() < self.end_time_ms:
+            await self._skip(self.end_time_ms)
+            return None
+        if not is_caused_by_events and stall_ms < PERMANENT_HALT_TIMEOUT_MS:
+            return None
+        cause = f"no block was finalized for {stall_ms / 1000:.0f} s"
+        if is_caused_by_events:
+            cause = (
+                f"{available_count} of {self.committee.size} validators are available, a quorum is {quorum}, "
+                "and no fault ends within the run"
+            )
+        return HaltReport(
+            f"the ledger is halted at height {self.recorder.height}: {cause}", is_caused_by_events
+        )
+
+    async def _speed_up_backlog(self, stall_ms: float, is_halting: bool) -> None:
+        """After a halt, each meter saves one reading per block, and block time limits idle blocks."""
+        has_backlog = self.meters.unsaved_count > 2 * len(self.meters.physics.meters)
+        if has_backlog and not is_halting and not self.recorder.is_solve_open and stall_ms >= 1000 * POLL_S:
+            await self.fleet.set_time(self.clock.get_time_ms() + BACKLOG_STEP_MS)

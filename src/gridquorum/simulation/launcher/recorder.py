@@ -1,0 +1,219 @@
+"""Follows the ledger as a client, times each solve, and writes its schedule."""
+
+import asyncio
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Final
+
+from gridquorum.client import Reader, ReadError, Schedule
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.outcome import Flag, SolveEnd
+from gridquorum.protocol.units import MARKETS
+from gridquorum.simulation import control
+from gridquorum.simulation.clock import SimulatedClock
+from gridquorum.simulation.launcher.fleet import Fleet
+from gridquorum.simulation.launcher.injector import Injector
+from gridquorum.simulation.launcher.meter_feed import MeterFeed
+from gridquorum.simulation.launcher.options import RunListener
+from gridquorum.simulation.launcher.output import Output
+from gridquorum.simulation.launcher.remote import Remote
+from gridquorum.simulation.report import (
+    FailureReport,
+    FlagReport,
+    RejectionReport,
+    SolveReport,
+    convert_to_minute,
+)
+
+ROW_TIMEOUT_MS: Final = 60_000
+POLL_S: Final = 0.005
+READ_RETRY_DELAY_S: Final = 0.1
+
+
+@dataclass
+class _Timing:
+    """On the launcher's monotonic clock."""
+
+    start_ms: float = math.inf
+    end_ms: float = math.inf
+    row_times_ms: dict[int, float] = field(default_factory=dict)
+    excused_sites: set[int] = field(default_factory=set)
+    first_header: Header | None = None
+    # The first header that says from which interval the solve's schedule binds.
+    binding_header: Header | None = None
+
+
+@dataclass
+class Recorder:
+    genesis: Genesis
+    reader: Reader
+    fleet: Fleet
+    meters: MeterFeed
+    injector: Injector
+    output: Output
+    clock: SimulatedClock
+    listener: RunListener
+    on_change: Callable[[], None]
+
+    def __post_init__(self) -> None:
+        self.header: Header | None = None
+        self.solves: list[SolveReport] = []
+        self.flags: list[FlagReport] = []
+        self._rejection_counts: Counter[tuple[int | None, str]] = Counter()
+        self._timings: dict[int, _Timing] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._last_task: asyncio.Task[None] | None = None
+
+    @property
+    def height(self) -> int:
+        return self.header.context.height if self.header else 0
+
+    @property
+    def is_solve_open(self) -> bool:
+        return self.header is not None and self.header.outcome.open_solve is not None
+
+    @property
+    def is_recording(self) -> bool:
+        return bool(self._tasks)
+
+    def list_rejections(self) -> list[RejectionReport]:
+        counts = self._rejection_counts.items()
+        return [RejectionReport(self._get_site_id(site), reason, count) for (site, reason), count in counts]
+
+    def handle_notification(self, remote: Remote, notification: control.Notification) -> None:
+        if isinstance(notification, control.SolveFinalized):
+            time_ms = remote.convert_time_ms(notification.monotonic_ms)
+            self._record_time(notification.solve, notification.is_end, time_ms)
+        elif isinstance(notification, control.RowsHeld):
+            # A later schedule replaces one whose row a site has not received yet.
+            for solve, timing in self._timings.items():
+                for site, time_ms in notification.monotonic_ms_by_site.items():
+                    if solve <= notification.solve:
+                        timing.row_times_ms.setdefault(site, remote.convert_time_ms(time_ms))
+
+    def handle_header(self, header: Header) -> None:
+        self.header, outcome, now_ms = header, header.outcome, self.clock.get_monotonic_ms()
+        self._rejection_counts.update((item.site, item.reason.name.lower()) for item in outcome.rejections)
+        self.flags += [self._describe_flag(flag, header.context.height) for flag in outcome.flags]
+        schedule = outcome.schedule
+        if schedule and schedule.binding_interval is not None and schedule.solve in self._timings:
+            timing = self._timings[schedule.solve]
+            timing.binding_header = timing.binding_header or header
+        if end := outcome.solve_end:
+            self._record_time(end.solve, True, now_ms)
+            self.solves.append(self._describe_solve(end, header))
+            self._last_task = asyncio.create_task(self._finish_solve(self.solves[-1], self._last_task))
+            self._tasks.add(self._last_task)
+            self._last_task.add_done_callback(self._finish_task)
+        if solve := outcome.open_solve:
+            self._record_time(solve.solve, False, now_ms)
+            timing = self._timings[solve.solve]
+            timing.first_header = timing.first_header or header
+            timing.excused_sites |= self.injector.get_excused_sites()
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    def _record_time(self, solve: int, is_end: bool, time_ms: float) -> None:
+        if solve not in self._timings and self.solves and solve <= self.solves[-1].solve:
+            return  # A validator that is catching up.
+        timing = self._timings.setdefault(solve, _Timing())
+        if is_end:
+            timing.end_ms = min(timing.end_ms, time_ms)
+        else:
+            timing.start_ms = min(timing.start_ms, time_ms)
+
+    def _describe_solve(self, end: SolveEnd, header: Header) -> SolveReport:
+        first_header = self._timings[end.solve].first_header
+        if first_header is None or first_header.outcome.open_solve is None:
+            raise ValueError(f"solve {end.solve} ended at height {header.context.height} without a start")
+        failure = (
+            None
+            if end.failure is None
+            else FailureReport(
+                end.failure.cause.name.lower(),
+                MARKETS[end.failure.market],
+                self.output.format_interval(end.failure.interval),
+                end.failure.imbalance_w / 1000,
+            )
+        )
+        return SolveReport(
+            solve=end.solve,
+            trigger=end.trigger.name.lower(),
+            outcome="failed" if failure else "published",
+            round_count=end.round_count,
+            submission_count=end.submission_count,
+            height=header.context.height,
+            max_imbalance_kw=end.max_imbalance_w / 1000,
+            start_minute=convert_to_minute(first_header.context.time_ms, self.genesis.first_interval),
+            first_interval_start=self.output.format_interval(first_header.outcome.open_solve.first_interval),
+            failure=failure,
+        )
+
+    async def _finish_solve(self, report: SolveReport, previous_task: asyncio.Task[None] | None) -> None:
+        timing = self._timings[report.solve]
+        end_ms = timing.end_ms if report.failure else await self._wait_for_rows(timing, report)
+        report.duration_seconds = round((end_ms - timing.start_ms) / 1000, 4)
+        if previous_task:
+            await previous_task
+        schedule = None if report.failure else await self._write_schedule(report)
+        self.listener.handle_solve(report)
+        while schedule:
+            header = timing.binding_header
+            if header and header.outcome.schedule and header.outcome.schedule.binding_interval is not None:
+                self.meters.adopt_schedule(
+                    schedule, header.outcome.schedule.binding_interval, header.context.time_ms
+                )
+                break
+            await asyncio.sleep(POLL_S)
+        del self._timings[report.solve]
+
+    async def _wait_for_rows(self, timing: _Timing, report: SolveReport) -> float:
+        sites = set(range(len(self.genesis.sites))) - timing.excused_sites
+        while missing_sites := sites - timing.row_times_ms.keys():
+            if (now_ms := self.clock.get_monotonic_ms()) > timing.end_ms + ROW_TIMEOUT_MS:
+                report.missing_row_count = len(missing_sites)
+                return now_ms
+            await asyncio.sleep(POLL_S)
+        return max((timing.row_times_ms[site] for site in sites), default=timing.end_ms)
+
+    async def _write_schedule(self, report: SolveReport) -> Schedule:
+        schedule = await self._read_schedule(report.height)
+        report.held_site_count = sum(row.round == 0 for row in schedule.rows)
+        self.output.write_schedule(schedule)
+        results = await self.fleet.ask_site_hosts(control.GetDeviceStates(report.solve), control.DeviceStates)
+        states = {site: item for result in results.values() for site, item in result.by_site.items()}
+        self.output.write_states(schedule, states)
+        return schedule
+
+    async def _read_schedule(self, height: int) -> Schedule:
+        while True:
+            # Asking a validator that the launcher itself has stopped would only cost a timeout.
+            for slot in self.fleet.validators:
+                try:
+                    if (
+                        slot.is_available
+                        and (result := await self.reader.read_schedule(height, slot.index)).value
+                    ):
+                        return result.value
+                except ReadError:
+                    continue
+            await asyncio.sleep(READ_RETRY_DELAY_S)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and (error := task.exception()):
+            self.fleet.fail(error)
+        self.on_change()
+
+    def _get_site_id(self, site: int | None) -> str | None:
+        return None if site is None else self.genesis.sites[site].site_id
+
+    def _describe_flag(self, flag: Flag, height: int) -> FlagReport:
+        feeder = None if flag.feeder is None else self.genesis.feeders[flag.feeder].feeder
+        site_id = self._get_site_id(flag.site)
+        return FlagReport(site_id, flag.rule, height, flag.validator, feeder, dict(flag.numbers))

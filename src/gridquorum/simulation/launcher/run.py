@@ -1,0 +1,202 @@
+"""Runs a scenario from start-up to its report."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Any, Final
+
+import uvloop
+from msgspec import structs
+
+from gridquorum.client import Observer, Reader, Verifier
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS
+from gridquorum.simulation import control
+from gridquorum.simulation.clock import SimulatedClock
+from gridquorum.simulation.errors import SimulationError
+from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.founding import District
+from gridquorum.simulation.launcher.fleet import Fleet
+from gridquorum.simulation.launcher.injector import Injector, check_events
+from gridquorum.simulation.launcher.meter_feed import MeterFeed
+from gridquorum.simulation.launcher.options import RunListener, RunOptions
+from gridquorum.simulation.launcher.output import Output
+from gridquorum.simulation.launcher.pacer import Pacer, compute_end_time_ms
+from gridquorum.simulation.launcher.recorder import Recorder
+from gridquorum.simulation.launcher.replicas import compare_replicas
+from gridquorum.simulation.report import HaltReport, ProcessUsage, Report, convert_to_minute
+from gridquorum.simulation.scenario import Scenario
+
+# The clock starts this long before the interval of the first solve, so that start-up cannot overrun it.
+START_UP_TIMEOUT_MS: Final = 300_000
+START_UP_POLL_S: Final = 0.02
+
+
+def run_simulation(scenario: Scenario, options: RunOptions, listener: RunListener) -> Report:
+    """Write the output directory and return the report. No process that was started survives the call.
+
+    Raises InputError before anything starts, and SimulationError if a process dies.
+    """
+    check_events(scenario, options.validator_count)
+    end_time_ms = compute_end_time_ms(scenario, options.minute_count)
+    output = Output(options.output_directory, scenario)
+    return uvloop.run(_Run(scenario, options, listener, output, end_time_ms).supervise())
+
+
+class _Run:
+    def __init__(
+        self,
+        scenario: Scenario,
+        options: RunOptions,
+        listener: RunListener,
+        output: Output,
+        end_time_ms: float,
+    ) -> None:
+        self._scenario, self._options, self._listener = scenario, options, listener
+        self._output, self._end_time_ms = output, end_time_ms
+        self._first_solve_ms = (scenario.start_interval - 1) * INTERVAL_MS
+        self._clock = SimulatedClock()
+        self._start_ms = self._clock.get_monotonic_ms()
+        self._changed = asyncio.Event()
+        # Closes whatever follows or feeds the ledger.
+        self._clients = contextlib.ExitStack()
+
+    async def supervise(self) -> Report:
+        self._fleet = fleet = Fleet(self._options, self._clock)
+        asyncio.get_running_loop().set_exception_handler(self._handle_exception)
+        task = asyncio.create_task(self._run())
+        try:
+            outcomes: list[asyncio.Future[Any]] = [task, fleet.failure]
+            await asyncio.wait(outcomes, return_when=asyncio.FIRST_COMPLETED)
+            if fleet.failure.done():
+                fleet.failure.result()
+            return task.result()
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+            self._clients.close()
+            await fleet.close()
+
+    async def _run(self) -> Report:
+        scenario, options, fleet = self._scenario, self._options, self._fleet
+        if options.workers:
+            self._listener.handle_message("waiting for the workers")
+        await fleet.wait_for_workers()
+        self._clock.set_time(self._first_solve_ms - START_UP_TIMEOUT_MS)
+        district = await fleet.start_district(scenario)
+        self._output.write_genesis(district.genesis)
+        await self._wait_until(self._are_validators_ready, "the validators to connect")
+        pacer = self._connect_clients(district)
+        fleet.send_site_clocks()
+        await self._wait_until(self._are_sites_ready, "the sites to connect and to save their fallbacks")
+        if any(isinstance(event, ValidatorFault) and event.mode == "rollback" for event in scenario.events):
+            await asyncio.wait(
+                [slot.worker.request(control.CopyDisk(slot.index)) for slot in fleet.validators]
+            )
+        self._listener.handle_message(
+            f"{options.validator_count} validators, and {len(scenario.sites):,} sites in "
+            f"{fleet.site_host_count} processes, were ready after {self._get_wall_seconds():.1f} s"
+        )
+        halt = await pacer.run()
+        self._clients.close()
+        report = await self._create_report(halt)
+        self._output.write_report(report)
+        return report
+
+    def _connect_clients(self, district: District) -> Pacer:
+        genesis, fleet, clock, wake = district.genesis, self._fleet, self._clock, self._changed.set
+        verifier, key = Verifier(genesis), district.keys.auditor
+        committee, reader = verifier.committee, Reader(verifier, key)
+        self._meters = meters = MeterFeed(self._scenario, district, verifier, wake)
+        self._injector = injector = Injector(self._scenario, committee, fleet, meters, clock, self._listener)
+        self._recorder = recorder = Recorder(
+            genesis, reader, fleet, meters, injector, self._output, clock, self._listener, wake
+        )
+        fleet.on_notification = recorder.handle_notification
+        self._observer = Observer(verifier, key, self._handle_header, first_height=1)
+        for client in (reader, meters, injector, recorder, self._observer):
+            self._clients.callback(client.close)
+        return Pacer(
+            self._options,
+            self._end_time_ms,
+            committee,
+            fleet,
+            meters,
+            injector,
+            recorder,
+            clock,
+            self._changed,
+        )
+
+    def _handle_header(self, header: Header) -> None:
+        solve_count = self._options.solve_count
+        if header.outcome.solve_end and solve_count is not None and len(self._recorder.solves) >= solve_count:
+            return  # The ledger went on to another solve while the run's last one was being recorded.
+        self._injector.handle_header(header)
+        self._recorder.handle_header(header)
+        self._listener.handle_header(header)
+        self._changed.set()
+
+    async def _wait_until(self, is_ready: Callable[[], Awaitable[bool]], description: str) -> None:
+        while not await is_ready():
+            if self._clock.get_time_ms() >= self._first_solve_ms:
+                raise SimulationError(f"waited {START_UP_TIMEOUT_MS // 1000} s for {description}")
+            await asyncio.sleep(START_UP_POLL_S)
+
+    async def _are_validators_ready(self) -> bool:
+        fleet, count = self._fleet, self._options.validator_count
+        statuses = (await fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)).values()
+        ready_count = sum(
+            status.is_serving and status.connected_peer_count == count - 1 for status in statuses
+        )
+        return ready_count == count and len(fleet.site_hosts) == fleet.site_host_count
+
+    async def _are_sites_ready(self) -> bool:
+        statuses = (await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)).values()
+        is_busy = any(status.unconnected_site_count or status.unsaved_entry_count for status in statuses)
+        return not is_busy and self._meters.is_connected and self._observer.links.relay is not None
+
+    async def _create_report(self, halt: HaltReport | None) -> Report:
+        fleet, recorder, time_ms = self._fleet, self._recorder, self._clock.get_time_ms()
+        validator_usage = _list_usage(await fleet.ask_validators(control.GetUsage(), control.Usage))
+        site_host_usage = _list_usage(await fleet.ask_site_hosts(control.GetUsage(), control.Usage))
+        self._listener.handle_message(f"comparing the replicas at {recorder.height:,} heights")
+        validators, are_identical = await compare_replicas(fleet, recorder.header, halt is not None)
+        return Report(
+            site_count=len(self._scenario.sites),
+            validator_count=self._options.validator_count,
+            solves=recorder.solves,
+            events=self._injector.reports,
+            rejections=recorder.list_rejections(),
+            flags=recorder.flags,
+            validators=validators,
+            replicas_identical=are_identical,
+            halt=halt,
+            intervals=self._meters.energy.list_intervals(time_ms // INTERVAL_MS, self._output),
+            balancing_account=_describe_account(recorder.header),
+            validator_usage=validator_usage,
+            site_host_usage=site_host_usage,
+            simulated_minutes=convert_to_minute(time_ms, self._scenario.start_interval),
+            wall_seconds=round(self._get_wall_seconds(), 3),
+        )
+
+    def _get_wall_seconds(self) -> float:
+        return (self._clock.get_monotonic_ms() - self._start_ms) / 1000
+
+    def _handle_exception(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if "exception" in context:
+            self._fleet.fail(context["exception"])
+        else:
+            loop.default_exception_handler(context)
+
+
+def _list_usage(usages: Mapping[int, control.Usage]) -> list[ProcessUsage]:
+    return [ProcessUsage(index, **structs.asdict(usages[index])) for index in sorted(usages)]
+
+
+def _describe_account(header: Header | None) -> dict[str, dict[str, float]]:
+    """Convert the ledger's quarter Wh to kWh."""
+    return {
+        market: {name.replace("_qwh", "_kwh"): qwh / 4000 for name, qwh in structs.asdict(account).items()}
+        for market, account in zip(MARKETS, header.outcome.drift if header else (), strict=False)
+    }

@@ -1,0 +1,24 @@
+"""A run's progress as lines of text."""
+
+from gridquorum.simulation.launcher.options import RunListener
+from gridquorum.simulation.report import SolveReport
+
+
+def describe_solve(solve: SolveReport) -> str:
+    text = (
+        f"solve {solve.solve} ({solve.trigger}, minute {solve.start_minute:.1f}): {solve.outcome} after "
+        f"{solve.round_count} rounds in {solve.duration_seconds:.2f} s"
+    )
+    if failure := solve.failure:
+        location = f"{failure.imbalance_kw:+,.1f} kW of {failure.market} at {failure.interval_start}"
+        return f"{text}; {failure.cause}: {location}"
+    held = f", {solve.held_site_count} sites held" if solve.held_site_count else ""
+    return f"{text}, imbalance {solve.max_imbalance_kw:.1f} kW{held}"
+
+
+class PrintingListener(RunListener):
+    def handle_message(self, text: str) -> None:
+        print(text, flush=True)
+
+    def handle_solve(self, solve: SolveReport) -> None:
+        self.handle_message(describe_solve(solve))

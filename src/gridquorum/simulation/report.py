@@ -1,0 +1,128 @@
+"""The content of `report.json`. Minutes are simulated, and count from the scenario's `start`."""
+
+from msgspec import Struct
+
+from gridquorum.protocol.units import INTERVAL_MS
+
+MINUTE_MS = 60_000
+
+
+def convert_to_minute(time_ms: int, start_interval: int) -> float:
+    return round((time_ms - start_interval * INTERVAL_MS) / MINUTE_MS, 5)
+
+
+class FailureReport(Struct):
+    cause: str
+    market: str
+    interval_start: str
+    imbalance_kw: float
+
+
+class SolveReport(Struct, kw_only=True):
+    solve: int
+    trigger: str
+    outcome: str
+    round_count: int
+    submission_count: int
+    duration_seconds: float = 0.0
+    height: int
+    max_imbalance_kw: float
+    start_minute: float
+    first_interval_start: str
+    failure: FailureReport | None = None
+    held_site_count: int = 0
+    # Responsive honest sites that had no row when the launcher stopped waiting.
+    missing_row_count: int = 0
+
+
+class EventReport(Struct):
+    type: str
+    fired: bool = False
+    start_minute: float | None = None
+    end_minute: float | None = None
+    # The latest finalized height at those times.
+    start_height: int | None = None
+    end_height: int | None = None
+    validators: list[int] = []
+
+
+class RejectionReport(Struct):
+    site_id: str | None
+    reason: str
+    count: int
+
+
+class FlagReport(Struct):
+    site_id: str | None
+    rule: str
+    height: int
+    validator: int | None
+    feeder: str | None
+    numbers: dict[str, int]
+
+
+class ValidatorReport(Struct):
+    index: int
+    height: int
+    block_hash: str
+    state_root: str
+    # Of all blocks and schedules that the validator served.
+    content_hash: str
+    error: str | None
+
+
+class MarketEnergy(Struct):
+    """Net draw of all sites but the grid connection."""
+
+    scheduled_kwh: float
+    # In the last schedule that had no shift in this interval.
+    unshifted_kwh: float
+    demand_response_kwh: float
+    # None unless every site's meter has finalized readings at both ends of the interval.
+    metered_kwh: float | None
+
+
+class IntervalReport(Struct):
+    interval_start: str
+    electricity: MarketEnergy
+    heat: MarketEnergy
+    grid_scheduled_import_kwh: float
+    grid_metered_import_kwh: float | None
+
+
+class ProcessUsage(Struct):
+    """Since the process last started, and without the final audit."""
+
+    index: int
+    cpu_seconds: float
+    peak_memory_bytes: int
+    sent_bytes: int
+    received_bytes: int
+    round_count: int
+    stage_totals_ms: dict[str, float]
+
+
+class HaltReport(Struct):
+    message: str
+    # Whether the scenario's own events left fewer validators than a quorum.
+    is_caused_by_events: bool
+
+
+class Report(Struct, kw_only=True):
+    site_count: int
+    validator_count: int
+    solves: list[SolveReport]
+    events: list[EventReport]
+    rejections: list[RejectionReport]
+    flags: list[FlagReport]
+    # The running honest validators.
+    validators: list[ValidatorReport]
+    replicas_identical: bool
+    halt: HaltReport | None
+    intervals: list[IntervalReport]
+    # The ledger's running totals, by market.
+    balancing_account: dict[str, dict[str, float]]
+    validator_usage: list[ProcessUsage]
+    site_host_usage: list[ProcessUsage]
+    simulated_minutes: float
+    wall_seconds: float

@@ -1,0 +1,80 @@
+"""What a site host gets from the launcher, so that its machine needs no scenario files."""
+
+import heapq
+from collections.abc import Sequence
+from typing import Final
+from zoneinfo import ZoneInfo
+
+import msgspec
+import numpy as np
+
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.simulation.events import Event
+from gridquorum.simulation.founding import District
+from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.input_checks import list_column_names
+from gridquorum.site.specification import SiteSpecification
+
+# A round's work in units of one site's receiving, signing and sending. Other device types count 1.
+STEP_COST_BY_DEVICE_TYPE: Final = {
+    "fixed_load": 0.0,
+    "thermal_zone": 3.0,
+    "storage": 3.0,
+    "shiftable_load": 2.0,
+    "generator": 2.0,
+    "chp": 2.0,
+}
+
+
+class HostedSite(msgspec.Struct, frozen=True):
+    index: int
+    specification: SiteSpecification
+    bidding_seed: bytes
+
+
+class SiteHostSetup(msgspec.Struct, frozen=True):
+    genesis: Genesis
+    sites: tuple[HostedSite, ...]
+    events: tuple[Event, ...]
+    seed: int
+    auditor_seed: bytes
+    timezone: str
+    forecast_first_interval: int
+    # Little-endian float64 values.
+    forecast_columns: dict[str, bytes]
+
+    def create_forecast(self) -> Forecast:
+        columns = {name: np.frombuffer(data, "<f8") for name, data in self.forecast_columns.items()}
+        return Forecast(self.forecast_first_interval, columns, ZoneInfo(self.timezone))
+
+
+def create_setup(scenario: Scenario, district: District, site_indexes: Sequence[int]) -> SiteHostSetup:
+    keys, forecast = district.keys, scenario.forecast
+    sites = tuple(HostedSite(i, scenario.sites[i], keys.sites[i].bidding.seed) for i in site_indexes)
+    column_names = list_column_names(tuple(site.specification for site in sites))
+    return SiteHostSetup(
+        district.genesis,
+        sites,
+        scenario.events,
+        scenario.seed,
+        keys.auditor.seed,
+        scenario.timezone,
+        forecast.first_interval,
+        {name: forecast.columns[name].astype("<f8").tobytes() for name in column_names},
+    )
+
+
+def partition_sites(sites: Sequence[SiteSpecification], host_count: int) -> list[list[int]]:
+    """Give the costliest remaining site to the least loaded host, since the slowest host sets the pace."""
+    costs = [
+        1 + sum(STEP_COST_BY_DEVICE_TYPE.get(device.type_name, 1.0) for device in site.devices)
+        for site in sites
+    ]
+    partitions: list[list[int]] = [[] for _ in range(host_count)]
+    loads = [(0.0, host) for host in range(host_count)]
+    for site in sorted(range(len(sites)), key=costs.__getitem__, reverse=True):
+        load, host = loads[0]
+        partitions[host].append(site)
+        heapq.heapreplace(loads, (load + costs[site], host))
+    return partitions

@@ -1,0 +1,58 @@
+"""A forked process that cannot outlive its worker."""
+
+import ctypes
+import logging
+import multiprocessing
+import os
+import signal
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Final
+
+REPORTED_LOG_LINE_COUNT: Final = 30
+_PR_SET_PDEATHSIG: Final = 1
+
+
+class Child:
+    """Forking skips the imports, which dominate the start-up. The parent must have no threads."""
+
+    def __init__(self, name: str, log_path: Path, run: Callable[[], None]) -> None:
+        self._name, self._log_path = name, log_path
+        self._process = multiprocessing.get_context("fork").Process(
+            target=_run_child, args=(os.getpid(), log_path, run), name=name
+        )
+        self._process.start()
+        self.sentinel = self._process.sentinel
+
+    def send_signal(self, number: signal.Signals) -> None:
+        """Return once a SIGKILL or a SIGSTOP has taken effect."""
+        if (pid := self._process.pid) is None or not self._process.is_alive():
+            return
+        os.kill(pid, number)
+        if number == signal.SIGKILL:
+            self._process.join()
+        elif number == signal.SIGSTOP:
+            os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def describe_exit(self) -> str:
+        self._process.join()
+        code = self._process.exitcode or 0
+        cause = f"was ended by {signal.Signals(-code).name}" if code < 0 else f"exited with code {code}"
+        lines = self._log_path.read_text(errors="replace").splitlines()[-REPORTED_LOG_LINE_COUNT:]
+        return "\n".join([f"{self._name} {cause}; its log is {self._log_path}", *lines])
+
+
+def _run_child(parent_pid: int, log_path: Path, run: Callable[[], None]) -> None:
+    # A stopped process cannot notice a closed connection, so the kernel has to end it.
+    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL), 0, 0, 0):
+        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
+    if os.getppid() != parent_pid:
+        return
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    with log_path.open("ab") as log:
+        for stream in (sys.stdout, sys.stderr):
+            os.dup2(log.fileno(), stream.fileno())
+    log_format = "%(asctime)s %(levelname)s %(name)s: %(message)s"
+    logging.basicConfig(level=os.environ.get("GRIDQUORUM_LOG_LEVEL", "INFO"), format=log_format)
+    run()

@@ -1,0 +1,48 @@
+"""Hashes everything that one validator serves to an auditor."""
+
+import asyncio
+from hashlib import sha256
+from typing import Final
+
+from gridquorum.client import Reader, ReadError
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.encoding import encode
+from gridquorum.simulation.control import HashReplica, ReplicaHash
+
+# Enough to hide a round trip, and far below a validator's send buffer.
+CONCURRENT_READ_COUNT: Final = 8
+# A validator that restored a snapshot serves older blocks only once it has fetched them.
+BACKFILL_TIMEOUT_S: Final = 60.0
+RETRY_DELAY_S: Final = 0.25
+
+
+async def hash_replica(reader: Reader, request: HashReplica) -> ReplicaHash:
+    content, result = sha256(), ReplicaHash()
+    for first in range(1, request.height + 1, CONCURRENT_READ_COUNT):
+        heights = range(first, min(first + CONCURRENT_READ_COUNT, request.height + 1))
+        try:
+            reads = await asyncio.gather(*(_read_height(reader, request.validator, h) for h in heights))
+        except ReadError as error:
+            return ReplicaHash(error=str(error))
+        for header, data in reads:
+            content.update(data)
+            result = ReplicaHash(content.digest(), header.digest, header.state_root)
+    if reader.invalid_counts[request.validator]:
+        return ReplicaHash(error=f"validator {request.validator} served data that failed verification")
+    return result
+
+
+async def _read_height(reader: Reader, validator: int, height: int) -> tuple[Header, bytes]:
+    loop = asyncio.get_running_loop()
+    deadline_s = loop.time() + BACKFILL_TIMEOUT_S
+    while True:
+        try:
+            block = (await reader.read_block(height, validator)).value
+            reference, schedule = block.header.outcome.schedule, None
+            if reference is not None and reference.height == height:
+                schedule = (await reader.read_schedule(height, validator)).value
+            return block.header, encode((block, schedule))
+        except ReadError as error:
+            if loop.time() > deadline_s:
+                raise ReadError(f"height {height}: {error}") from error
+            await asyncio.sleep(RETRY_DELAY_S)

@@ -1,0 +1,129 @@
+"""The real site agent, with a scenario's faults and a record of the state that it planned from."""
+
+import random
+from collections import Counter
+from functools import partial
+from typing import Any, Final, NamedTuple
+
+from gridquorum.client import Verifier
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.outcome import OpenSolve
+from gridquorum.protocol.payloads import Bid
+from gridquorum.simulation.control import DeviceState
+from gridquorum.simulation.events import DeviceOutage, Event
+from gridquorum.simulation.worker.site_faults import Forward, SiteFault, create_site_fault
+from gridquorum.site.agent import RowCallback, SiteAgent
+from gridquorum.site.agent_core import AgentCore
+from gridquorum.site.devices.model import State
+from gridquorum.site.devices.shiftable_load import ShiftableLoadModel
+from gridquorum.site.planner import LocalProblem
+from gridquorum.site.specification import Device, ShiftableLoad
+
+MAX_RECORDED_SOLVE_COUNT: Final = 16
+_STATE_KEY_BY_DEVICE_TYPE: Final = {
+    "storage": "stored_kwh",
+    "thermal_zone": "temperature_c",
+    "generator": "output_kw",
+    "chp": "output_kw",
+}
+
+
+class _PlanStart(NamedTuple):
+    first_interval: int
+    states: list[State]
+    failed_types: frozenset[str]
+
+
+class RecordingCore(AgentCore):
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._outage_counts: Counter[str] = Counter()
+        self._plan_starts: dict[int, _PlanStart] = {}
+
+    def set_outage(self, device_type: str, interval: int, is_starting: bool) -> None:
+        """Outages may overlap."""
+        self._outage_counts[device_type] += 1 if is_starting else -1
+        interval = max(interval, self.genesis.first_interval)
+        self.planner.set_outage(device_type, interval, self._outage_counts[device_type] > 0)
+
+    def describe_states(self, solve: int) -> list[DeviceState] | None:
+        """Return None if the site did not plan in `solve`."""
+        if (start := self._plan_starts.get(solve)) is None:
+            return None
+        devices = self.planner.specification.devices
+        return [self._describe_state(*pair, start) for pair in zip(devices, start.states, strict=True)]
+
+    def _describe_state(self, device: Device, state: State, start: _PlanStart) -> DeviceState:
+        description: DeviceState = {}
+        if key := _STATE_KEY_BY_DEVICE_TYPE.get(device.type_name):
+            description[key] = None if state is None else float(state)
+        if isinstance(device, ShiftableLoad):
+            model = ShiftableLoadModel(device, self.genesis.first_interval)
+            description["remaining_kwh"] = model.get_remaining_kwh(
+                self.planner.forecast, start.first_interval, state
+            )
+        if device.type_name in start.failed_types:
+            description["out_of_service"] = True
+        return description
+
+    def _create_problem(self, solve: OpenSolve) -> LocalProblem:
+        states = self.planner.project_states(solve.first_interval)
+        failed_types = frozenset(+self._outage_counts)
+        self._plan_starts[solve.solve] = _PlanStart(solve.first_interval, states, failed_types)
+        if len(self._plan_starts) > MAX_RECORDED_SOLVE_COUNT:
+            del self._plan_starts[min(self._plan_starts)]
+        return super()._create_problem(solve)
+
+
+class SimulatedSite(SiteAgent):
+    def __init__(
+        self,
+        core: RecordingCore,
+        verifier: Verifier,
+        on_row: RowCallback,
+        on_adoption: RowCallback,
+        events: dict[int, Event],
+        seed: int,
+    ) -> None:
+        """`events` are those that name this site, by their index in the scenario."""
+        super().__init__(core, verifier, on_row, on_adoption)
+        self.recording_core = core
+        self._unstarted_events = dict(events)
+        self._outages: dict[int, DeviceOutage] = {}
+        self._faults: dict[int, SiteFault] = {}
+        self._generator = random.Random(f"{seed}/{core.site}")
+
+    def start_event(self, index: int, interval: int) -> None:
+        event = self._unstarted_events.pop(index, None)
+        if isinstance(event, DeviceOutage):
+            self._outages[index] = event
+            self.recording_core.set_outage(event.device_type, interval, True)
+            self.request_solve()
+        elif event and (fault := create_site_fault(event, self.core, self._generator)):
+            self._faults[index] = fault
+
+    def end_event(self, index: int, interval: int) -> None:
+        self._faults.pop(index, None)
+        if outage := self._outages.pop(index, None):
+            self.recording_core.set_outage(outage.device_type, interval, False)
+            self.request_solve()
+
+    def submit_bid(self, entry: Entry) -> None:
+        if isinstance(bid := entry.payload, Bid):
+            self._start_round_faults(bid)
+        self._apply_faults(entry, super().submit_bid)
+
+    def submit_entry(self, entry: Entry) -> None:
+        self._apply_faults(entry, super().submit_entry)
+
+    def _start_round_faults(self, bid: Bid) -> None:
+        """The launcher's request could arrive after the site has answered the event's round."""
+        for index, event in list(self._unstarted_events.items()):
+            is_due = event.at_solve == bid.solve and (event.at_round or 0) <= bid.round
+            if is_due and not isinstance(event, DeviceOutage):
+                self.start_event(index, interval=0)
+
+    def _apply_faults(self, entry: Entry, forward: Forward) -> None:
+        for fault in self._faults.values():
+            forward = partial(fault.submit, forward=forward)
+        forward(entry)
