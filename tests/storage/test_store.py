@@ -7,12 +7,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.storage import envelope
-from gridquorum.storage.body_codec import DecodedBodies, encode_bodies
+from gridquorum.storage import archive, envelope
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.height_set import HeightSet
 from gridquorum.storage.inspection import LedgerReader, MissingBlock, measure_disk_usage
@@ -172,17 +170,14 @@ def test_a_damaged_segment_is_not_moved():
     assert disk.list_files("archive")[:2] == [name, "archive/000000000005-000000000008.blocks"]
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_the_body_codec_is_byte_exact(seed):
-    rng = random.Random(seed)
-    sizes = (0, 1, 767, 768, 769, 860, 4000)
-    entries = [bytes([rng.randrange(3)]) * 32 + rng.randbytes(rng.choice(sizes)) for _ in range(30)] + [b""]
-    bodies = [
-        tuple(Batch(relay, seed, tuple(rng.choices(entries, k=5)), (2,)) for relay in range(rng.randrange(3)))
-        for _ in range(rng.randrange(1, 6))
-    ]
-    decoded = DecodedBodies(encode_bodies(bodies))
-    assert [decoded[index] for index in range(len(bodies))] == bodies
+def test_a_segment_of_several_chunks_with_one_damaged(monkeypatch):
+    monkeypatch.setattr(archive, "MAX_CHUNK_BLOCK_COUNT", 3)
+    disk, store = create_store()
+    run_rounds(store, 8)
+    assert_complete(store, 8)
+    disk.flip_bit(disk.list_files("archive")[0], 10)
+    assert [store.read_block(height) for height in range(1, 5)] == [None, None, None, make_finalized(4)]
+    assert store.get_gap() == range(1, 4)
 
 
 @given(st.lists(st.tuples(st.booleans(), st.integers(0, 20), st.integers(0, 20))))

@@ -6,8 +6,8 @@ three streams, so that each can be read without decompressing the others.
 """
 
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, Final, NamedTuple, TypeVar
+from collections.abc import Iterable, Iterator
+from typing import Final, NamedTuple, TypeVar
 from zlib import crc32
 
 import zstandard
@@ -16,7 +16,6 @@ from msgspec import Raw
 from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header
 from gridquorum.protocol.encoding import Digest, Record, decode, encode
 from gridquorum.protocol.votes import Certificate
-from gridquorum.storage.body_codec import DecodedBodies, encode_bodies
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import unwrap_payload, wrap_payload
 from gridquorum.storage.errors import DamageError
@@ -25,9 +24,13 @@ T = TypeVar("T")
 Documents = tuple[tuple[bytes, ...], ...]
 
 # Larger chunks compress better, but a read at a random height decompresses a whole one.
-MAX_CHUNK_BODY_BYTES: Final = 4 << 20
+MAX_CHUNK_BODY_BYTES: Final = 8 << 20
+# In a large district a chunk exceeds that size, since bids compress only against earlier rounds.
+MIN_CHUNK_BLOCK_COUNT: Final = 8
 MAX_CHUNK_BLOCK_COUNT: Final = 256
 COMPRESSION_LEVEL: Final = 3
+# The largest window that a decompressor accepts by default; it spans a whole chunk.
+WINDOW_LOG: Final = 27
 # A file with this suffix says that the operator has moved the segment to other storage.
 MOVED_SUFFIX: Final = ".moved"
 _TRAILER_SIZE: Final = 4
@@ -69,12 +72,15 @@ def list_archive_segments(disk: Disk) -> list[range]:
 
 def write_segment(disk: Disk, name: str, fingerprint: Digest, blocks: Iterable[FinalizedBlock]) -> list[int]:
     """Write and sync a file of ascending blocks, and return their heights."""
-    compressor = zstandard.ZstdCompressor(level=COMPRESSION_LEVEL)
+    parameters = zstandard.ZstdCompressionParameters.from_level(
+        COMPRESSION_LEVEL, window_log=WINDOW_LOG, enable_ldm=True
+    )
+    compressor = zstandard.ZstdCompressor(compression_params=parameters)
     offset = 0
 
-    def write_stream(parts: list[bytes]) -> _Stream:
+    def write_stream(items: list[object]) -> _Stream:
         nonlocal offset
-        data = encode([compressor.compress(part) for part in parts])
+        data = compressor.compress(encode(items))
         disk.write(name, offset, data)
         offset += len(data)
         return _Stream(offset - len(data), len(data), crc32(data))
@@ -83,9 +89,9 @@ def write_segment(disk: Disk, name: str, fingerprint: Digest, blocks: Iterable[F
     chunks = [
         _Chunk(
             tuple(item.block.header.context.height for item in group),
-            write_stream([encode([(item.block.header, item.certificate) for item in group])]),
-            write_stream([encode([item.documents for item in group])]),
-            write_stream(encode_bodies([item.block.batches for item in group])),
+            write_stream([(item.block.header, item.certificate) for item in group]),
+            write_stream([item.documents for item in group]),
+            write_stream([item.block.batches for item in group]),
         )
         for group in _group_into_chunks(blocks)
     ]
@@ -100,7 +106,8 @@ def _group_into_chunks(blocks: Iterable[FinalizedBlock]) -> Iterator[list[Finali
     for finalized in blocks:
         group.append(finalized)
         body_bytes += sum(sum(map(len, batch.entry_bytes)) for batch in finalized.block.batches)
-        if body_bytes >= MAX_CHUNK_BODY_BYTES or len(group) >= MAX_CHUNK_BLOCK_COUNT:
+        is_full = body_bytes >= MAX_CHUNK_BODY_BYTES and len(group) >= MIN_CHUNK_BLOCK_COUNT
+        if is_full or len(group) >= MAX_CHUNK_BLOCK_COUNT:
             yield group
             group, body_bytes = [], 0
     if group:
@@ -115,22 +122,19 @@ class ArchiveReader:
         self._fingerprint = fingerprint
         self.block_count = block_count
         # The last stream of each kind. The index is not cached, because an operator may move files.
-        self._cache: dict[str, tuple[tuple[str, _Stream], Any]] = {}
+        self._cache: dict[str, tuple[tuple[str, _Stream], list[Raw]]] = {}
 
     def is_moved(self, height: int) -> bool:
         return self._disk.get_size(self._get_name(height) + MOVED_SUFFIX) > 0
 
     def read_header(self, height: int) -> CertifiedHeader:
-        raw_headers, index = self._load_stream(height, "headers", _split_items)
-        return decode(memoryview(raw_headers[index]), CertifiedHeader)
+        return self._read_item(height, "headers", CertifiedHeader)
 
     def read_documents(self, height: int) -> Documents:
-        raw_documents, index = self._load_stream(height, "documents", _split_items)
-        return decode(memoryview(raw_documents[index]), Documents)
+        return self._read_item(height, "documents", Documents)
 
     def read_batches(self, height: int) -> tuple[Batch, ...]:
-        bodies, index = self._load_stream(height, "bodies", DecodedBodies)
-        return bodies[index]
+        return self._read_item(height, "bodies", tuple[Batch, ...])
 
     def check_segment(self, heights: range) -> None:
         """Raises DamageError unless the file is intact and holds every height."""
@@ -145,29 +149,25 @@ class ArchiveReader:
     def _get_name(self, height: int) -> str:
         return get_segment_name(get_segment_heights(height, self.block_count))
 
-    def _load_stream(self, height: int, kind: str, parse: Callable[[Sequence[bytes]], T]) -> tuple[T, int]:
+    def _read_item(self, height: int, kind: str, expected_type: type[T]) -> T:
         name = self._get_name(height)
         chunk = next((chunk for chunk in self._read_index(name) if height in chunk.heights), None)
         if chunk is None:
             raise DamageError(f"{name} lacks height {height}")
         stream: _Stream = getattr(chunk, kind)
         if kind not in self._cache or self._cache[kind][0] != (name, stream):
-            parts = [zstandard.decompress(part) for part in self._read_stream(name, stream)]
-            self._cache[kind] = ((name, stream), parse(parts))
-        return self._cache[kind][1], chunk.heights.index(height)
+            items = decode(zstandard.decompress(self._read_stream(name, stream)), list[Raw])
+            self._cache[kind] = ((name, stream), items)
+        return decode(memoryview(self._cache[kind][1][chunk.heights.index(height)]), expected_type)
 
-    def _read_stream(self, name: str, stream: _Stream) -> list[bytes]:
+    def _read_stream(self, name: str, stream: _Stream) -> bytes:
         data = self._disk.read(name, stream.offset, stream.size)
         if crc32(data) != stream.checksum:
             raise DamageError(f"{name} is damaged at offset {stream.offset}")
-        return decode(data, list[bytes])
+        return data
 
     def _read_index(self, name: str) -> list[_Chunk]:
         index_end = max(self._disk.get_size(name) - _TRAILER_SIZE, 0)
         index_size = min(int.from_bytes(self._disk.read(name, index_end, _TRAILER_SIZE), "little"), index_end)
         data = self._disk.read(name, index_end - index_size, index_size)
         return decode(unwrap_payload(data, self._fingerprint, name), list[_Chunk])
-
-
-def _split_items(parts: Sequence[bytes]) -> list[Raw]:
-    return decode(parts[0], list[Raw])

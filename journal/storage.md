@@ -1,0 +1,67 @@
+# Storage
+
+## Problem
+Each round syncs twice before a vote may leave, once with a body of about 360 KB, and in the benchmark 31
+validators share one disk. A day at 400 sites is about 1 GB of blocks, to be kept in under 500 MB. A restart must
+tell a torn tail (vote again at once) from damage (rejoin). Erring towards a rejoin is not safe either: after a
+power loss at all sites, more than 10 rejoining validators would halt the ledger for good.
+
+Prototype results for an fdatasync of 330 KB by 31 writers: an append-only file 6.7 ms, SQLite 7.8 ms (p99
+127 ms), LMDB 10.9 ms. Hence a log of our own.
+
+## The write path
+`benchmarks/storage_log.py`, 31 processes, median ms per round in three alternating runs, load average about 12.
+
+| Variant | Staging | Notarize sync | Finalize sync | Total |
+| --- | --- | --- | --- | --- |
+| Append, then sync | 0 | 6.9, 5.7, 7.4 | 1.9, 1.7, 1.8 | 9.1, 7.7, 9.4 |
+| Start write-back before execution | 0.5 | 2.7, 2.7, 1.9 | 1.7, 1.4, 1.4 | 5.3, 4.8, 4.2 |
+| Recycled segments | 0 | 4.7, 5.3, 4.9 | 1.4, 1.4, 1.5 | 6.3, 7.0, 6.5 |
+| Both (chosen) | 0.5 | 0.9, 0.8, 0.7 | 0.9, 0.7, 0.6 | 2.5, 2.1, 1.9 |
+
+With both, the sync of a body costs about what the sync of a vote does, so only the two flushes and the encoding
+remain. Write-back starts with `sync_file_range`.
+
+Not taken:
+- zstd in the log. On a real round of 351 KB, level 1 gives 241 KB for 0.53 ms and level -5 gives 325 KB for
+  0.10 ms. The write is already hidden behind execution, so this would only add CPU time.
+- A helper thread or `posix_fadvise` for write-back; neither was measured. Staging takes 0.5 ms including the
+  encoding and the checksum, which bounds the gain, and `POSIX_FADV_DONTNEED` evicts pages that sealing reads.
+- Filling the first segments with zeros. It would gain 2 to 3 ms a round, but only until recycling starts, after
+  about 45 minutes of ledger time. Short benchmarks therefore run mostly on the second row.
+
+## Torn tail or damage
+"An invalid frame followed by a valid one is damage" is wrong, because unsynced pages reach the disk in any
+order. Each frame therefore records the position that was durable when it was written, and invalid bytes are
+damage only below such a position. A marker frame after each sync extends this to the last vote without another
+flush. A random salt per segment keeps stale frames of a recycled file, and frames that a site embeds in an entry,
+from being taken for real ones. Each boot starts a new segment, so frames beyond a tear cannot come back.
+
+A boot syncs what it has read. After SIGKILL, unsynced votes are still readable, and would otherwise be resent
+without being durable.
+
+## The archive
+`benchmarks/storage_archive.py` on winter-400: five warm solves of 19 to 23 rounds, scaled to a day (977 MB raw).
+Chunk sizes were varied by editing the constant.
+
+| Coding | Chunk | MB a day | Random block read, median ms |
+| --- | --- | --- | --- |
+| Differences per signer, zigzag, byte planes, zstd 3 | 1 MiB | 341 | 2.1 |
+| ... | 4 MiB | 275 | 4.8-5.3 |
+| ... with zstd 1 / 9 | 4 MiB | 282 / 273 | 7.1 / 4.9 |
+| ... | 16 MiB | 258 | 1.7 (worst 12) |
+| zstd 3 with a long window | 4 MiB | 295 | 2.1-2.5 |
+| zstd 3 with a long window (chosen) | 8 MiB | 277 | 1.0-1.2 (worst 8-21) |
+| zstd 3 with a long window, one stream for everything | none | 246 | no random access |
+
+The median falls with larger chunks because a whole solve then fits in one, and most heights lie in chunks of
+small blocks.
+
+The wrong guess: delta coding was built first, expecting a large gain. It gains 7% at equal chunk size. Its
+vectors take only 44 MB a day; the rest is mostly signatures and digests, which no coding shrinks. Plain zstd with
+twice the chunk size is as small and needs no code, so the codec was removed. It is `storage/body_codec.py` in
+commit 19b0ce9.
+
+Segments cover fixed ranges of heights, so a file's name is computed and there is no table that grows with the
+history. Backfilled and repaired blocks go through the log like new ones, and sealing merges them with the
+existing file, which leaves one write path to test against crashes.
