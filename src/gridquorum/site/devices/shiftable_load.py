@@ -73,7 +73,7 @@ class ShiftableLoadModel(DeviceModel[ShiftableLoad]):
         return 0.0
 
     def get_remaining_kwh(self, forecast: Forecast, interval: int, state: State) -> float | None:
-        """Return what the window in progress still needs at the start of `interval`; None if there is none."""
+        """Return what the window in progress still needs at the start of `interval`, if there is one."""
         for window in self._find_windows(forecast.timezone, interval, interval + 1):
             if window.start < interval:
                 counted_count = window.stop - max(window.start, self.start_interval)
