@@ -1,6 +1,6 @@
 """Applies a block's readings, service records, disputes and rulings."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Final
 
 from msgspec.structs import replace
@@ -16,7 +16,6 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
 from gridquorum.protocol.payloads import Reading
-from gridquorum.protocol.units import MARKET_COUNT
 
 ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling)
 RULE_FORGERY: Final = "meter_forgery"
@@ -144,6 +143,8 @@ def _apply_service(
         meters=meters,
         meter_by_key={installed.card.key: position for position, installed in enumerate(meters)},
         services={other: pending for other, pending in accounts.services.items() if other != index},
+        # Another meter has another gain error.
+        monitors=_change_monitors(accounts, feeder, lambda monitor: replace(monitor, regression=None)),
     )
 
 
@@ -160,6 +161,13 @@ def _apply_case_entry(
         return replace(accounts, cases=cases)
     # The ruling has judged the feeder's evidence so far, including the interval in progress.
     feeder = cases.resolutions[-1].feeder
-    cleared = (Monitor(has_pending_gap=True),) * MARKET_COUNT
-    monitors = tuple(cleared if index == feeder else pair for index, pair in enumerate(accounts.monitors))
+    monitors = _change_monitors(accounts, feeder, lambda _: Monitor(is_ruled=True))
     return replace(accounts, cases=cases, monitors=monitors)
+
+
+def _change_monitors(
+    accounts: Accounts, feeder: int | None, change: Callable[[Monitor], Monitor]
+) -> tuple[tuple[Monitor, ...], ...]:
+    return tuple(
+        tuple(map(change, pair)) if index == feeder else pair for index, pair in enumerate(accounts.monitors)
+    )

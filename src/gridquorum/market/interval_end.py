@@ -118,6 +118,9 @@ def _flag_silent_meters(topology: Topology, cases: Cases, meters: Sequence[Meter
     for flag in case_rules.list_flags(cases):
         if flag.rule == RULE_SILENT_METER and not meters[dict(flag.numbers)["meter"]].usage.incomplete_count:
             cases = case_rules.close_case(cases, flag.case)
+    # If most meters are missing, the ledger or its network failed and not a site.
+    if 2 * sum(meter.usage.incomplete_count > 0 for meter in meters) > len(meters):
+        return cases
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
     for index, meter in enumerate(meters):
         count = meter.usage.incomplete_count
@@ -191,4 +194,8 @@ def _record_finding(
                 heights = (min(finding.first_height, *(other.heights or (height,))), height)
                 return case_rules.amend_case(cases, other.case, replace(flag, heights=heights))
             return cases
-    return case_rules.open_case(cases, flag)
+    is_explained = site is None and any(
+        other.feeder == feeder and other.clearance == Clearance.RULING
+        for other in case_rules.list_flags(cases)
+    )
+    return cases if is_explained else case_rules.open_case(cases, flag)

@@ -39,6 +39,7 @@ MAX_REGRESSION_SAMPLE_COUNT: Final = 14 * HORIZON
 MIN_LOCATING_SAMPLE_COUNT: Final = 6
 # A site's shortfall must leave this many times less squared residual than any other explanation.
 SHORTFALL_MARGIN: Final = 3
+INSIDE_SMOOTHING_SAMPLE_COUNT: Final = 4
 MAX_SHORTFALL_PPM: Final = 4 * PPM
 
 
@@ -46,14 +47,18 @@ class Monitor(Record, frozen=True):
     # The sum of the samples since all meters last had a reading at an interval's end; empty if none.
     packed_pending: bytes = b""
     has_pending_gap: bool = False
+    # Whether a ruling has judged the pending samples.
+    is_ruled: bool = False
     excess_ppm: int = 0
     regression: Regression | None = None
     # The height at which the evidence in `regression` and `excess_ppm` begins.
     first_height: int = 0
-    # Over the samples outside the band: the squared residual that each site's shortfall leaves, and then
-    # the whole squared residual.
-    packed_misfits: bytes = b""
-    shortfall_sample_count: int = 0
+    # Running means over the samples inside and outside the band: the squared residual that each site's
+    # shortfall leaves, and then the whole squared residual.
+    packed_inside_misfits: bytes = b""
+    packed_outside_misfits: bytes = b""
+    outside_sample_count: int = 0
+    has_alarmed: bool = False
 
 
 class Finding(NamedTuple):
@@ -89,8 +94,8 @@ def reconcile(
     monitor = replace(
         monitor, packed_pending=b"", has_pending_gap=False, first_height=monitor.first_height or height
     )
-    if has_gap or not sample[GROSS].any():
-        return replace(monitor, excess_ppm=0), None
+    if monitor.is_ruled or not sample[GROSS].any():
+        return replace(monitor, excess_ppm=0, is_ruled=False), None
 
     gross_wh = int(sample[GROSS, :-1].sum())
     residual_wh = int(sample[NET, -1] - sample[NET, :-1].sum()) - compute_expected_loss_wh(
@@ -106,38 +111,45 @@ def reconcile(
     monitor = replace(
         monitor, excess_ppm=min(max(monitor.excess_ppm + abs(residual_ppm) - band_ppm, 0), alarm_ppm)
     )
-    position = None
-    if abs(residual_ppm) > band_ppm:
-        monitor, position = _test_shortfalls(monitor, sample, residual_ppm, throughput_wh)
-    elif not monitor.excess_ppm:
-        monitor = replace(monitor, packed_misfits=b"", shortfall_sample_count=0)
-    first_height = monitor.first_height
-    monitor, score, regression_position = _test_shapes(monitor, sample, residual_wh, height, parameters)
+    first_height, position, score, regression_position = monitor.first_height, None, 0, None
+    # An estimate can leave too much energy unexplained, but says nothing about any meter's gain.
+    if not has_gap:
+        is_outside_band = abs(residual_ppm) > band_ppm
+        monitor, position = _test_shortfalls(monitor, sample, residual_ppm, throughput_wh, is_outside_band)
+        monitor, score, regression_position = _test_shapes(monitor, sample, residual_wh, height, parameters)
     if monitor.excess_ppm < alarm_ppm and score < ALARM_SCORE:
         return monitor, None
+    if not monitor.has_alarmed:
+        # Samples from before the meter changed would point to any site whose load changed at that time.
+        monitor, regression_position = replace(monitor, has_alarmed=True, regression=None), None
     numbers = (
         ("residual_wh", residual_wh),
         ("residual_ppm", residual_ppm),
         ("band_ppm", band_ppm),
         ("standard_deviations", isqrt(score)),
-        ("intervals_outside_band", monitor.shortfall_sample_count),
+        ("intervals_outside_band", monitor.outside_sample_count),
     )
     return monitor, Finding(regression_position if position is None else position, first_height, numbers)
 
 
 def _test_shortfalls(
-    monitor: Monitor, sample: Int64Array, residual_ppm: int, throughput_wh: int
+    monitor: Monitor, sample: Int64Array, residual_ppm: int, throughput_wh: int, is_outside_band: bool
 ) -> tuple[Monitor, int | None]:
     shortfalls_wh = (sample[SCHEDULED, :-1] - sample[NET, :-1]).tolist()
     shortfalls_ppm = [
         clip_magnitude(energy_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM) for energy_wh in shortfalls_wh
     ]
     misfits = (residual_ppm - np.array([*shortfalls_ppm, 0], np.int64)) ** 2
-    if monitor.packed_misfits:
-        previous = unpack_array(monitor.packed_misfits)
-        misfits += previous - previous // HORIZON  # The decay bounds the sums.
-    count = monitor.shortfall_sample_count + 1
-    monitor = replace(monitor, packed_misfits=pack_array(misfits), shortfall_sample_count=count)
+    if not is_outside_band:
+        inside = _update_mean(monitor.packed_inside_misfits, misfits, INSIDE_SMOOTHING_SAMPLE_COUNT)
+        count = monitor.outside_sample_count if monitor.excess_ppm else 0
+        return replace(monitor, packed_inside_misfits=pack_array(inside), outside_sample_count=count), None
+    count = monitor.outside_sample_count + 1
+    misfits = _update_mean(monitor.packed_outside_misfits, misfits, min(count, HORIZON))
+    monitor = replace(monitor, packed_outside_misfits=pack_array(misfits), outside_sample_count=count)
+    # A shortfall that was there before the residual, such as an outage, did not cause it.
+    if monitor.packed_inside_misfits:
+        misfits = misfits + unpack_array(monitor.packed_inside_misfits)
     best, *others = np.argsort(misfits, kind="stable").tolist()
     is_located = (
         count >= MIN_LOCATING_SAMPLE_COUNT
@@ -145,6 +157,11 @@ def _test_shortfalls(
         and SHORTFALL_MARGIN * misfits[best] < misfits[others[0]]
     )
     return monitor, best if is_located else None
+
+
+def _update_mean(packed_mean: bytes, values: Int64Array, sample_count: int) -> Int64Array:
+    mean = unpack_array(packed_mean) if packed_mean else values
+    return mean + (values - mean) // sample_count
 
 
 def _test_shapes(

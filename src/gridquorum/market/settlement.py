@@ -64,9 +64,9 @@ def settle_interval(
 ) -> tuple[Funds, BillsSummary, list[Bill]]:
     draft = _Draft(topology, funds, inputs)
     draft.bill_energy()
-    draft.apply_rulings()
     for feeder in range(len(topology.feeder_sites)):
         draft.bill_feeder(feeder)
+    draft.apply_rulings()
     payout_micros = funds.balancing_micros // BALANCING_PAYOUT_INTERVAL_COUNT
     draft.share(topology.member_sites, LineKind.BALANCING, None, -payout_micros)
     draft.hold_money()
@@ -106,6 +106,8 @@ class _Draft:
         self._scheduled_w: list[list[int]] = inputs.position.power_w.tolist()
         self._flags = list_flags(inputs.cases)
         self._flagged_feeders = {flag.feeder for flag in self._flags}
+        # A ruling also covers the interval that it is settled with.
+        self._flagged_feeders.update(resolution.feeder for resolution in inputs.cases.resolutions)
         self._lines: list[list[Line]] = [[] for _ in range(topology.site_count)]
         self.totals = [0] * topology.site_count
         self.held = list(funds.held_micros)
