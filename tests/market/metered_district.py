@@ -1,0 +1,120 @@
+"""The accounts and the physical district without solves: the test supplies the plans."""
+
+import datetime
+from zoneinfo import ZoneInfo
+
+import numpy as np
+
+from gridquorum.market.account_entries import apply_account_entries
+from gridquorum.market.accounts import advance_drift_interval, book_plan, create_accounts, plan_target
+from gridquorum.market.cases import list_changes
+from gridquorum.market.interval_end import settle_due_interval
+from gridquorum.market.roster import Roster
+from gridquorum.market.schedule import Plan
+from gridquorum.protocol.bills import Bill, BillsSummary
+from gridquorum.protocol.encoding import decode, encode_vector32
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.outcome import ScheduleRow
+from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.simulation.founding import found_district
+from gridquorum.simulation.physics import PhysicalDistrict
+from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.specification import ConnectionLimits, FixedLoad, Grid, SiteSpecification
+
+START = datetime.datetime(2027, 1, 11, tzinfo=datetime.UTC)
+START_INTERVAL = int(START.timestamp()) * 1000 // INTERVAL_MS
+NOISE = {
+    "forecast_error_fraction": 0.03,
+    "meter_error_fraction": 0.015,
+    "meter_noise_fraction": 0.003,
+    "feeder_loss_fraction": 0.02,
+}
+
+
+def create_scenario(loads_kw, limit_kw=None, extra_devices=(), **keys):
+    """One feeder of constant loads, and the grid connection as the last site."""
+    sites = [
+        SiteSpecification(
+            f"site-{index}",
+            feeder="feeder",
+            electricity=ConnectionLimits(limit_kw or 2 * load_kw, limit_kw or 2 * load_kw),
+            devices=(FixedLoad(market="electricity", profile=1.0, scale_kw=load_kw), *extra_devices),
+        )
+        for index, load_kw in enumerate(loads_kw)
+    ]
+    grid_kw = 4 * sum(loads_kw)
+    grid = Grid(max_import_kw=grid_kw, max_export_kw=grid_kw, import_price=0.2, export_price=0.05)
+    sites.append(SiteSpecification("grid", electricity=ConnectionLimits(grid_kw, grid_kw), devices=(grid,)))
+    forecast = Forecast(START_INTERVAL, {}, ZoneInfo("UTC"))
+    return Scenario(start=START, timezone="UTC", sites=tuple(sites), forecast=forecast, **keys)
+
+
+class MeteredDistrict:
+    def __init__(self, scenario, reading_period_ms=INTERVAL_MS, **parameters):
+        addresses = [("127.0.0.1", 1 + index) for index in range(4)]
+        market_parameters = MarketParameters(metering=MeteringParameters(**parameters))
+        district = found_district(scenario, addresses, market_parameters, b"test")
+        self.scenario, self.genesis, self.keys = scenario, district.genesis, district.keys
+        self.physics = PhysicalDistrict(scenario, district, reading_period_ms)
+        self.topology = Roster(self.genesis).topology
+        self.accounts = create_accounts(self.topology)
+        self.start_ms = scenario.start_interval * INTERVAL_MS
+        self.time_ms = self.start_ms - 1
+        self.height = 0
+        self.flags, self.summaries, self.bills = [], [], []
+
+    def sign(self, payload, key):
+        return sign_entry(payload, key, self.genesis.fingerprint)
+
+    def commit(self, entries=(), time_ms=None):
+        """Return the reasons of the rejected entries."""
+        self.height += 1
+        self.time_ms = time_ms or self.time_ms
+        topology, cases = self.topology, self.accounts.cases
+        accounts = advance_drift_interval(topology, self.accounts, self.time_ms)
+        accounts, rejections = apply_account_entries(
+            topology, accounts, list(enumerate(entries)), self.time_ms, self.height
+        )
+        self.accounts, document = settle_due_interval(topology, accounts, self.time_ms, self.height)
+        self.flags += list_changes(cases, self.accounts.cases)[0]
+        if document is not None:
+            self.summaries.append(decode(document.leaves[0], BillsSummary))
+            self.bills.append([decode(leaf, Bill) for leaf in document.leaves[1:]])
+        return [rejection.reason for rejection in rejections]
+
+    def publish(self, power_w=None, price=0.2, drops_shift=False):
+        """Publish the sites' fixed loads, or `power_w`, with the balancing account's shift."""
+        first_interval = self.time_ms // INTERVAL_MS + 1
+        self.accounts, shift_w = plan_target(self.topology, self.accounts, self.time_ms)
+        shift_w *= not drops_shift
+        if power_w is None:
+            intervals = range(first_interval, first_interval + HORIZON)
+            power_w = np.stack([self.physics.buildings.compute_fixed_load_w(i) for i in intervals], axis=2)
+        power_w = np.rint(power_w).astype(np.int32)
+        grid = self.topology.grid_sites[0]
+        power_w[grid, 0] -= power_w[:, 0].sum(axis=0) - shift_w[0]
+        prices = np.rint(np.broadcast_to(price, VECTOR_SHAPE) * PRICE_SCALE).astype(np.int64)
+        plan = Plan(1, first_interval, prices, shift_w, power_w, np.ones(len(power_w), np.int64))
+        self.accounts = book_plan(self.topology, self.accounts, plan, first_interval)
+        rows = [
+            ScheduleRow(site, first_interval, 1, encode_vector32(row)) for site, row in enumerate(power_w)
+        ]
+        self.physics.adopt_schedule(rows)
+        return shift_w
+
+    def run(self, interval_count, lost_meters=()):
+        """Commit the readings of whole intervals, and settle each."""
+        for _ in range(interval_count):
+            end_ms = (
+                max(self.time_ms // INTERVAL_MS, self.scenario.start_interval) * INTERVAL_MS + INTERVAL_MS
+            )
+            readings = self.physics.advance(end_ms)
+            self.commit([reading.entry for reading in readings if reading.meter not in lost_meters], end_ms)
+            if (deadline_ms := self.accounts.settlement_deadline_ms) is not None:
+                self.commit(time_ms=deadline_ms)
+
+    def sum_lines(self, site, *kinds):
+        lines = (line for bills in self.bills for line in bills[site].lines)
+        return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds)

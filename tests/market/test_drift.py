@@ -1,0 +1,161 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from gridquorum import market
+from gridquorum.market.accounts import get_drift_trigger_ms
+from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.events import LoadStep
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.meter_adversaries import ScaledMeter
+from gridquorum.site.specification import ConnectionLimits, CurtailableLoad, FixedLoad, Generator
+from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
+
+FLEXIBLE_LOAD = CurtailableLoad(
+    market="electricity", profile=1.0, scale_kw=5_000, min_fraction=0, cost_per_kwh=0.2, quadratic_cost=1e-6
+)
+
+
+def create_step(delta_kw, **timing):
+    return LoadStep(sites=("site-0",), market="electricity", delta_kw=delta_kw, **({"at_minute": 0} | timing))
+
+
+def run_step(district, delta_kw):
+    step = create_step(delta_kw)
+    district.physics.start_event(step)
+    district.run(1)
+    district.physics.end_event(step)
+
+
+def test_excess_draw_is_repaid_in_eight_equal_shares():
+    district = MeteredDistrict(create_scenario([20_000, 20_000]))
+    district.publish()
+    run_step(district, 800)
+    shift_w = district.publish()
+    assert shift_w[0, :8] == pytest.approx([-100_000] * 8, abs=2)
+    assert not shift_w[0, 8:].any() and not shift_w[1].any()
+    assert shift_w.sum() == -district.accounts.drift.accounts[0].drift_qwh
+    district.run(9)
+    assert district.accounts.drift.accounts[0].repaid_qwh == -shift_w.sum()
+
+
+def test_shift_is_capped_and_the_rest_carried():
+    district = MeteredDistrict(create_scenario([500, 500]))
+    district.publish()
+    run_step(district, 600)
+    assert district.publish()[0, :8].tolist() == [-50_000] * 8
+    assert district.accounts.drift.accounts[0].carried_qwh == pytest.approx(200_000, abs=8)
+
+
+@pytest.mark.parametrize("factors", [[0], [1.9], [0, 0, 0, 0, 1.9, 1.9, 1.9, 1.9]])
+def test_one_lying_meter_stays_within_its_cap(factors):
+    scenario = create_scenario([10_000] * 4)
+    # Without a feeder nothing flags the meter, so the cap alone has to hold.
+    district = MeteredDistrict(
+        replace(scenario, sites=tuple(replace(site, feeder=None) for site in scenario.sites))
+    )
+    shifts_w = [district.publish()]
+    for index in range(30):
+        district.physics.meters[0].adversaries[:] = [ScaledMeter(factors[index % len(factors)])]
+        district.run(1)
+        shifts_w.append(district.publish())
+    assert np.abs(shifts_w).max() == pytest.approx(0.02 * 40_000_000, abs=8)
+
+
+@pytest.mark.parametrize("loads_kw", [[240], [30_000 // rank for rank in range(1, 31)]])
+def test_honest_noise_seldom_passes_the_threshold(loads_kw):
+    district = MeteredDistrict(create_scenario(loads_kw, **NOISE))
+    trigger_count = 0
+    for _ in range(100):
+        district.publish()
+        district.run(1)
+        trigger_count += (
+            get_drift_trigger_ms(district.topology, district.accounts, district.time_ms) is not None
+        )
+    assert trigger_count <= 8
+
+
+@settings(max_examples=25, deadline=None)
+@given(
+    st.lists(st.tuples(st.integers(-900, 900), st.booleans(), st.booleans()), min_size=1, max_size=14),
+    st.integers(0, 99),
+)
+def test_every_quarter_wh_of_drift_is_accounted_for(steps, seed):
+    district = MeteredDistrict(create_scenario([1_000, 300], seed=seed, **NOISE), reading_period_ms=300_000)
+    district.publish()
+    shifts_w = {}
+    for delta_kw, is_published, is_dropped in steps:
+        run_step(district, delta_kw)
+        if is_published:
+            first_interval = district.time_ms // INTERVAL_MS + 1
+            shifts_w.update(enumerate(district.publish(drops_shift=is_dropped)[0].tolist(), first_interval))
+        account = district.accounts.drift.accounts[0]
+        bills = [bill for bills in district.bills for bill in bills[:2]]
+        assert account.drift_qwh == sum(4 * bill.metered_wh[0] - bill.scheduled_w[0] for bill in bills)
+        assert account.repaid_qwh == -sum(shifts_w.get(summary.interval, 0) for summary in district.summaries)
+        assert account.repaid_qwh + account.scheduled_qwh == -sum(shifts_w.values())
+        assert account.drift_qwh == -sum(shifts_w.values()) + account.carried_qwh + account.written_off_qwh
+
+
+def test_sites_physically_repay_a_load_step():
+    step = create_step(2_000, at_minute=20, duration_minutes=15)
+    district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=(step,)))
+    district.run_until(21)
+    assert {end.trigger for end in district.solve_ends} == {Trigger.ROLL}
+    district.run_until(23.5)
+    assert district.solve_ends[-1].trigger == Trigger.DRIFT
+    district.run_until(180)
+    import_kwh = [-bills[3].metered_wh[0] / 1000 for _, bills in district.bills]
+    extra_kwh = np.array(import_kwh) - import_kwh[0]
+    assert extra_kwh[1] == pytest.approx(2_000 / 6, abs=3)
+    assert extra_kwh[3:10] == pytest.approx([-500 / 8] * 7, abs=6)
+    account = district.state.accounts.drift.accounts[0]
+    assert account.repaid_qwh / 4000 == pytest.approx(500, abs=5)
+    assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.05)
+    assert sum(end.trigger == Trigger.DRIFT for end in district.solve_ends) <= 3
+
+
+def test_only_the_infeasible_shift_is_dropped():
+    """The boiler is at its limit, so extra heat drawn cannot be repaid."""
+    boiler = Generator(market="heat", max_kw=2_000, cost_per_kwh=0.05)
+    devices = [FLEXIBLE_LOAD, boiler, FixedLoad(market="heat", profile=1.0, scale_kw=4_000)]
+    timing = {"at_minute": 1, "duration_minutes": 2}
+    steps = (create_step(3_000, **timing), replace(create_step(3_000, **timing), market="heat"))
+    scenario = create_scenario([10_000, 10_000], extra_devices=devices, events=steps)
+    first, second, grid = (replace(site, heat=ConnectionLimits(9_000, 9_000)) for site in scenario.sites)
+    second = replace(second, devices=(*second.devices[:2], boiler))
+    district = InProcessDistrict(replace(scenario, sites=(first, second, grid)))
+    district.run_until(16)
+    assert any(end.is_retried for end in district.solve_ends)
+    assert district.solve_ends[-1].failure is None
+    electricity, heat = district.state.accounts.drift.accounts
+    assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=20), 0)
+    assert (heat.scheduled_qwh, heat.written_off_qwh) == (0, pytest.approx(400_000, abs=20))
+
+
+def test_restored_snapshot_and_competing_blocks_give_the_same_roots():
+    blocks = []
+    scenario = create_scenario(
+        [1_000, 500], extra_devices=[FLEXIBLE_LOAD], limit_kw=8_000, events=(create_step(500),), **NOISE
+    )
+    district = InProcessDistrict(
+        scenario, MarketParameters(checkpoint_block_count=5), on_block=lambda *pair: blocks.append(pair)
+    )
+    district.run_until(50)
+    genesis = district.district.genesis
+    state = market.create_state(genesis)
+    for block, expected in blocks:
+        market.execute_block(
+            state, market.BlockInput(block.height, 0, block.time_ms + 1, False, block.entries[::2])
+        )
+        transition = market.execute_block(state, block)
+        assert transition.state_root == expected.state_root
+        state = transition.state
+        if transition.is_checkpoint:
+            state = market.restore_state(genesis, market.encode_state(state), transition.state_root)
+    assert state.accounts == district.state.accounts
+    assert len(district.bills) == 3

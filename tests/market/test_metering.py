@@ -1,0 +1,202 @@
+"""Register sequences as real meters produce them. True use is 60 kWh an interval, 480 kWh in all."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.encoding import ZERO_DIGEST
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.outcome import Clearance, Reason
+from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.meters import SimulatedMeter
+from tests.market.metered_district import MeteredDistrict, create_scenario
+
+CLEAN_WH = [5_000_000 + 60_000 * index for index in range(9)]
+NEW_KEY = SigningKey(bytes(32))
+
+
+class Bench(MeteredDistrict):
+    """Site 0 is scheduled at 50 kWh an interval, so that an estimate differs from the truth."""
+
+    def __init__(self):
+        super().__init__(create_scenario([200], limit_kw=600))
+        self.publish()
+        self.meter = self.physics.meters[0]
+        self.check_meter = self.physics.get_check_meter(0)
+
+    def read(self, index, register_wh, meter=None):
+        """Commit the readings at a boundary, and the block that settles its interval."""
+        time_ms = self.start_ms + index * INTERVAL_MS
+        self.entry = (meter or self.meter).sign_reading(time_ms, (register_wh, 0, 0, 0))
+        check = self.check_meter.sign_reading(time_ms, (60_000 * index, 0, 0, 0))
+        reasons = self.commit([self.entry, check], max(time_ms, self.time_ms))
+        self.commit(time_ms=self.accounts.settlement_deadline_ms)
+        return reasons
+
+    def read_all(self, registers_wh, first_index=0, meter=None):
+        return [self.read(first_index + index, value, meter) for index, value in enumerate(registers_wh)]
+
+    def service(self, index, key, signers):
+        card = replace(self.genesis.sites[0].meter, key=key.public_key)
+        record = MeterService(0, 0, 0, card, self.start_ms + index * INTERVAL_MS)
+        return self.commit([self.sign(record, signer) for signer in signers])
+
+    def get_billed_wh(self):
+        return sum(bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in self.bills)
+
+    def list_estimated(self):
+        return [index for index, bills in enumerate(self.bills) if bills[0].is_estimated]
+
+    def list_site_flags(self):
+        return [flag for flag in self.flags if flag.site == 0]
+
+    @property
+    def owners(self):
+        return [self.keys.sites[0].owner, self.keys.feeders[0].owner]
+
+
+@pytest.mark.parametrize("offset_wh", [0, REGISTER_MODULUS - 5_200_000], ids=["clean", "wrap"])
+def test_plausible_registers_are_billed_exactly(offset_wh):
+    bench = Bench()
+    assert not any(bench.read_all([(value + offset_wh) % REGISTER_MODULUS for value in CLEAN_WH]))
+    assert [bills[0].metered_wh[0] for bills in bench.bills] == [60_000] * 8
+    assert (bench.list_estimated(), bench.list_site_flags()) == ([], [])
+
+
+@pytest.mark.parametrize("glitch_wh", [0, 9_000_000, 17])
+def test_one_glitch_is_refused_and_corrected_without_a_flag(glitch_wh):
+    bench = Bench()
+    reasons = bench.read_all([*CLEAN_WH[:4], glitch_wh, *CLEAN_WH[5:]])
+    assert reasons == [[]] * 4 + [[Reason.IMPLAUSIBLE_REGISTER]] + [[]] * 4
+    assert [bills[0].metered_wh[0] for bills in bench.bills] == [60_000] * 3 + [50_000] + [60_000] * 4
+    assert bench.bills[4][0].correction_wh == (10_000, 0)
+    assert bench.sum_lines(0, LineKind.CORRECTION) == 2_000_000
+    assert bench.sum_lines(0, LineKind.FEEDER_LOSS) == 0
+    assert (bench.get_billed_wh(), bench.list_estimated(), bench.list_site_flags()) == (480_000, [3, 4], [])
+
+
+def test_repeated_zeros_are_no_rollback():
+    bench = Bench()
+    bench.read_all([*CLEAN_WH[:3], 0, 0, 0, *CLEAN_WH[6:]])
+    assert (bench.get_billed_wh(), bench.list_site_flags()) == (480_000, [])
+
+
+@pytest.mark.parametrize("signer_count", [0, 1, 2])
+def test_exchange_needs_both_owners(signer_count):
+    bench = Bench()
+    bench.read_all(CLEAN_WH[:5])
+    assert bench.service(4, NEW_KEY, bench.owners[:signer_count]) == []
+    new_meter = SimulatedMeter(NEW_KEY, bench.genesis.fingerprint)
+    reasons = bench.read_all([1200 + 60_000 * index for index in range(5)], 4, new_meter)
+    if signer_count == 2:
+        assert (bench.get_billed_wh(), bench.list_estimated()) == (480_000, [])
+        assert bench.read(9, CLEAN_WH[-1]) == [Reason.WRONG_KEY]
+        assert bench.service(4, NEW_KEY, bench.owners) == [Reason.REPLAY] * 2
+    else:
+        assert reasons == [[Reason.WRONG_KEY]] * 5
+        assert (bench.get_billed_wh(), bench.list_estimated()) == (440_000, [4, 5, 6, 7])
+    assert bench.list_site_flags() == []
+
+
+def test_exchange_for_a_key_of_the_site_is_refused():
+    bench = Bench()
+    assert bench.service(0, bench.keys.sites[0].bidding, bench.owners) == [Reason.WRONG_KEY] * 2
+    assert bench.service(0, NEW_KEY, [bench.keys.auditor]) == [Reason.WRONG_KEY]
+
+
+def test_resend_is_a_duplicate():
+    bench = Bench()
+    bench.read(0, CLEAN_WH[0])
+    first_entry = bench.entry
+    bench.read_all(CLEAN_WH[1:5], 1)
+    assert bench.commit([bench.entry, first_entry]) == [Reason.REPLAY, Reason.DUPLICATE]
+    bench.read_all(CLEAN_WH[5:], 5)
+    assert (bench.get_billed_wh(), bench.list_estimated(), bench.list_site_flags()) == (480_000, [], [])
+
+
+def test_rollback_is_estimated_until_a_rebase():
+    bench = Bench()
+    reasons = bench.read_all([*CLEAN_WH[:5], 5_100_000, 5_160_000, 5_220_000, 5_280_000])
+    assert reasons[5:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 2 + [[Reason.METER_SUSPENDED]] * 2
+    (flag,) = bench.list_site_flags()
+    assert (flag.rule, flag.clearance, flag.case) == ("meter_rollback", Clearance.RULING, 1)
+    assert dict(flag.numbers) == {
+        "register": 0,
+        "base_wh": 5_240_000,
+        "refused_wh": 5_100_000,
+        "next_wh": 5_160_000,
+    }
+    # The check meter shows 10 kWh more than each of the four estimates, at 0.2 per kWh.
+    assert bench.bills[-1][0].held_micros == 8_000_000
+    bench.service(8, bench.keys.sites[0].meter, bench.owners)
+    assert bench.read_all([5_280_000, 5_340_000], 8) == [[], []]
+    assert bench.get_billed_wh() == 5 * 60_000 + 4 * 50_000
+
+
+def test_small_rollback_is_not_taken_for_a_glitch():
+    bench = Bench()
+    bench.read_all([*CLEAN_WH[:3], CLEAN_WH[2] - 10_000, CLEAN_WH[2] + 50_000])
+    assert [flag.rule for flag in bench.list_site_flags()] == ["meter_rollback"]
+
+
+@pytest.mark.parametrize("sequence", [1, 2], ids=["same sequence", "broken chain"])
+def test_conflicting_readings_suspend_the_meter(sequence):
+    bench = Bench()
+    bench.read_all(CLEAN_WH[:2])
+    conflict = Reading(sequence, bench.time_ms, (CLEAN_WH[1], 0, 0, 0), ZERO_DIGEST)
+    assert bench.commit([bench.sign(conflict, bench.keys.sites[0].meter)]) == [Reason.EQUIVOCATION]
+    assert [flag.rule for flag in bench.list_site_flags()] == ["meter_equivocation"]
+
+
+def test_future_reading_may_be_sent_again():
+    bench = Bench()
+    entry = bench.meter.sign_reading(bench.start_ms + 60_000, (0, 0, 0, 0))
+    assert bench.commit([entry], bench.start_ms) == [Reason.FUTURE_READING]
+    assert bench.commit([entry], bench.start_ms + 60_000) == []
+
+
+def test_readings_of_one_block_apply_in_their_own_order():
+    district = MeteredDistrict(create_scenario([240]), reading_period_ms=60_000)
+    district.publish()
+    readings = district.physics.advance(district.start_ms + INTERVAL_MS)
+    assert district.commit([reading.entry for reading in reversed(readings)], readings[-1].time_ms) == []
+    assert district.bills[0][0].metered_wh[0] == pytest.approx(60_000, abs=1)
+
+
+def test_silent_meter_is_flagged_until_it_reports_again():
+    district = MeteredDistrict(create_scenario([240, 100]))
+    district.publish()
+    district.run(1)
+    district.run(7, lost_meters=[0])
+    assert district.flags == []
+    district.run(1, lost_meters=[0])
+    assert [(flag.site, flag.rule) for flag in district.flags] == [(0, "meter_silent")]
+    district.run(1)
+    assert district.accounts.cases.open_cases == {}
+    assert sum(
+        bills[0].metered_wh[0] + bills[0].correction_wh[0] for bills in district.bills
+    ) == pytest.approx(600_000, abs=1)
+
+
+def test_backlog_after_a_halt_is_settled_without_estimates():
+    district = MeteredDistrict(create_scenario([240, 100]))
+    district.publish()
+    end_ms = district.start_ms + 20 * INTERVAL_MS
+    backlog = [reading.entry for reading in district.physics.advance(end_ms)]
+    district.commit(time_ms=end_ms)
+    district.commit(backlog, end_ms + 5_000)
+    for _ in range(19):
+        district.commit()
+    assert [bills[0].is_estimated for bills in district.bills] == [False] * 20
+    assert district.flags == []
+
+
+def test_outage_of_all_meters_flags_no_site():
+    district = MeteredDistrict(create_scenario([240, 100]))
+    district.publish()
+    district.run(1)
+    district.run(12, lost_meters=range(4))
+    district.run(1)
+    assert district.flags == []

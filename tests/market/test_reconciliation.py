@@ -1,0 +1,190 @@
+import numpy as np
+import pytest
+
+from gridquorum.market import regression
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.parameters import MeteringParameters
+from gridquorum.simulation.events import LoadStep, SiteAttack
+from gridquorum.simulation.meter_adversaries import ScaledMeter
+from tests.market.district import District, create_key
+from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
+
+LOADS_KW = [2_000, 1_500, 800, 400, 200, 100]
+
+
+def start_district(seed=0):
+    district = MeteredDistrict(create_scenario(LOADS_KW, seed=seed, **NOISE))
+    district.publish()
+    district.run(4)
+    return district
+
+
+def attack(district, mode, magnitude=1.0):
+    event = SiteAttack(sites=("site-0",), mode=mode, magnitude=magnitude, at_minute=0)
+    district.physics.start_event(event)
+    return event
+
+
+def vote(district, ruling, validators):
+    return district.commit(
+        [district.sign(ruling, district.keys.validators[index].owner) for index in validators]
+    )
+
+
+def list_findings(district):
+    return [(flag.rule, flag.site) for flag in district.flags]
+
+
+def run_varying_days(district, day_count, seed):
+    """Every site changes its load at random each hour, from supply to draw."""
+    generator = np.random.default_rng(seed)
+    for _ in range(day_count):
+        power_w = np.zeros((len(LOADS_KW) + 1, 2, 96))
+        factors = np.repeat(generator.uniform(-0.5, 1.5, (len(LOADS_KW), 24)), 4, axis=1)
+        power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None] * factors
+        district.publish(power_w)
+        district.run(96)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_honest_feeder_is_not_flagged(seed):
+    district = start_district(seed)
+    run_varying_days(district, 4, seed)
+    assert district.flags == []
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("magnitude", [0.75, 0])
+def test_large_site_reading_low_has_its_gain_held_within_two_hours(seed, magnitude):
+    district = start_district(seed)
+    attack(district, "meter_scale", magnitude)
+    district.run(8)
+    assert list_findings(district) == [("feeder_gap", None), ("false_meter", 0)]
+    assert district.flags[0].case == district.flags[1].case == 1
+    stolen_micros = (1 - magnitude) * 2_000 * 2 * 200_000
+    assert [bill.held_micros for bill in district.bills[-1]] == [pytest.approx(stolen_micros, rel=0.2)] + [
+        0
+    ] * 6
+
+
+def test_small_site_is_located_by_the_shape_of_its_load():
+    district = start_district()
+    district.physics.meters[4].adversaries.append(ScaledMeter(0.75))
+    run_varying_days(district, 2, seed=0)
+    assert list_findings(district)[-1] == ("false_meter", 4)
+
+
+def test_lying_check_meter_costs_honest_sites_nothing_even_during_an_outage():
+    honest, district = start_district(), start_district()
+    for each in (honest, district):
+        each.physics.start_event(
+            LoadStep(sites=("site-1",), market="electricity", delta_kw=-450, at_minute=0)
+        )
+        each.run(8)
+    lie = district.physics.get_check_meter(0).adversaries
+    lie.append(ScaledMeter(1.1))
+    district.run(24)
+    assert list_findings(district) == [("feeder_gap", None)]
+    assert district.accounts.funds.unexplained_micros[0] == pytest.approx(455 * 6 * 200_000, rel=0.2)
+    lie.clear()
+    vote(district, Ruling(0, 1, Verdict.CHECK_METER_FALSE), range(3))
+    district.run(100)
+    honest.run(124)
+    assert district.accounts.funds.unexplained_micros == (0,)
+    for site in range(len(LOADS_KW)):
+        assert district.sum_lines(site) == pytest.approx(honest.sum_lines(site), rel=0.002)
+
+
+def test_quorum_ruling_takes_restitution_and_a_penalty():
+    honest, district = start_district(), start_district()
+    event = attack(district, "meter_scale", 0.75)
+    district.run(8)
+    district.physics.end_event(event)
+    held_micros = district.bills[-1][0].held_micros
+    ruling = Ruling(1, 1, Verdict.SITE_LIABLE, 0, 50_000_000)
+    assert vote(district, ruling, [0, 1, 1]) == [Reason.DUPLICATE]
+    assert vote(district, Ruling(1, 1, Verdict.DISMISSED), [2]) == []
+    assert vote(district, Ruling(0, 1, Verdict.DISMISSED), [0]) == [Reason.REPLAY]
+    assert district.commit([district.sign(ruling, district.keys.sites[1].owner)]) == [Reason.WRONG_KEY]
+    assert list(district.accounts.cases.open_cases) == [1]
+    assert vote(district, ruling, [3, 3]) == [Reason.UNKNOWN_CASE]
+    district.run(2)
+    honest.run(10)
+    assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(held_micros, rel=0.02)
+    assert district.sum_lines(0, LineKind.PENALTY) == 50_000_000
+    assert district.sum_lines(0, LineKind.HELD) == 0
+    assert district.sum_lines(0) > honest.sum_lines(0) + 50_000_000
+    assert district.accounts.cases.open_cases == {}
+
+
+def test_rebasing_a_lying_check_meter_does_not_hide_the_lie():
+    district = start_district()
+    district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.5))
+    service = MeterService(0, len(LOADS_KW) + 1, 0, district.genesis.feeders[0].check_meter, district.time_ms)
+    assert district.commit([district.sign(service, district.keys.feeders[0].owner)]) == []
+    district.run(2)
+    assert list_findings(district) == [("feeder_gap", None)]
+    assert district.accounts.funds.unexplained_micros[0] == pytest.approx(2_550 / 4 * 200_000, rel=0.1)
+
+
+def test_only_the_flagged_owner_files_a_dispute():
+    district = start_district()
+    attack(district, "meter_rollback")
+    district.run(2)
+    assert list_findings(district) == [("meter_rollback", 0)]
+    dispute = Dispute(1, "The meter was struck by lightning.")
+    owners = [district.keys.sites[site].owner for site in (1, 0, 0)]
+    assert district.commit([district.sign(dispute, key) for key in owners]) == [
+        Reason.WRONG_KEY,
+        Reason.DUPLICATE,
+    ]
+    assert district.accounts.cases.open_cases[1].dispute == dispute.statement
+
+
+def test_replayed_forgery_does_not_reopen_a_case():
+    district = start_district()
+    event = attack(district, "meter_forge")
+    readings = district.physics.advance(district.time_ms + 900_000)
+    assert district.commit([reading.entry for reading in readings], readings[-1].time_ms) == [
+        Reason.WRONG_KEY
+    ]
+    assert list_findings(district) == [("meter_forgery", 0)]
+    district.physics.end_event(event)
+    vote(district, Ruling(0, 1, Verdict.DISMISSED), range(3))
+    assert district.commit([readings[0].entry]) == [Reason.WRONG_KEY]
+    district.run(3)
+    assert district.accounts.cases.open_cases == {}
+
+
+def test_equivocating_site_is_held_in_later_solves_until_a_ruling():
+    district = District()
+    district.open_solve()
+    outcome = district.commit([*district.create_bids(), district.create_bid(2, 1)])
+    assert [(flag.rule, flag.case) for flag in outcome.flags] == [("equivocation", 0), ("quarantine", 1)]
+    district.run_solve()
+    district.run_solve()
+    assert [row.site for row in district.get_rows() if row.round == 0] == [2]
+    ruling = Ruling(0, 1, Verdict.DISMISSED)
+    votes = [
+        sign_entry(ruling, create_key("holder", index), district.genesis.fingerprint) for index in range(3)
+    ]
+    assert district.commit(votes).closed_cases == (1,)
+    district.run_solve()
+    assert all(row.round > 0 for row in district.get_rows())
+
+
+def test_fixed_point_scores_match_a_floating_point_regression():
+    generator = np.random.default_rng(0)
+    energies_wh = generator.integers(0, 10 ** generator.integers(4, 7, 8), (500, 8))
+    residuals_wh = np.rint(0.2 * energies_wh[:, 3] + generator.normal(0, 2_000, 500)).astype(int)
+    state = regression.create_regression(8)
+    for row, residual_wh in zip(energies_wh.tolist(), residuals_wh.tolist(), strict=True):
+        state = regression.add_sample(state, row, residual_wh, MeteringParameters())
+    noise_wh = 0.003375 * np.linalg.norm(energies_wh, axis=1) + 4
+    rows, observed = 0.01 * energies_wh / noise_wh[:, None], residuals_wh / noise_wh
+    covariance = np.linalg.inv(np.eye(8) + rows.T @ rows)
+    expected = (covariance @ rows.T @ observed) ** 2 / (1 - covariance.diagonal())
+    assert regression.compute_scores(state) == pytest.approx(expected, rel=0.02, abs=1.5)

@@ -1,0 +1,160 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from gridquorum.market.account_entries import is_account_entry_pending
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
+from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
+from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.outcome import DocumentKind
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.events import LoadStep
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.meter_adversaries import ReversedMeter, ScaledMeter
+from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
+
+
+def create_power_w(*loads_kw):
+    power_w = np.zeros((len(loads_kw) + 1, 2, 96))
+    power_w[:-1, 0] = 1000 * np.array(loads_kw)[:, None]
+    return power_w
+
+
+def check_money_is_conserved(district):
+    for summary, bills in zip(district.summaries, district.bills, strict=True):
+        other_micros = sum(summary.feeder_payments_micros) + summary.escrow_payment_micros
+        assert sum(bill.total_micros for bill in bills) + other_micros + summary.balancing_payment_micros == 0
+    funds = district.accounts.funds
+    paid_micros = sum(bill.total_micros for bills in district.bills for bill in bills)
+    escrow_micros = sum(funds.held_micros) + sum(funds.deposits_micros)
+    assert paid_micros == escrow_micros + funds.balancing_micros - sum(funds.unexplained_micros)
+    assert min(funds.held_micros) >= 0 and min(funds.deposits_micros) >= 0
+
+
+def test_site_on_schedule_pays_its_plan_and_one_deposit():
+    district = MeteredDistrict(create_scenario([400, 100]))
+    district.publish(price=0.2)
+    district.run(2)
+    amounts = [[(line.kind, line.amount_micros) for line in bills[0].lines] for bills in district.bills]
+    assert amounts == [
+        [(LineKind.TRADE, 20_000_000), (LineKind.DEPOSIT, 800_000_000)],
+        [(LineKind.TRADE, 20_000_000)],
+    ]
+    assert district.sum_lines(2) == -50_000_000
+    assert district.accounts.funds.balancing_micros == 0
+
+
+def test_withdrawn_bid_pays_the_price_difference():
+    district = MeteredDistrict(create_scenario([400, 100]))
+    district.publish(create_power_w(-400, 100), price=0.1)
+    district.publish(create_power_w(400, 100), price=0.3)
+    district.run(1)
+    assert district.sum_lines(0, LineKind.TRADE) == -100 * 100_000 + 200 * 300_000
+
+
+@pytest.mark.parametrize("price", [0.2, -0.2])
+@pytest.mark.parametrize("delta_kw", [100, -100])
+def test_deviation_pays_the_adder_at_any_price(price, delta_kw):
+    district = MeteredDistrict(create_scenario([400, 100]))
+    district.publish(price=price)
+    district.physics.start_event(
+        LoadStep(sites=("site-0",), market="electricity", delta_kw=delta_kw, at_minute=0)
+    )
+    district.run(1)
+    assert district.sum_lines(0, LineKind.DEVIATION) == round(price * delta_kw / 4 * 1e6)
+    assert district.sum_lines(0, LineKind.DEVIATION_ADDER) == 25 * 30_000
+    assert district.sum_lines(2, LineKind.DEVIATION_ADDER) == 0
+    assert district.accounts.funds.balancing_micros == 25 * 30_000
+
+
+def test_losses_are_shared_by_energy():
+    district = MeteredDistrict(create_scenario([400, 100], feeder_loss_fraction=0.02))
+    district.publish()
+    district.run(1)
+    losses_micros = [district.sum_lines(site, LineKind.FEEDER_LOSS) for site in range(3)]
+    assert losses_micros == pytest.approx([400_000, 100_000, 0], abs=400)
+
+
+def test_history_has_promise_delivery_and_envelope():
+    district = MeteredDistrict(create_scenario([400, 100]))
+    district.publish(create_power_w(-200, 100))
+    district.physics.start_event(LoadStep(sites=("site-0",), market="electricity", delta_kw=120, at_minute=0))
+    district.run(9)
+    district.run(1, lost_meters=[0])
+    history = district.accounts.history
+    assert [record.is_measured[0] for record in history.recent] == [True] * 7 + [False]
+    assert (history.recent[0].promised_w[0, 0], history.recent[0].delivered_w[0, 0]) == (-200_000, -80_000)
+    assert (history.lowest_w[0, 0], history.highest_w[0, 0], history.measured_counts[0]) == (-80_000, 0, 9)
+
+
+def test_site_proves_its_own_bill():
+    transitions = []
+    district = InProcessDistrict(
+        create_scenario([400, 100]), on_block=lambda _, result: transitions.append(result)
+    )
+    district.run_until(31)
+    first, second = (
+        result for result in transitions if result.outcome.document_kinds == (DocumentKind.BILLS,)
+    )
+    inclusion = second.documents[0].get_inclusion(1 + 1)
+    assert inclusion.proves(transitions[-1].outcome.bills.root)
+    assert inclusion.leaf == encode(district.bills[1][1][1])
+    assert district.bills[1][0].previous_height == first.outcome.bills.height
+
+
+STEPS = st.tuples(
+    st.floats(-1, 3),
+    st.integers(-500, 500),
+    st.sampled_from([None, ScaledMeter(0.5), ScaledMeter(1.5), ReversedMeter()]),
+    st.integers(0, 3),
+    st.sets(st.integers(0, 3), max_size=2),
+    st.sampled_from([None, *Verdict]),
+)
+
+
+@settings(max_examples=40, deadline=None)
+@given(st.lists(STEPS, min_size=1, max_size=16))
+def test_payments_sum_to_zero_under_attacks_and_rulings(steps):
+    district = MeteredDistrict(create_scenario([400, 300], **NOISE), reading_period_ms=300_000)
+    for price, power_kw, adversary, meter, lost_meters, verdict in steps:
+        district.publish(create_power_w(power_kw, 300), price)
+        district.physics.meters[meter].adversaries[:] = [adversary] if adversary else []
+        district.run(1, lost_meters)
+        for case in list(district.accounts.cases.open_cases) if verdict is not None else []:
+            ruling = Ruling(0, case, verdict, *((0, 10**9) if verdict == Verdict.SITE_LIABLE else ()))
+            district.commit([district.sign(ruling, keys.owner) for keys in district.keys.validators[:3]])
+    check_money_is_conserved(district)
+
+
+COUNTERS = st.sampled_from([0, 1, 2, 3, (1 << 60) - 1])
+INDEXES = st.sampled_from([0, 1, 2, 3, 4, (1 << 31) - 1])
+TIMES_MS = COUNTERS | st.integers(0, 3 * INTERVAL_MS).map(lambda offset_ms: 1_799_625_600_000 + offset_ms)
+REGISTERS = st.tuples(*[st.sampled_from([0, 1, 50_000, 1 << 31, (1 << 32) - 1])] * 4)
+CARDS = st.builds(MeterCard, st.just("serial"), st.just(bytes(32)), st.tuples(COUNTERS, COUNTERS))
+PAYLOADS = st.one_of(
+    st.builds(Reading, COUNTERS, TIMES_MS, REGISTERS, st.just(ZERO_DIGEST)),
+    st.builds(MeterService, COUNTERS, INDEXES, COUNTERS, CARDS, TIMES_MS),
+    st.builds(Dispute, COUNTERS, st.text(max_size=3)),
+    st.builds(Ruling, COUNTERS, COUNTERS, st.sampled_from(Verdict), st.none() | INDEXES, COUNTERS),
+)
+
+
+@settings(max_examples=60, deadline=None)
+@given(st.lists(st.lists(PAYLOADS, max_size=5), min_size=1, max_size=5))
+def test_no_signed_entry_makes_execution_raise(blocks):
+    district = MeteredDistrict(create_scenario([400, 300]))
+    district.publish()
+    keys = district.keys
+    signers = [
+        key for party in (*keys.sites, *keys.feeders, *keys.validators) for key in vars(party).values()
+    ]
+    for payloads in blocks:
+        entries = [district.sign(payload, signer) for payload in payloads for signer in signers]
+        for entry in entries:
+            is_account_entry_pending(district.topology, district.accounts, entry, district.time_ms)
+        district.commit(entries, district.time_ms + INTERVAL_MS)
+    assert decode(encode(district.accounts), type(district.accounts)) == district.accounts
+    check_money_is_conserved(district)
