@@ -66,7 +66,27 @@ class FeederCard(Record, frozen=True):
     signature: Signature = _UNSIGNED
 
 
-CardT = TypeVar("CardT", ValidatorCard, SiteCard, FeederCard)
+class AuditorCard(Record, frozen=True):
+    """The genesis keeps only the key."""
+
+    name: Name
+    owner_key: PublicKey
+    signature: Signature = _UNSIGNED
+
+
+class SignedMeterCard(Record, frozen=True):
+    """What a meter hands to the site or feeder that it measures. The genesis keeps only `meter`."""
+
+    meter: MeterCard
+    signature: Signature = _UNSIGNED
+
+    @property
+    def owner_key(self) -> PublicKey:
+        return self.meter.key
+
+
+Card = ValidatorCard | SiteCard | FeederCard | AuditorCard | SignedMeterCard
+CardT = TypeVar("CardT", bound=Card)
 
 
 def _encode_unsigned(card: CardT) -> bytes:

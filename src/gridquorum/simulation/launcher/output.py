@@ -10,7 +10,8 @@ from zoneinfo import ZoneInfo
 import msgspec
 
 from gridquorum.client import Schedule
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode
+from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
+from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, PRICE_SCALE
@@ -18,7 +19,6 @@ from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.report import Report
 from gridquorum.simulation.scenario import DEMAND_RESPONSE_SITE_ID, Scenario
 
-GENESIS_FILE_NAME: Final = "genesis.msgpack"
 REPORT_FILE_NAME: Final = "report.json"
 SCHEDULES: Final = "schedules"
 PRICES: Final = "prices"
@@ -52,7 +52,7 @@ class Output:
         return datetime.datetime.fromtimestamp(interval * INTERVAL_MS // 1000, self._timezone).isoformat()
 
     def write_genesis(self, genesis: Genesis) -> None:
-        (self._directory / GENESIS_FILE_NAME).write_bytes(encode(genesis))
+        write_genesis_file(self._directory / GENESIS_FILE_NAME, genesis)
 
     def write_report(self, report: Report) -> None:
         data = msgspec.json.format(msgspec.json.encode(report), indent=2)

@@ -1,0 +1,1 @@
+"""The files of a deployment: keys, cards, the genesis and TOML configs."""

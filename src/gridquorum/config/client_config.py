@@ -1,0 +1,38 @@
+"""What every party's config holds: its district and its key."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from gridquorum.config.genesis_file import read_genesis_file
+from gridquorum.config.key_files import KeyRole, read_key_file
+from gridquorum.config.toml_files import read_toml
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+
+
+class Credentials(NamedTuple):
+    genesis: Genesis
+    key: SigningKey
+
+
+class ClientConfig(msgspec.Struct, frozen=True, kw_only=True):
+    """Ignores other keys, so a site's config also serves as a client's."""
+
+    genesis: str
+    key: str
+    fingerprint: str | None = None
+
+    def load_credentials(self, config_path: Path, role: KeyRole | None = None) -> Credentials:
+        genesis = read_genesis_file(resolve_path(config_path, self.genesis), self.fingerprint)
+        return Credentials(genesis, read_key_file(resolve_path(config_path, self.key), role))
+
+
+def load_client_config(path: Path) -> Credentials:
+    return read_toml(path, ClientConfig).load_credentials(path)
+
+
+def resolve_path(config_path: Path, value: str) -> Path:
+    """A relative path in a config starts at the config's directory, not at the working directory."""
+    return config_path.parent / Path(value).expanduser()
