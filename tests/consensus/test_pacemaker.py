@@ -16,9 +16,10 @@ def finalize_blocks(pacemaker, block_count, delay_ms, work_ms=0.0):
         pacemaker.record_block(1000.0 + delay_ms, work_ms)
 
 
-def fail_terms(pacemaker, term_count):
-    for _ in range(term_count):
-        pacemaker.start_term()
+def fail_terms(pacemaker, leaders):
+    for leader in leaders:
+        pacemaker.expect_block(0.0)
+        pacemaker.end_term(leader, pacemaker.timeout_ms)
 
 
 def test_deadline_runs_from_the_first_time_that_a_block_was_due(pacemaker):
@@ -31,23 +32,30 @@ def test_deadline_runs_from_the_first_time_that_a_block_was_due(pacemaker):
 
 
 def test_timeout_doubles_only_after_more_than_f_failed_leaders(pacemaker):
-    fail_terms(pacemaker, MAX_FAULTY)
+    fail_terms(pacemaker, 5 * list(range(MAX_FAULTY)))
     assert pacemaker.timeout_ms == MIN_TIMEOUT_MS
-    fail_terms(pacemaker, 1)
+    fail_terms(pacemaker, [MAX_FAULTY])
     assert pacemaker.timeout_ms == 2 * MIN_TIMEOUT_MS
-    fail_terms(pacemaker, 1000)
+    fail_terms(pacemaker, range(1000))
     assert pacemaker.timeout_ms == MAX_SCALE * MIN_TIMEOUT_MS
 
 
+def test_terms_that_end_without_a_timeout_leave_the_timeout_alone(pacemaker):
+    for leader in range(100):
+        pacemaker.expect_block(0.0)
+        pacemaker.end_term(leader, MIN_TIMEOUT_MS - 1)
+    assert pacemaker.timeout_ms == MIN_TIMEOUT_MS
+
+
 def test_healthy_term_resets_the_count_of_failed_leaders(pacemaker):
-    fail_terms(pacemaker, MAX_FAULTY)
+    fail_terms(pacemaker, range(MAX_FAULTY))
     finalize_blocks(pacemaker, HEALTHY_BLOCK_COUNT, delay_ms=1.0)
-    fail_terms(pacemaker, MAX_FAULTY)
+    fail_terms(pacemaker, [MAX_FAULTY])
     assert pacemaker.timeout_ms == MIN_TIMEOUT_MS
 
 
 def test_quick_blocks_halve_the_timeout_again(pacemaker):
-    fail_terms(pacemaker, 2 * (MAX_FAULTY + 1))
+    fail_terms(pacemaker, range(2 * (MAX_FAULTY + 1)))
     finalize_blocks(pacemaker, HEALTHY_BLOCK_COUNT, delay_ms=1.0)
     assert pacemaker.timeout_ms == 2 * MIN_TIMEOUT_MS
 
@@ -55,7 +63,7 @@ def test_quick_blocks_halve_the_timeout_again(pacemaker):
 def test_leader_just_under_the_timeout_fails_within_three_blocks(pacemaker):
     finalize_blocks(pacemaker, 3, delay_ms=MIN_TIMEOUT_MS - 1)
     assert pacemaker.get_deadline_ms() == 0.0
-    pacemaker.start_term()
+    pacemaker.end_term(0, 2000.0)
     assert pacemaker.get_deadline_ms() is None
 
 

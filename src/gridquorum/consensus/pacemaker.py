@@ -21,7 +21,9 @@ class Pacemaker:
         self._max_faulty = max_faulty
         self._work_ms = 0.0
         self._scale = 1
-        self._failed_term_count = 0
+        # The leaders that have timed out since the timeouts last changed or proved long enough.
+        self._failed_leaders: set[int] = set()
+        self._has_timed_out = False
         self._punctual_block_count = 0
         self._quick_block_count = 0
         self._lateness_ms = 0.0
@@ -50,6 +52,7 @@ class Pacemaker:
         """A block was finalized; this validator spent work_ms executing and syncing it."""
         self._work_ms = max(work_ms, self._work_ms * _WORK_DECAY)
         delay_ms = 0.0 if self._due_ms is None else now_ms - self._due_ms
+        self._has_timed_out = delay_ms >= self.timeout_ms
         self._due_ms = None
         # One block cannot exhaust the account: that case is the timeout's, whose complaint is withdrawn.
         excess_ms = min(delay_ms - self.allowance_ms, self.timeout_ms / 2)
@@ -57,17 +60,21 @@ class Pacemaker:
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
         if self._punctual_block_count >= HEALTHY_BLOCK_COUNT:
-            self._failed_term_count = 0
+            self._failed_leaders.clear()
         if self._quick_block_count >= HEALTHY_BLOCK_COUNT:
             self._quick_block_count = 0
             self._scale = max(self._scale // 2, 1)
 
-    def start_term(self) -> None:
+    def end_term(self, leader: int, now_ms: float) -> None:
+        """A term that ends for any other cause than a timeout says nothing about the timeouts."""
+        deadline_ms = self.get_deadline_ms()
+        if self._has_timed_out or (deadline_ms is not None and deadline_ms <= now_ms):
+            self._failed_leaders.add(leader)
+            self._punctual_block_count = 0
+        self._has_timed_out = False
         self._due_ms = None
         self._lateness_ms = 0.0
-        self._punctual_block_count = 0
-        self._failed_term_count += 1
-        # More than f leaders in a row include an honest one, so the timeouts were too short.
-        if self._failed_term_count > self._max_faulty:
-            self._failed_term_count = 0
+        # More than f different leaders include an honest one, so the timeouts were too short.
+        if len(self._failed_leaders) > self._max_faulty:
+            self._failed_leaders.clear()
             self._scale = min(self._scale * 2, MAX_SCALE)

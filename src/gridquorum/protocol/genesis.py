@@ -113,7 +113,8 @@ class Genesis(Record, frozen=True, dict=True):
     auditor_keys: tuple[PublicKey, ...]
     parameters: MarketParameters
     # Views per term. A leader resigns in the second half, so half a term must hold the longest solve.
-    term_length: Annotated[int, Meta(ge=1, le=1 << 20)] = 4096
+    # A term's first block may have to be empty, so a term of one view would order nothing.
+    term_length: Annotated[int, Meta(ge=2, le=1 << 20)] = 4096
 
     @cached_property
     def fingerprint(self) -> Digest:

@@ -161,7 +161,7 @@ class Node:
         timer = Timer(self._clock)
         self._follow_certificates()
         if self.simplex.term != self._term:
-            self._start_term()
+            self._start_term(timer)
         self._relay_entries(timer)
         if self.recovery.is_ready:
             self.dissemination.acknowledge(self.simplex.leader, timer)
@@ -207,9 +207,10 @@ class Node:
             self.recovery.record_block(executed.block, finalization)
         self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)
 
-    def _start_term(self) -> None:
+    def _start_term(self, timer: Timer) -> None:
+        previous_leader = self.committee.get_leader(self._term * self.committee.term_length)
+        self.pacemaker.end_term(previous_leader, timer.now_ms)
         self._term = self.simplex.term
-        self.pacemaker.start_term()
         self.dissemination.start_term()
         self.chain.discard_abandoned(self.simplex.notarizations)
 

@@ -145,11 +145,18 @@ class Voter:
 
     @property
     def is_lacking_ancestry(self) -> bool:
-        """Whether the leader is ahead of the certificates and blocks that this validator holds."""
-        for view, candidate in self._candidates[self._simplex.leader].items():
-            if view >= self._simplex.view and candidate.executed is None:
-                return view > self._simplex.view or self._find_parent(candidate.proposal) is None
-        return False
+        """Whether this validator lacks certificates or blocks that it needs to vote or to propose."""
+        simplex = self._simplex
+        candidates = self._candidates[simplex.leader]
+        if any(view > simplex.view for view in candidates):
+            return True
+        # A later nullification enters a term without those of the terms before it.
+        if (candidate := candidates.get(simplex.view)) is None:
+            return not simplex.list_parents()
+        context = candidate.proposal.context
+        if not simplex.can_extend(BlockId(context.parent_view, context.parent_digest)):
+            return True
+        return candidate.executed is None and self._find_parent(candidate.proposal) is None
 
     def receive(self, sender: int, proposal: Proposal, now_ms: float) -> None:
         context = proposal.context

@@ -13,6 +13,7 @@ from gridquorum.protocol.votes import Certificate, Committee
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.messages import (
+    MAX_SYNC_CERTIFICATE_COUNT,
     MAX_SYNC_DIGEST_COUNT,
     HistoryRequest,
     HistoryResponse,
@@ -81,12 +82,18 @@ class CatchUp:
         self._asked_peers: set[int] = set()
         self._failure_count = 0
         self._was_useful = False
-        self._first_view = 0
+        # By peer, where its next page of certificates begins.
+        self._first_views: dict[int, int] = {}
+
+    @property
+    def _is_behind(self) -> bool:
+        return self._simplex.finalized != self._chain.tip_id
 
     def step(self, is_lacking_ancestry: bool, timer: Timer) -> None:
         simplex, pacemaker = self._simplex, self._pacemaker
-        position = (self._chain.height, simplex.view)
-        ahead = self._peers.list_ahead(*position)
+        ahead = self._peers.list_ahead(self._chain.height, simplex.view)
+        # A laggard follows the votes into each new view, which must not postpone its request.
+        position = (self._chain.height, 0 if self._is_behind else simplex.view)
         missing_digests = self._list_missing_digests()
         is_certain = bool(missing_digests) or is_lacking_ancestry or len(ahead) > simplex.committee.max_faulty
         if position != self._position or not (is_certain or ahead):
@@ -115,7 +122,7 @@ class CatchUp:
             )
             timer.has_passed(self._response_deadline_ms)
             self._asked_peers.add(peer)
-            first_view = max(self._first_view, simplex.finalized.view + 1)
+            first_view = max(self._first_views.pop(peer, 0), simplex.finalized.view + 1)
             self._transport.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
 
     def receive(self, peer: int, response: SyncResponse) -> None:
@@ -129,9 +136,8 @@ class CatchUp:
             is_useful = self._summarize() != before
             if peer == self._rotation.peer:
                 self._record_response(is_useful)
-            # A useful response may be one page of the certificates.
-            views = [certificate.statement.view for certificate in response.certificates]
-            self._first_view = min(max(views, default=0), self._simplex.view) if is_useful else 0
+        if len(response.certificates) == MAX_SYNC_CERTIFICATE_COUNT:
+            self._first_views[peer] = response.certificates[-1].statement.view
 
     def _apply(self, response: SyncResponse) -> None:
         blocks = response.finalized_blocks
@@ -170,8 +176,7 @@ class CatchUp:
         simplex = self._simplex
         certificate_count = len(simplex.notarizations) + len(simplex.nullifications)
         # A peer could feed a laggard the latest certificates forever and never a block.
-        is_behind = simplex.finalized != self._chain.tip_id
-        return (self._chain.height, self._chain.block_count, 0 if is_behind else certificate_count)
+        return (self._chain.height, self._chain.block_count, 0 if self._is_behind else certificate_count)
 
     def _list_missing_digests(self) -> tuple[Digest, ...]:
         simplex = self._simplex
