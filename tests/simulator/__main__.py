@@ -1,0 +1,59 @@
+"""Runs a range of seeds, and prints each failure with its command and a summary of what was covered."""
+
+import argparse
+import logging
+import sys
+import time
+import traceback
+from collections import Counter
+from functools import partial
+from multiprocessing import Pool
+
+from tests.simulator.run import run_seed
+
+
+def try_seed(validator_count, seed):
+    """Return the seed, its coverage counts, and its traceback if it failed."""
+    logging.disable()
+    start_seconds = time.process_time()
+    try:
+        coverage, failure = run_seed(seed, validator_count).count_coverage(), None
+    except Exception:
+        coverage, failure = Counter(), traceback.format_exc(limit=-6)
+    coverage["cpu_ms"] = round(1000 * (time.process_time() - start_seconds))
+    return seed, coverage, failure
+
+
+def parse_seeds(text):
+    first, _, end = text.partition(":")
+    return range(int(first), int(end) if end else int(first) + 1)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.simulator", description=__doc__)
+    parser.add_argument("--validators", type=int, default=4)
+    parser.add_argument("--seeds", type=parse_seeds, default="0:100", help="A, or A:B without B")
+    parser.add_argument("--jobs", type=int, default=1)
+    arguments = parser.parse_args()
+    totals, failed_seeds = Counter(), []
+    with Pool(arguments.jobs) as pool:
+        for seed, coverage, failure in pool.imap_unordered(
+            partial(try_seed, arguments.validators), arguments.seeds
+        ):
+            totals.update(coverage)
+            if failure:
+                failed_seeds.append(seed)
+                command = f"{parser.prog} --validators {arguments.validators} --seeds {seed}"
+                print(f"FAILED seed {seed}: {command}\n{failure}", flush=True)
+    for name, count in sorted(totals.items()):
+        print(f"{name:<28}{count:>14,}")
+    passed_count = len(arguments.seeds) - len(failed_seeds)
+    print(
+        f"{arguments.validators} validators: {passed_count} seeds passed, {len(failed_seeds)} failed",
+        *sorted(failed_seeds),
+    )
+    return bool(failed_seeds)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

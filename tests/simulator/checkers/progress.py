@@ -1,0 +1,70 @@
+"""What must happen once only the Byzantine validators still misbehave."""
+
+from tests.simulator.checkers import CheckError
+from tests.simulator.checkers.memory import check_memory
+
+RECOVERY_TIMEOUT_MS = 30_000.0
+SOLVE_TIMEOUT_MS = 60_000.0
+HISTORY_TIMEOUT_MS = 60_000.0
+
+
+def wait_until(cluster, description, timeout_ms, predicate):
+    if not cluster.scheduler.run_until(predicate, timeout_ms):
+        states = "".join(f"\n  {_describe_host(host)}" for host in cluster.hosts)
+        raise CheckError(f"no progress: not within {timeout_ms:.0f} ms: {description}{states}")
+
+
+def _describe_host(host):
+    prefix = f"{host.name} ({type(host).__name__}{'' if host.is_honest else ', Byzantine'})"
+    if host.node is None:
+        return f"{prefix} is down"
+    store, timeout_ms = host.node.store, host.node.pacemaker.timeout_ms
+    details = f"floor {store.voting_floor}, gap {store.get_gap()}, timeout {timeout_ms:.0f} ms"
+    return f"{prefix}: {host.node.get_status()}, {details}"
+
+
+def check_progress(cluster):
+    check_recovery(cluster)
+    check_next_solve(cluster)
+    for host in cluster.honest_hosts:
+        wait_until(
+            cluster,
+            f"{host.name} holds the whole history",
+            HISTORY_TIMEOUT_MS,
+            lambda host=host: not host.node.store.get_gap() and cluster.ledger.check_history(host),
+        )
+        check_memory(host)
+
+
+def check_recovery(cluster):
+    """Every honest validator catches up and can vote, and every site gets a new reading saved."""
+    height = cluster.ledger.height
+    reading_counts = {site: site.receipted_reading_count for site in cluster.sites}
+    wait_until(
+        cluster,
+        f"every honest validator is voting above height {height}",
+        RECOVERY_TIMEOUT_MS,
+        lambda: all(
+            host.node and host.node.simplex.is_voting and host.node.chain.height > height
+            for host in cluster.honest_hosts
+        ),
+    )
+    for site in cluster.sites:
+        site.submit_reading()
+    wait_until(
+        cluster,
+        "every site gets a receipt for a reading",
+        RECOVERY_TIMEOUT_MS,
+        lambda: all(site.receipted_reading_count > count for site, count in reading_counts.items()),
+    )
+
+
+def check_next_solve(cluster):
+    """The next interval's solve publishes a schedule with a bid of every honest site."""
+    wait_until(cluster, "the open solve ends", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
+    first_interval = cluster.start_next_interval()
+    schedules = cluster.ledger.schedules
+    wait_until(cluster, "a schedule is published", SOLVE_TIMEOUT_MS, lambda: first_interval in schedules)
+    for site, row in zip(cluster.sites, schedules[first_interval], strict=True):
+        if row.round == 0 and site.key.public_key not in cluster.dishonest_keys:
+            raise CheckError(f"site {site.index} was kept out of the schedule from interval {first_interval}")

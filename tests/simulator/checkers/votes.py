@@ -1,0 +1,105 @@
+"""Judges every vote that an honest validator sends, against all that it has sent in any boot."""
+
+from collections import defaultdict
+
+from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.proposals import MAX_CLOCK_SKEW_MS
+from tests.simulator.checkers import CheckError
+
+
+class VoteChecker:
+    def __init__(self, cluster):
+        # Views in which an honest validator has voted.
+        self.views = set()
+        # By validator, then by kind and view.
+        self.statements = defaultdict(dict)
+        # Validators whose disk may have been rolled back, until they next consider it current.
+        self.suspected_indexes = set()
+        self._cluster = cluster
+        self._committee = cluster.committee
+        self._signers = defaultdict(set)
+        self._lowest_nullified_views = {}
+        self._highest_finalize_views = {}
+
+    def could_be_certified(self, kind, view, digest):
+        """Whether the honest votes so far, and a vote of every Byzantine validator, make a quorum."""
+        signers = self._signers.get((kind, view, digest), set())
+        return len(signers | self._cluster.byzantine_indexes) >= self._committee.quorum
+
+    def suspect_rollback(self, host):
+        self.suspected_indexes.add(host.index)
+
+    def judge_rollback(self, host):
+        """A validator that may vote where it has forgotten a vote counts as Byzantine from now on."""
+        self.suspected_indexes.remove(host.index)
+        own_votes, floor = host.node.simplex.own_votes, host.node.store.voting_floor
+        for kind, view in self.statements[host.index]:
+            if view >= floor and (kind not in own_votes or own_votes[kind].statement.view < view):
+                self._cluster.byzantine_indexes.add(host.index)
+                self._cluster.coverage["missed_rollbacks"] += 1
+                return
+
+    def check_vote(self, host, vote):
+        statement = vote.statement
+        kind, view = statement.kind, statement.view
+        earlier = self.statements[host.index].get((kind, view))
+        if earlier == statement:
+            return
+        if violation := self._find_violation(host, vote, earlier):
+            raise CheckError(f"{host.name} sent {kind.name} in view {view} {violation}")
+        self.views.add(view)
+        self.statements[host.index][kind, view] = statement
+        self._signers[kind, view, None if kind == VoteKind.NULLIFY else statement.block_digest].add(
+            host.index
+        )
+        key = (host.index, self._committee.get_term(view))
+        if kind == VoteKind.FINALIZE:
+            self._highest_finalize_views[key] = max(view, self._highest_finalize_views.get(key, view))
+        elif kind == VoteKind.NULLIFY:
+            self._lowest_nullified_views[key] = min(view, self._lowest_nullified_views.get(key, view))
+            if self.could_be_certified(kind, view, None):
+                key = (None, key[1])
+                self._lowest_nullified_views[key] = min(view, self._lowest_nullified_views.get(key, view))
+
+    def _find_violation(self, host, vote, earlier):
+        statement = vote.statement
+        view, digest = statement.view, statement.block_digest
+        key = (host.index, self._committee.get_term(view))
+        if earlier is not None:
+            return "for two blocks"
+        if not host.disk.is_durable(vote.signature):
+            return "before its sync"
+        if statement.kind == VoteKind.NULLIFY:
+            return "after finalize" if self._highest_finalize_views.get(key, -1) >= view else None
+        if statement.kind == VoteKind.FINALIZE:
+            if self._lowest_nullified_views.get(key, view + 1) <= view:
+                return "after nullify"
+            if not self.could_be_certified(VoteKind.NOTARIZE, view, digest):
+                return "without a notarization"
+        # The clock, and after damage the block, are no longer those with which a recovered vote was cast.
+        is_recovered = vote in host.node.store.recovered_records
+        return None if is_recovered else self._find_block_violation(host, statement)
+
+    def _find_block_violation(self, host, statement):
+        block = host.node.chain.get_unfinalized_block(statement.block_digest)
+        if block is None or not host.disk.is_durable(encode(block.header)):
+            return "without a durable block"
+        context = block.header.context
+        if context.parent_view and not self.could_be_certified(
+            VoteKind.NOTARIZE, context.parent_view, context.parent_digest
+        ):
+            return "on a parent without a notarization"
+        if not self._are_views_nullified(context.parent_view + 1, context.view):
+            return "skipping a view without a nullification"
+        skew_ms = abs(context.time_ms - host.clock.get_time_ms())
+        if statement.kind == VoteKind.NOTARIZE and skew_ms > MAX_CLOCK_SKEW_MS:
+            return "for a block time far from its clock"
+        return None
+
+    def _are_views_nullified(self, view, end_view):
+        while view < end_view:
+            if self._lowest_nullified_views.get((None, self._committee.get_term(view)), end_view) > view:
+                return False
+            view = self._committee.get_next_term_start(view)
+        return view == end_view

@@ -1,0 +1,116 @@
+"""Validators, sites, the network and the checkers of one run."""
+
+from collections import Counter
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from unittest import mock
+
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.votes import Committee
+from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
+from tests.simulator.checkers.ledger import LedgerChecker
+from tests.simulator.checkers.memory import check_memory
+from tests.simulator.checkers.votes import VoteChecker
+from tests.simulator.district import START_TIME_MS, create_genesis
+from tests.simulator.host import Host
+from tests.simulator.network import Network
+from tests.simulator.scheduler import Scheduler
+from tests.simulator.sites import Site
+from tests.simulator.stub_signer import use_stub_signer
+
+# Two honest clocks then differ by less than the 2 s that the protocol allows.
+MAX_HONEST_CLOCK_SKEW_MS = 900
+# Measuring every container costs as much as a hundred steps.
+MEMORY_CHECK_STEP_COUNT = 500
+
+
+@dataclass(frozen=True)
+class Settings:
+    validator_count: int = 4
+    site_count: int = 3
+    term_length: int = 4096
+    checkpoint_block_count: int = 256
+    store_limits: StoreLimits = DEFAULT_LIMITS
+    latency_ms: float = 5.0
+    # From an input until the node steps.
+    step_delay_ms: float = 0.5
+    # By validator index, the Host class of each machine that runs its key.
+    adversaries: dict = field(default_factory=dict)
+
+
+class Cluster:
+    def __init__(self, settings, random):
+        self.settings = settings
+        self.random = random
+        self.coverage = Counter()
+        self.byzantine_indexes = set(settings.adversaries)
+        # The keys of sites that collude with Byzantine validators.
+        self.dishonest_keys = set()
+        # Hosts that lost synced data, and count as faulty until they have recovered.
+        self.damaged_hosts = set()
+        self.genesis = create_genesis(settings)
+        self.committee = Committee.from_genesis(self.genesis)
+        self.scheduler = Scheduler(START_TIME_MS)
+        self.network = Network(self.scheduler, random, settings.latency_ms)
+        self.votes = VoteChecker(self)
+        self.ledger = LedgerChecker(self)
+        self.hosts = self.network.hosts
+        for index in range(settings.validator_count):
+            self.hosts += [host_class(self, index) for host_class in settings.adversaries.get(index, [Host])]
+        self.sites = [Site(self, index) for index in range(settings.site_count)]
+        self._step_count = 0
+        for host in self.hosts:
+            host.boot()
+
+    @property
+    def honest_hosts(self):
+        return [host for host in self.hosts if host.is_honest]
+
+    @property
+    def is_idle(self):
+        header = self.ledger.headers.get(self.ledger.height)
+        return header is not None and header.outcome.open_solve is None
+
+    def get_leader(self):
+        view = max((host.node.simplex.view for host in self.honest_hosts if host.node), default=0)
+        return next(host for host in self.hosts if host.index == self.committee.get_leader(view))
+
+    def draw_clock_skew_ms(self):
+        return self.random.randint(-MAX_HONEST_CLOCK_SKEW_MS, MAX_HONEST_CLOCK_SKEW_MS)
+
+    def advance_clocks(self, duration_ms, includes_monotonic=False):
+        self.scheduler.time_offset_ms += duration_ms
+        for host in self.hosts:
+            host.clock.monotonic_offset_ms += duration_ms if includes_monotonic else 0
+            host.queue_step()
+
+    def start_next_interval(self):
+        """Return the first interval of the solve that this triggers."""
+        delay_ms = self.genesis.parameters.roll_delay_ms + MAX_HONEST_CLOCK_SKEW_MS
+        self.advance_clocks(INTERVAL_MS - self.scheduler.time_ms % INTERVAL_MS + delay_ms)
+        return self.scheduler.time_ms // INTERVAL_MS + 1
+
+    def count_coverage(self):
+        coverage = self.coverage + Counter(
+            f"with_{kinds[0].__name__}" for kinds in self.settings.adversaries.values()
+        )
+        coverage["views"] = len(self.votes.views)
+        coverage["leader_changes"] = len({self.committee.get_term(view) for view in self.votes.views}) - 1
+        coverage["blocks"] = self.ledger.height
+        coverage["receipts"] = len(self.ledger.receipts)
+        coverage["events"] = self.scheduler.event_count
+        coverage["virtual_seconds"] = round(self.scheduler.now_ms / 1000)
+        return coverage
+
+    def check_step(self, host):
+        if host.node.chain.height:
+            self.ledger.check_header(host.node.chain.tip.header, host.name)
+        self._step_count += 1
+        if self._step_count % MEMORY_CHECK_STEP_COUNT == 0:
+            check_memory(host)
+
+
+@contextmanager
+def start_cluster(settings, random):
+    with use_stub_signer(), mock.patch("os.urandom", random.randbytes):
+        yield Cluster(settings, random)

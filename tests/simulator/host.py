@@ -1,0 +1,197 @@
+"""One validator's machine. It drives a Node as ValidatorProcess does, in virtual time."""
+
+from gridquorum.protocol.client_messages import ClientMessage
+from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
+from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.votes import Vote
+from gridquorum.validator.messages import PeerMessage
+from gridquorum.validator.node import Node
+from tests.simulator.checkers import CheckError
+from tests.simulator.district import get_key
+from tests.simulator.machine_disk import MachineDisk
+from tests.simulator.scheduler import VirtualClock
+from tests.storage.simulated_disk import SimulatedCrash
+
+MAX_RESTART_DELAY_MS = 1500.0
+MAX_CONSECUTIVE_STEP_COUNT = 500
+MAINTENANCE_POLL_MS = 100.0
+NEVER = float("inf")
+
+
+class Host:
+    def __init__(self, cluster, index):
+        self.cluster = cluster
+        self.index = index
+        self.name = f"validator {index}"
+        self.key = get_key("validator", index)
+        self.clock = VirtualClock(cluster.scheduler, cluster.draw_clock_skew_ms())
+        self.disk = MachineDisk(cluster.random, cluster.genesis.fingerprint, cluster.settings.store_limits)
+        self.node = None
+        self.links = {}
+        self.sessions = {}
+        self.paused_until_ms = 0.0
+        self._scheduler = cluster.scheduler
+        self._step_due_ms = NEVER
+        self._consecutive_step_count = 0
+
+    @property
+    def is_honest(self):
+        return self.index not in self.cluster.byzantine_indexes
+
+    def boot(self):
+        if self.node is not None:
+            return
+        self.clock.monotonic_offset_ms = self.cluster.random.uniform(1000, 1e6) - self._scheduler.now_ms
+        self._call_node(self.create_node)
+        if self.node:
+            self.cluster.network.dial_peers(self)
+            self.queue_step()
+            self._call_node(self._maintain_store, self.node)
+
+    def crash(self, loses_power=True, restart_delay_ms=None):
+        cluster = self.cluster
+        cluster.coverage["crashes"] += 1
+        self.node, self._step_due_ms = None, NEVER
+        if loses_power:
+            self.disk.device.crash()
+        for link in self.links.values():
+            # A machine without power sends no reset.
+            cluster.network.close(link, max_notice_ms=1000.0 if loses_power else 0.0)
+        self.links = {}
+        self._close_sessions()
+        if restart_delay_ms is None:
+            restart_delay_ms = MAX_RESTART_DELAY_MS * cluster.random.random() ** 3
+        self._scheduler.call_later(restart_delay_ms, self.boot)
+
+    # The node's transport.
+
+    def send(self, peer, message):
+        self._check_output(message)
+        self.transmit(peer, message, encode(message))
+
+    def broadcast(self, message):
+        self._check_output(message)
+        frame = encode(message)
+        for peer in list(self.links):
+            self.transmit(peer, message, frame)
+
+    def transmit(self, peer, message, frame):
+        self.cluster.network.transmit(self, peer, message, frame)
+
+    def send_to_client(self, session, message):
+        if self.is_honest:
+            self.cluster.ledger.check_served_message(self, message)
+        session.send_to_client(encode(message))
+
+    # Input.
+
+    def connect_peer(self, peer):
+        if self.node:
+            self._handle_input(self.node.connect_peer, peer)
+
+    def disconnect_peer(self, peer):
+        self._handle_input(self.node.disconnect_peer, peer)
+
+    def receive_from_peer(self, peer, link, frame):
+        if self.links.get(peer) is not link:
+            return
+        try:
+            self.handle_peer_message(peer, decode_union(frame, PeerMessage))
+        except (DecodeError, VerificationError) as error:
+            if peer not in self.cluster.byzantine_indexes:
+                raise CheckError(f"{self.name} refused honest validator {peer}: {error}") from error
+            self.cluster.coverage["refused_messages"] += 1
+            if isinstance(error, DecodeError):
+                self.cluster.network.close(link)
+
+    def handle_peer_message(self, peer, message):
+        self._handle_input(self.node.receive_from_peer, peer, message)
+
+    def admit_session(self, session):
+        if self.node and self.node.recovery.is_ready:
+            self.sessions[session] = None
+        return session in self.sessions
+
+    def receive_from_client(self, session, frame):
+        if session in self.sessions:
+            self._handle_input(self.node.receive_from_client, session, decode_union(frame, ClientMessage))
+
+    def close_session(self, session):
+        if session in self.sessions:
+            del self.sessions[session]
+            if self.node:
+                self.node.clients.disconnect(session)
+
+    # Scheduling.
+
+    def queue_step(self, delay_ms=None):
+        due_ms = self._scheduler.now_ms + (delay_ms or self.cluster.settings.step_delay_ms)
+        if due_ms < self._step_due_ms:
+            self._step_due_ms = due_ms
+            self._scheduler.call_at(due_ms, self._step, due_ms)
+
+    def _step(self, due_ms):
+        if due_ms != self._step_due_ms:
+            return
+        self._step_due_ms = NEVER
+        if self.node is None:
+            return
+        if due_ms < self.paused_until_ms:
+            self.queue_step(self.paused_until_ms - due_ms + 1)
+            return
+        if not self.node.recovery.is_ready:
+            self._close_sessions()
+        elif self.index in self.cluster.votes.suspected_indexes:
+            self.cluster.votes.judge_rollback(self)
+        wake_ms = self._call_node(self.node.step)
+        if self.node is None:
+            return
+        if self.is_honest:
+            self.cluster.check_step(self)
+        delay_ms = wake_ms - self.clock.get_monotonic_ms()
+        self._consecutive_step_count = self._consecutive_step_count + 1 if delay_ms <= 0 else 0
+        if self._consecutive_step_count > MAX_CONSECUTIVE_STEP_COUNT:
+            raise CheckError(f"{self.name} steps in a busy loop")
+        self.queue_step(max(delay_ms, 1.0) if delay_ms > 0 else None)
+
+    def _maintain_store(self, node, job=None):
+        """A job runs one poll after it was taken, so that the node works in between as beside a thread."""
+        if node is not self.node:
+            return
+        if job:
+            self.cluster.coverage["maintenance_jobs"] += 1
+            job.run()
+            node.store.finish_maintenance_job(job)
+        job = node.store.take_maintenance_job() if node.dissemination.collection is None else None
+        self._scheduler.call_later(MAINTENANCE_POLL_MS, self._call_node, self._maintain_store, node, job)
+
+    def create_node(self):
+        cluster = self.cluster
+        store = self.disk.open_store()
+        cluster.ledger.watch_store(self, store)
+        nonce = cluster.random.randbytes(DIGEST_SIZE)
+        self.node = Node(
+            cluster.genesis, self.index, self.key, store, self.clock, self, self.send_to_client, nonce
+        )
+        for record in store.recovered_records:
+            self._check_output(record)
+
+    def _handle_input(self, handler, *arguments):
+        self.queue_step()
+        self._call_node(handler, *arguments)
+
+    def _call_node(self, function, *arguments):
+        try:
+            return function(*arguments)
+        except SimulatedCrash:
+            self.cluster.coverage["crashes_between_writes"] += 1
+            self.crash(loses_power=self.cluster.random.random() < 0.8)
+            return None
+
+    def _check_output(self, message):
+        if type(message) is Vote and self.is_honest:
+            self.cluster.votes.check_vote(self, message)
+
+    def _close_sessions(self):
+        for session in list(self.sessions):
+            self.close_session(session)

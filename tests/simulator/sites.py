@@ -1,0 +1,178 @@
+"""Sites with a quadratic cost, whose local step is one line, and their meters. They trust only proofs."""
+
+import numpy as np
+
+from gridquorum.protocol.client_messages import (
+    Query,
+    Read,
+    ReadResult,
+    ServerMessage,
+    Submit,
+    Subscribe,
+    Update,
+)
+from gridquorum.protocol.encoding import (
+    ZERO_DIGEST,
+    decode,
+    decode_union,
+    decode_vector32,
+    decode_vector64,
+    encode,
+    encode_vector32,
+)
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.outcome import Request
+from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.units import PRICE_SCALE
+from tests.simulator.checkers import CheckError
+from tests.simulator.district import CONNECTION_LIMIT_W, get_key
+
+POLL_INTERVAL_MS = 250.0
+SILENCE_TIMEOUT_MS = 1000.0
+READING_PROBABILITY = 0.1
+READ_PROBABILITY = 0.1
+# The site's marginal cost changes by 1 currency/kWh over this many W.
+FLEXIBILITY_W = 1e6
+REFERENCE_PRICES = np.array([[0.15], [0.05]])
+
+
+class Session:
+    """An ordered connection from a site to one validator."""
+
+    def __init__(self, site, host):
+        self.remote_key = site.key.public_key
+        self.host = host
+        self._site = site
+        self._arrival_ms = 0.0
+
+    @property
+    def is_open(self):
+        return self in self.host.sessions
+
+    def send_to_validator(self, message):
+        self._deliver(self.host.receive_from_client, encode(message))
+
+    def send_to_client(self, frame):
+        self._deliver(self._site.receive, frame)
+
+    def _deliver(self, receive, frame):
+        cluster = self.host.cluster
+        arrival_ms = cluster.scheduler.now_ms + cluster.network.draw_latency_ms()
+        self._arrival_ms = max(self._arrival_ms, arrival_ms, self.host.paused_until_ms)
+        cluster.scheduler.call_at(self._arrival_ms, receive, self, frame)
+
+
+class Site:
+    def __init__(self, cluster, index):
+        self.index = index
+        self.key = get_key("site", index)
+        self.unreceipted_reading = None
+        self.receipted_reading_count = 0
+        # The relay, then f standbys.
+        self.sessions = []
+        self._cluster = cluster
+        self._next_host_index = index
+        self._draw_w = 10_000 * index - 20_000
+        self._round_id = (-1, 0)
+        self._bid = None
+        self._reading = None
+        self._height = 0
+        self._progress_ms = self._reading_ms = 0.0
+        cluster.scheduler.call_later(POLL_INTERVAL_MS * cluster.random.random(), self._poll)
+
+    def receive(self, session, frame):
+        message = decode_union(frame, ServerMessage)
+        if not isinstance(message, Update | ReadResult):
+            return
+        cluster = self._cluster
+        header = message.proof.verify(cluster.committee)
+        cluster.ledger.check_header(header, f"site {self.index}")
+        if isinstance(message, ReadResult):
+            return
+        for receipt in message.receipts:
+            self._record_receipt(receipt, header)
+        if header.context.height > self._height:
+            self._height, self._progress_ms = header.context.height, cluster.scheduler.now_ms
+        solve = header.outcome.open_solve
+        if solve and message.request and (solve.solve, solve.round) > self._round_id:
+            if not message.request.proves(solve.requests_root):
+                raise CheckError(f"site {self.index} got a request that the header does not commit to")
+            self._round_id = (solve.solve, solve.round)
+            self._answer_request(decode(message.request.leaf, Request), header.outcome.prices)
+
+    def submit_entry(self, entry, sessions):
+        for session in sessions:
+            session.send_to_validator(Submit(entry.data))
+
+    def _answer_request(self, request, prices):
+        step_w = np.maximum(decode_vector64(request.step_w), 1)
+        price_excess = decode_vector64(prices) / PRICE_SCALE - REFERENCE_PRICES
+        pull = self._draw_w / FLEXIBILITY_W + decode_vector32(request.reference_w) / step_w - price_excess
+        power_w = np.rint(pull / (1 / FLEXIBILITY_W + 1 / step_w)).clip(
+            -CONNECTION_LIMIT_W, CONNECTION_LIMIT_W
+        )
+        bid = Bid(self.index, *self._round_id, encode_vector32(power_w))
+        self._bid = sign_entry(bid, self.key, self._cluster.committee.district)
+        is_unheard = request.last_heard_round < bid.round - 3
+        if is_unheard:
+            self._change_relay()
+        self.submit_entry(self._bid, self.sessions if is_unheard else self.sessions[:1])
+
+    def _record_receipt(self, receipt, header):
+        if not receipt.path.proves(receipt.entry_digest, header.entries_root):
+            raise CheckError(f"site {self.index} got a receipt that the header does not commit to")
+        self._cluster.ledger.receipts.add((header.context.height, receipt.entry_digest))
+        if self.unreceipted_reading and self.unreceipted_reading.digest == receipt.entry_digest:
+            self.unreceipted_reading = None
+            self.receipted_reading_count += 1
+
+    def _poll(self):
+        cluster = self._cluster
+        now_ms, random = cluster.scheduler.now_ms, cluster.random
+        cluster.scheduler.call_later(POLL_INTERVAL_MS, self._poll)
+        is_reading_late = self.unreceipted_reading and now_ms - self._reading_ms > SILENCE_TIMEOUT_MS
+        if self.sessions and (is_reading_late or now_ms - self._progress_ms > SILENCE_TIMEOUT_MS):
+            self._progress_ms = self._reading_ms = now_ms
+            self.sessions[0].host.close_session(self.sessions[0])
+        self._replace_closed_sessions()
+        if random.random() < READING_PROBABILITY:
+            self.submit_reading()
+        if self.sessions and random.random() < READ_PROBABILITY:
+            query = random.choice([Query.HEADER, Query.SCHEDULE, Query.OWN_ENTRIES])
+            random.choice(self.sessions).send_to_validator(
+                Read(0, query, random.randint(0, self._height + 1))
+            )
+
+    def submit_reading(self):
+        """One at a time. The registers stand still, so any scheduled energy becomes drift."""
+        if self.unreceipted_reading:
+            return
+        cluster, previous = self._cluster, self._reading
+        sequence, digest = (previous.payload.sequence + 1, previous.digest) if previous else (0, ZERO_DIGEST)
+        reading = Reading(sequence, cluster.scheduler.time_ms, (1, 1, 1, 1), digest)
+        self._reading = sign_entry(reading, get_key("meter", self.index), cluster.committee.district)
+        self.unreceipted_reading, self._reading_ms = self._reading, cluster.scheduler.now_ms
+        self.submit_entry(self._reading, self.sessions[:1])
+
+    def _replace_closed_sessions(self):
+        hosts, previous_relay = self._cluster.hosts, self.sessions[:1]
+        self.sessions = [session for session in self.sessions if session.is_open]
+        for _ in hosts:
+            if len(self.sessions) > self._cluster.committee.max_faulty:
+                break
+            session = Session(self, hosts[self._next_host_index % len(hosts)])
+            self._next_host_index += 1
+            is_new = all(other.host.index != session.host.index for other in self.sessions)
+            if is_new and session.host.admit_session(session):
+                self.sessions.append(session)
+                session.send_to_validator(Subscribe(self.index, is_relay=False))
+        if self.sessions and self.sessions[:1] != previous_relay:
+            self.sessions[0].send_to_validator(Subscribe(self.index, is_relay=True))
+            for entry in filter(None, (self._bid, self.unreceipted_reading)):
+                self.submit_entry(entry, self.sessions[:1])
+
+    def _change_relay(self):
+        if len(self.sessions) > 1:
+            self.sessions.append(self.sessions.pop(0))
+            self.sessions[-1].send_to_validator(Subscribe(self.index, is_relay=False))
+            self.sessions[0].send_to_validator(Subscribe(self.index, is_relay=True))
