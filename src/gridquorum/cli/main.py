@@ -9,7 +9,7 @@ from typing import Any
 import typer
 from typer.core import TyperGroup
 
-from gridquorum.cli import scenario, simulate
+from gridquorum.cli import demo, scenario, simulate
 from gridquorum.protocol.errors import InputError
 
 INPUT_ERROR_EXIT_CODE = 2
@@ -35,5 +35,6 @@ app = typer.Typer(
     pretty_exceptions_enable=False,
 )
 app.add_typer(scenario.app, name="scenario")
+app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
 app.command("worker")(simulate.run_worker)

@@ -6,8 +6,8 @@ from gridquorum.simulation.report import SolveReport
 
 def describe_solve(solve: SolveReport) -> str:
     text = (
-        f"solve {solve.solve} ({solve.trigger}, minute {solve.start_minute:.1f}): {solve.outcome} after "
-        f"{solve.round_count} rounds in {solve.duration_seconds:.2f} s"
+        f"solve {solve.solve} ({solve.trigger}, minute {solve.start_minute:.1f}): {solve.outcome}, "
+        f"{solve.round_count} rounds, {solve.duration_seconds:.2f} s"
     )
     if failure := solve.failure:
         location = f"{failure.imbalance_kw:+,.1f} kW of {failure.market} at {failure.interval_start}"

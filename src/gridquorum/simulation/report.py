@@ -114,6 +114,7 @@ class Report(Struct, kw_only=True):
     solves: list[SolveReport]
     events: list[EventReport]
     rejections: list[RejectionReport]
+    redundant_entries: list[RejectionReport]
     flags: list[FlagReport]
     # The running honest validators.
     validators: list[ValidatorReport]

@@ -10,7 +10,7 @@ from typing import Final
 from gridquorum.client import Reader, ReadError, Schedule
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.outcome import Flag, SolveEnd
+from gridquorum.protocol.outcome import Flag, Reason, SolveEnd
 from gridquorum.protocol.units import MARKETS
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
@@ -29,6 +29,8 @@ from gridquorum.simulation.report import (
 )
 
 ROW_TIMEOUT_MS: Final = 60_000
+# An honest site that resends or is slow causes these.
+REDUNDANT_REASONS: Final = (Reason.DUPLICATE, Reason.SUPERSEDED)
 POLL_S: Final = 0.005
 READ_RETRY_DELAY_S: Final = 0.1
 
@@ -62,7 +64,7 @@ class Recorder:
         self.header: Header | None = None
         self.solves: list[SolveReport] = []
         self.flags: list[FlagReport] = []
-        self._rejection_counts: Counter[tuple[int | None, str]] = Counter()
+        self._rejection_counts: Counter[tuple[int | None, Reason]] = Counter()
         self._timings: dict[int, _Timing] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._last_task: asyncio.Task[None] | None = None
@@ -79,9 +81,12 @@ class Recorder:
     def is_recording(self) -> bool:
         return bool(self._tasks)
 
-    def list_rejections(self) -> list[RejectionReport]:
-        counts = self._rejection_counts.items()
-        return [RejectionReport(self._get_site_id(site), reason, count) for (site, reason), count in counts]
+    def list_rejections(self, is_redundant: bool) -> list[RejectionReport]:
+        return [
+            RejectionReport(self._get_site_id(site), reason.name.lower(), count)
+            for (site, reason), count in self._rejection_counts.items()
+            if (reason in REDUNDANT_REASONS) == is_redundant
+        ]
 
     def handle_notification(self, remote: Remote, notification: control.Notification) -> None:
         if isinstance(notification, control.SolveFinalized):
@@ -96,7 +101,7 @@ class Recorder:
 
     def handle_header(self, header: Header) -> None:
         self.header, outcome, now_ms = header, header.outcome, self.clock.get_monotonic_ms()
-        self._rejection_counts.update((item.site, item.reason.name.lower()) for item in outcome.rejections)
+        self._rejection_counts.update((item.site, item.reason) for item in outcome.rejections)
         self.flags += [self._describe_flag(flag, header.context.height) for flag in outcome.flags]
         schedule = outcome.schedule
         if schedule and schedule.binding_interval is not None and schedule.solve in self._timings:

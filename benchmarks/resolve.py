@@ -1,0 +1,162 @@
+"""Times the re-solve of a generated district, and checks every schedule against a central solve.
+
+Run it from the repository's root: python -m benchmarks.resolve --help
+"""
+
+import bisect
+import statistics
+import tempfile
+from pathlib import Path
+from typing import Annotated, Literal
+
+import numpy as np
+import typer
+
+from gridquorum.cli import simulate
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.events import SiteSilent, ValidatorFault
+from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.launcher.options import RunOptions
+from gridquorum.simulation.progress import PrintingListener
+from gridquorum.simulation.scenario import load_scenario
+from gridquorum.simulation.scenario_events import add_events, create_load_step
+from gridquorum.simulation.worker.environment import count_cores
+from tests.oracle.checker import check_run
+
+INTERVAL_MINUTES = 15
+LOAD_STEP_MINUTES = 4
+SILENT_SITE_SPACING = 10
+FAULT_ROUND = 3
+FAULT_HELP = (
+    "crash, pause, partition: f validators, the leader first, from the second solve on. "
+    "crash-silent: also a tenth of the sites. "
+    "kill-leader, kill-leaders: the leader, or the next f leaders, in every re-solve."
+)
+Faults = Literal["none", "crash", "pause", "partition", "crash-silent", "kill-leader", "kill-leaders"]
+
+
+def create_events(scenario, solve_count, validator_count, faults):
+    """One load step per interval, so that roll and drift solves alternate. Their signs do too."""
+    events = [
+        create_load_step(scenario, INTERVAL_MINUTES * index + 6, LOAD_STEP_MINUTES, sign=(-1) ** index)
+        for index in range(solve_count)
+    ]
+    max_faulty = (validator_count - 1) // 3
+    if faults != "none" and max_faulty == 0:
+        raise InputError(f"--faults needs at least 4 validators, not {validator_count}")
+    if faults.startswith("kill-"):
+        count = 1 if faults == "kill-leader" else max_faulty
+        return events + [
+            ValidatorFault(
+                at_solve=solve, at_round=FAULT_ROUND, duration_minutes=1, mode="crash", count=count
+            )
+            for solve in range(2, solve_count + 1)
+        ]
+    if faults != "none":
+        events.append(ValidatorFault(at_minute=0, mode=faults.removesuffix("-silent"), count=max_faulty))
+    if faults == "crash-silent":
+        consumers = [site.id for site in scenario.sites[:-3]]
+        events.append(SiteSilent(at_minute=0, sites=tuple(consumers[::SILENT_SITE_SPACING])))
+    return events
+
+
+def format_distribution(values, unit, precision=2):
+    if not values:
+        return "no samples"
+    # Nearest rank, so that a percentile is a value that was measured.
+    p50, p99 = np.percentile(values, (50, 99), method="inverted_cdf")
+    figures = (f"{name} {value:.{precision}f}{unit}" for name, value in (("p50", p50), ("p99", p99)))
+    return f"{', '.join(figures)}, max {max(values):.{precision}f}{unit} (n = {len(values)})"
+
+
+def list_load_step_delays_s(report):
+    """Return the time from each load step until the sites held the first schedule that started after it."""
+    solves = [solve for solve in report.solves if solve.outcome == "published"]
+    start_minutes = [solve.start_minute for solve in solves]
+    delays_s = []
+    for event in report.events:
+        if event.type == "load_step" and event.fired:
+            for solve in solves[bisect.bisect_left(start_minutes, event.start_minute) :][:1]:
+                delays_s.append(60 * (solve.start_minute - event.start_minute) + solve.duration_seconds)
+    return delays_s
+
+
+def print_usage(report):
+    usages = [usage for usage in report.validator_usage if usage.round_count]
+    if not usages:
+        return
+    print("Stages of a round in ms, mean over validators:")
+    for stage in usages[0].stage_totals_ms:
+        mean_ms = statistics.mean(usage.stage_totals_ms[stage] / usage.round_count for usage in usages)
+        print(f"  {stage:20}{mean_ms:8.1f}")
+    print("Per validator, with the work between solves included:")
+    for name, unit, values in (
+        ("CPU per round", " ms", [1000 * usage.cpu_seconds / usage.round_count for usage in usages]),
+        ("sent per round", " kB", [usage.sent_bytes / 1000 / usage.round_count for usage in usages]),
+        ("received per round", " kB", [usage.received_bytes / 1000 / usage.round_count for usage in usages]),
+        ("peak memory", " MB", [usage.peak_memory_bytes / 1e6 for usage in usages]),
+    ):
+        print(f"  {name:20}median {statistics.median(values):.1f}{unit}, max {max(values):.1f}{unit}")
+    round_count = sum(solve.round_count for solve in report.solves)
+    host_ms = [1000 * usage.cpu_seconds / round_count for usage in report.site_host_usage]
+    print(f"Site hosts' CPU per round: {sum(host_ms):.0f} ms in all, {max(host_ms):.1f} ms on the busiest")
+
+
+def print_solves(report):
+    cold, *re_solves = report.solves
+    print(f"Cold solve: {cold.duration_seconds:.2f} s, {cold.round_count} rounds")
+    print("Load step to schedule:", format_distribution(list_load_step_delays_s(report), " s", 1))
+    for trigger in ("roll", "drift"):
+        durations_s = [solve.duration_seconds for solve in re_solves if solve.trigger == trigger]
+        print(f"{trigger.capitalize()}:", format_distribution(durations_s, " s"))
+    solves = re_solves or [cold]
+    print("Rounds per solve:", format_distribution([solve.round_count for solve in solves], "", 0))
+    round_ms = [1000 * solve.duration_seconds / max(solve.round_count, 1) for solve in solves]
+    print("Round:", format_distribution(round_ms, " ms", 1))
+    print("Re-solve:", format_distribution([solve.duration_seconds for solve in re_solves], " s"))
+
+
+def run_benchmark(
+    solve_count: Annotated[int, typer.Option("--solves", min=0, help="Re-solves after the cold one.")] = 20,
+    site_count: Annotated[int, typer.Option("--sites")] = 400,
+    validator_count: simulate.ValidatorCount = 31,
+    min_round_count: simulate.MinRoundCount = 0,
+    faults: Annotated[Faults, typer.Option(help=FAULT_HELP)] = "none",
+    season: str = "winter",
+    seed: int = 1,
+    output_directory: Annotated[Path | None, typer.Option(help="Keep the run's files here.")] = None,
+    listen_address: simulate.ListenAddress = None,
+    validator_host_count: simulate.ValidatorHostCount = None,
+    site_host_count: simulate.SiteHostCount = None,
+):
+    """Exit 1 unless every solve is published and passes the check."""
+    with tempfile.TemporaryDirectory(prefix="gridquorum-") as temporary_directory:
+        directory = output_directory or Path(temporary_directory)
+        scenario_directory = directory / "scenario"
+        try:
+            workers = simulate.create_worker_plan(listen_address, validator_host_count, site_host_count)
+            generate_scenario(scenario_directory, site_count, season, 1 + solve_count // HORIZON, seed)
+            events = create_events(
+                load_scenario(scenario_directory), solve_count + 1, validator_count, faults
+            )
+            options = RunOptions(directory, validator_count, solve_count + 1, None, min_round_count, workers)
+            report = simulate.run_or_exit(add_events(scenario_directory, events), options, PrintingListener())
+        except InputError as error:
+            raise typer.BadParameter(str(error)) from error
+        check = check_run(scenario_directory, directory, min(count_cores(), len(report.solves)))
+    problems = check.problems + [f"solve {solve.solve} failed" for solve in report.solves if solve.failure]
+    problems += [f"solve {solve.solve} lacks rows" for solve in report.solves if solve.missing_row_count]
+    print(f"\n{site_count} sites, {validator_count} validators, faults: {faults}, {season}, seed {seed}")
+    print_usage(report)
+    largest_gap = max((abs(schedule.cost_gap) for schedule in check.schedules), default=0)
+    print(
+        f"Checked {len(check.schedules)} schedules: {len(problems)} problems, largest gap {largest_gap:.4%}"
+    )
+    print_solves(report)
+    if problems:
+        simulate.exit_with_failure("\n".join(problems))
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)
