@@ -3,11 +3,12 @@
 import numpy as np
 
 from gridquorum import market
+from gridquorum.market.lifecycle import start_solve
 from gridquorum.protocol.encoding import decode, decode_vector32, decode_vector64, encode_vector32
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.outcome import Request, ScheduleRow
+from gridquorum.protocol.outcome import Request, ScheduleRow, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
@@ -87,6 +88,12 @@ class District:
         while market.get_open_round(self.state) is None:
             self.commit(elapsed_ms=max(market.get_due_time_ms(self.state) - self.time_ms, 1))
         return self.outcome.open_solve
+
+    def open_shifted_solve(self, shift_w):
+        self.time_ms = market.get_due_time_ms(self.state)
+        block = market.BlockInput(self.height, self.term, self.time_ms, False, ())
+        self.state = start_solve(self.state, block, Trigger.DRIFT, shift_w)
+        self.commit(closes_round=False)
 
     def get_request(self, site):
         return decode(market.get_requests(self.state).leaves[site], Request)

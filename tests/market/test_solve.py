@@ -1,0 +1,222 @@
+"""Solves from their trigger to their end, with punctual, late and silent sites."""
+
+import numpy as np
+import pytest
+
+from gridquorum import market
+from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode_vector32
+from gridquorum.protocol.outcome import FailureCause, Reason, Trigger
+from gridquorum.protocol.payloads import Fallback, SolveRequest
+from gridquorum.protocol.units import HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
+from tests.market.district import FIRST_INTERVAL, ROUND_MS, District
+
+
+def compute_clearing_prices(district):
+    is_connected = district.upper_w > 0
+    return (district.demand_w * is_connected).sum(0) / (district.slope_w * is_connected).sum(0)
+
+
+def compute_max_price_error(district):
+    prices = decode_vector64(district.outcome.prices) / PRICE_SCALE
+    return np.abs(prices - compute_clearing_prices(district)).max()
+
+
+def get_awaited_sites(district):
+    return market.get_open_round(district.state).awaited_sites
+
+
+def test_first_solve_starts_after_the_roll_delay_of_the_interval_before_the_first():
+    district = District()
+    start_ms = (FIRST_INTERVAL - 1) * INTERVAL_MS + 3000
+    assert market.get_due_time_ms(district.state) == start_ms
+    assert district.commit(elapsed_ms=start_ms - 1).open_solve is None
+    solve = district.commit(elapsed_ms=1).open_solve
+    assert (solve.solve, solve.round, solve.first_interval) == (1, 1, FIRST_INTERVAL)
+    assert solve.requests_root == market.get_requests(district.state).root
+    assert market.get_open_round(district.state) == (1, 1, set(district.sites))
+
+
+def test_schedule_is_the_last_signed_vectors_and_balances_at_the_clearing_prices():
+    district = District()
+    bids = []
+
+    def create_bids():
+        bids[:] = district.create_bids()
+        return bids
+
+    solve_end = district.run_solve(create_bids)
+    assert solve_end.failure is None
+    assert solve_end.submission_count == 6 * solve_end.round_count
+    assert [(row.round, row.power_w) for row in district.get_rows()] == [
+        (solve_end.round_count, bid.payload.power_w) for bid in bids
+    ]
+    assert np.abs(district.get_schedule_w().sum(0)).max() == solve_end.max_imbalance_w <= 10_000
+    assert district.outcome.schedule.root == district.transition.documents[0].root
+    assert compute_max_price_error(district) < 0.005
+
+
+def test_warm_solve_takes_fewer_rounds():
+    district = District()
+    cold = district.run_solve()
+    district.demand_w, district.slope_w = np.roll([district.demand_w, district.slope_w], -1, -1)
+    warm = district.run_solve()
+    assert warm.failure is None
+    assert warm.round_count < cold.round_count
+    assert compute_max_price_error(district) < 0.005
+
+
+def test_min_round_count_postpones_closing():
+    solve_end = District(3, min_round_count=90).run_solve()
+    assert (solve_end.round_count, solve_end.failure) == (90, None)
+
+
+@pytest.mark.parametrize(("elapsed_ms", "skipped_count"), [(1, 0), (INTERVAL_MS, 1), (3 * INTERVAL_MS, 3)])
+def test_schedule_binds_from_the_interval_after_the_next_block(elapsed_ms, skipped_count):
+    district = District()
+    district.run_solve()
+    assert district.outcome.schedule.binding_interval is None
+    assert market.get_due_time_ms(district.state) <= district.time_ms
+    assert district.commit(elapsed_ms=elapsed_ms).schedule.binding_interval == FIRST_INTERVAL + skipped_count
+
+
+def test_silent_site_gets_one_grace_period_and_is_held_at_its_row_and_fallback():
+    district = District()
+    district.run_solve()
+    row_w = district.get_schedule_w()[2]
+    fallback_w = np.arange(2 * HORIZON).reshape(VECTOR_SHAPE)
+    district.commit([district.sign(Fallback(2, 1, FIRST_INTERVAL - 5, encode_vector32(fallback_w)), 2)])
+
+    solve_end = district.run_solve(lambda: district.create_bids(excluded=[2]))
+    assert solve_end.failure is None
+    assert solve_end.round_count >= 4000 // ROUND_MS
+    assert district.get_rows()[2].round == 0
+    np.testing.assert_array_equal(district.get_schedule_w()[2], np.c_[row_w[:, 1:], fallback_w[:, 5]])
+
+    district.open_solve()
+    assert 2 not in get_awaited_sites(district)
+    solve_end = district.run_solve(lambda: district.create_bids(excluded=[2]))
+    assert solve_end.failure is None
+    assert solve_end.round_count < 40
+
+
+def test_grace_restarts_with_a_new_term_and_lets_a_censored_site_in():
+    district = District()
+    district.open_solve()
+    for round_number in range(1, 150):
+        district.term = int(round_number >= 75)
+        assert not district.commit(district.create_bids(excluded=[0])).open_solve.is_closing
+        assert 0 in get_awaited_sites(district)
+    assert district.run_solve().failure is None
+    assert compute_max_price_error(district) < 0.005
+
+
+def test_site_censored_after_its_first_bid_also_gets_grace():
+    district = District()
+    district.open_solve()
+    district.commit(district.create_bids())
+    assert district.run_solve(lambda: district.create_bids(excluded=[0])).round_count >= 4000 // ROUND_MS
+    assert district.get_rows()[0].round == 1
+
+
+def test_changing_terms_cannot_extend_grace_to_the_deadline():
+    district = District()
+    district.open_solve()
+    while district.outcome.solve_end is None:
+        district.term += 1
+        district.commit(district.create_bids(excluded=[0]), elapsed_ms=500)
+    assert district.outcome.solve_end.failure is None
+
+
+def test_site_that_is_always_late_counts_and_is_awaited_only_on_probation():
+    district = District()
+    delayed, awaited_rounds = [], []
+
+    def create_bids():
+        if 1 in get_awaited_sites(district):
+            awaited_rounds.append(district.outcome.open_solve.round)
+        delayed.append(district.create_bid(1))
+        return district.create_bids(excluded=[1]) + delayed[-3:-2]
+
+    solve_end = district.run_solve(create_bids)
+    assert solve_end.failure is None
+    assert district.get_rows()[1].round == solve_end.round_count - 2
+    assert awaited_rounds == [1, 2, 3, *range(8, solve_end.round_count + 1, 8)]
+    assert compute_max_price_error(district) < 0.01
+
+
+def test_first_vector_is_rejected_during_closing():
+    district = District(grace_ms=0, balance_tolerance_w=100)
+    district.open_solve()
+    while not district.outcome.open_solve.is_closing:
+        district.commit(district.create_bids(excluded=[3]))
+    (rejection,) = district.commit(district.create_bids()).rejections
+    assert (rejection.site, rejection.reason, district.outcome.flags) == (3, Reason.CLOSING, ())
+
+
+def test_infeasible_solve_names_the_shortfall_and_keeps_the_schedule():
+    district = District()
+    district.run_solve()
+    district.commit()
+    schedule, prices = district.outcome.schedule, district.outcome.prices
+    district.lower_w[:5, HEAT, 17] = 30_000
+    solve_end = district.run_solve()
+    failure = solve_end.failure
+    assert (failure.market, failure.interval, failure.imbalance_w) == (HEAT, FIRST_INTERVAL + 18, 150_000)
+    assert (failure.cause, solve_end.is_retried) == (FailureCause.INFEASIBLE, False)
+    assert (district.outcome.schedule, district.outcome.prices) == (schedule, prices)
+    assert district.transition.documents == ()
+
+    district.lower_w[:5, HEAT, 17] = -30_000
+    assert district.run_solve().failure is None
+
+
+@pytest.mark.parametrize(("shift_w", "is_feasible"), [(-200_000, True), (-5_500_000, False)])
+def test_shift_is_met_or_else_dropped_within_the_same_deadline(shift_w, is_feasible):
+    district = District()
+    target_w = np.zeros(VECTOR_SHAPE, np.int64)
+    target_w[HEAT, :8] = shift_w
+    district.open_shifted_solve(target_w)
+    deadline_ms = district.state.solve.task.deadline_ms
+    solve_end = district.run_solve()
+    assert (solve_end.failure is None, solve_end.is_retried) == (is_feasible, not is_feasible)
+    if not is_feasible:
+        retry = district.outcome.open_solve
+        assert (retry.solve, retry.round, decode_vector32(retry.shift_w).any()) == (2, 1, False)
+        assert district.state.solve.task.deadline_ms == deadline_ms
+        assert district.run_solve().failure is None
+    assert np.abs(district.get_schedule_w().sum(0) - target_w * is_feasible).max() <= 10_000
+
+
+def test_solve_that_nobody_answers_times_out_without_a_schedule():
+    district = District()
+    district.open_solve()
+    for _ in range(30):
+        assert district.commit(elapsed_ms=2000).solve_end is None
+        assert get_awaited_sites(district) == set(district.sites)
+    outcome = district.commit(elapsed_ms=1)
+    assert (outcome.solve_end.failure.cause, outcome.schedule) == (FailureCause.TIMEOUT, None)
+
+
+@pytest.mark.parametrize("halt_ms", [61_000, 5 * INTERVAL_MS])
+def test_solve_that_a_halt_interrupts_is_retried(halt_ms):
+    district = District()
+    district.open_solve()
+    district.commit(district.create_bids())
+    outcome = district.commit(district.create_bids(), elapsed_ms=halt_ms)
+    assert (outcome.solve_end.failure.cause, outcome.solve_end.is_retried) == (FailureCause.INTERRUPTED, True)
+    assert (outcome.open_solve.solve, outcome.open_solve.first_interval) == (2, district.get_interval() + 1)
+    assert district.run_solve().failure is None
+
+
+def test_solve_request_starts_a_drift_solve_except_in_the_last_minute():
+    district = District()
+    district.run_solve()
+    district.commit([district.sign(SolveRequest(1, 1), 1)])
+    solve = district.open_solve()
+    assert (solve.trigger, solve.first_interval) == (Trigger.DRIFT, FIRST_INTERVAL)
+    assert district.time_ms % INTERVAL_MS == 63_000
+    district.run_solve()
+    remaining_ms = FIRST_INTERVAL * INTERVAL_MS - district.time_ms
+    district.commit([district.sign(SolveRequest(1, 2), 1)], elapsed_ms=remaining_ms - 59_000)
+    solve = district.open_solve()
+    assert (solve.trigger, solve.first_interval) == (Trigger.ROLL, FIRST_INTERVAL + 1)
