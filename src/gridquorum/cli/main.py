@@ -9,7 +9,7 @@ from typing import Any
 import typer
 from typer.core import TyperGroup
 
-from gridquorum.cli import demo, scenario, simulate
+from gridquorum.cli import audit, demo, scenario, simulate
 from gridquorum.protocol.errors import InputError
 
 INPUT_ERROR_EXIT_CODE = 2
@@ -37,4 +37,5 @@ app = typer.Typer(
 app.add_typer(scenario.app, name="scenario")
 app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
+app.command("audit")(audit.run_audit)
 app.command("worker")(simulate.run_worker)

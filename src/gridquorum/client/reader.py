@@ -54,6 +54,12 @@ class Schedule(NamedTuple):
     summary: ScheduleSummary
     rows: tuple[ScheduleRow, ...]
 
+    @classmethod
+    def decode(cls, leaves: tuple[bytes, ...]) -> "Schedule":
+        return cls(
+            decode(leaves[0], ScheduleSummary), tuple(decode(leaf, ScheduleRow) for leaf in leaves[1:])
+        )
+
 
 class Reader:
     """Each read is at `height` or the latest, from `validator` or the first with a valid answer.
@@ -155,8 +161,7 @@ def _verify_schedule(header: Header, result: ReadResult) -> Schedule | None:
     leaves = result.schedule_leaves
     if Document(leaves).root != reference.root:
         raise VerificationError("the schedule does not match the header's root")
-    rows = tuple(decode(leaf, ScheduleRow) for leaf in leaves[1:])
-    return Schedule(decode(leaves[0], ScheduleSummary), rows)
+    return Schedule.decode(leaves)
 
 
 def _verify_block(header: Header, result: ReadResult) -> Block:

@@ -9,6 +9,7 @@ from gridquorum.storage.archive import MOVED_SUFFIX, list_archive_segments
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.errors import DamageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
+from gridquorum.storage.history import History
 from gridquorum.storage.replay import Replay
 from gridquorum.storage.store import DEFAULT_LIMITS
 
@@ -41,6 +42,11 @@ class LedgerReader:
         self.height = self._replay.history.height
         # Descriptions of truncation and damage in the manifest and the log.
         self.damage = self._replay.damage
+        self.has_torn_tail = self._replay.ends_inside_frame()
+
+    @property
+    def history(self) -> History:
+        return self._replay.history
 
     def iterate_blocks(self, first_height: int = 1) -> Iterator[FinalizedBlock | MissingBlock]:
         """One item for each height up to self.height."""

@@ -38,6 +38,14 @@ class Replay:
             self._replay_segment(segment, successor)
         self._skip_to(manifest.log_end)
 
+    def ends_inside_frame(self) -> bool:
+        """Whether a frame begins at the log's end and is still incomplete."""
+        if not self.segments or self.log_end < (segment := self.segments[-1]).start:
+            return False
+        tail = read_file(self._disk, segment.name)[self.log_end - segment.start :]
+        has_start = bool(tail) and segment.salt.startswith(tail[: len(segment.salt)])
+        return has_start and next(scan_frames(segment, tail), None) is None
+
     def _rebuild_manifest(self, default_archive_block_count: int) -> Manifest:
         self.damage.append("the manifest is missing or damaged")
         log_start = min((segment.start for segment in list_segments(self._disk)), default=0)

@@ -2,7 +2,7 @@
 
 import csv
 import datetime
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Final
 from zoneinfo import ZoneInfo
@@ -16,18 +16,59 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, PRICE_SCALE
 from gridquorum.simulation.control import DeviceState
+from gridquorum.simulation.founding import DistrictKeys
 from gridquorum.simulation.report import Report
 from gridquorum.simulation.scenario import DEMAND_RESPONSE_SITE_ID, Scenario
+from gridquorum.storage.key_files import write_key_file
 
 REPORT_FILE_NAME: Final = "report.json"
 SCHEDULES: Final = "schedules"
 PRICES: Final = "prices"
+TABLE_KINDS: Final = (SCHEDULES, PRICES)
 STATES: Final = "states"
-_RUN_NAMES: Final = (GENESIS_FILE_NAME, REPORT_FILE_NAME, SCHEDULES, PRICES, STATES, "validators", "sites")
+KEYS: Final = "keys"
+MAX_ID_LENGTH_IN_FILE_NAME: Final = 48
+VALIDATORS: Final = "validators"
+_RUN_NAMES: Final = (
+    GENESIS_FILE_NAME,
+    REPORT_FILE_NAME,
+    SCHEDULES,
+    PRICES,
+    STATES,
+    KEYS,
+    VALIDATORS,
+    "sites",
+)
 
 
 def get_solve_path(output_directory: Path, kind: str, solve: int) -> Path:
     return output_directory / kind / f"solve-{solve:04}.{'json' if kind == STATES else 'csv'}"
+
+
+def get_site_key_path(output_directory: Path, site: int, site_id: str) -> Path:
+    return output_directory / KEYS / f"site-{site:04}-{site_id[:MAX_ID_LENGTH_IN_FILE_NAME]}.key"
+
+
+def create_schedule_tables(
+    schedule: Schedule, site_ids: Sequence[str], starts: Sequence[str]
+) -> dict[str, list[list[str]]]:
+    """Return the rows of the schedule's and the prices' CSV file. `starts` has each interval's start."""
+    vectors_w = {site_ids[row.site]: decode_vector32(row.power_w) for row in schedule.rows}
+    if (shift_w := decode_vector32(schedule.summary.shift_w)).any():
+        vectors_w[DEMAND_RESPONSE_SITE_ID] = -shift_w
+    power_rows = [
+        [site_id, start, f"{electricity_kw:.3f}", f"{heat_kw:.3f}"]
+        for site_id, vector_w in vectors_w.items()
+        for start, electricity_kw, heat_kw in zip(starts, *(vector_w / 1000).tolist(), strict=True)
+    ]
+    prices = (decode_vector64(schedule.summary.prices) / PRICE_SCALE).T.tolist()
+    price_rows = [
+        [start, *(f"{price:.6f}" for price in pair)] for start, pair in zip(starts, prices, strict=True)
+    ]
+    return {
+        SCHEDULES: [["site_id", "interval_start", *(f"{market}_kw" for market in MARKETS)], *power_rows],
+        PRICES: [["interval_start", *(f"{market}_per_kwh" for market in MARKETS)], *price_rows],
+    }
 
 
 class Output:
@@ -54,6 +95,22 @@ class Output:
     def write_genesis(self, genesis: Genesis) -> None:
         write_genesis_file(self._directory / GENESIS_FILE_NAME, genesis)
 
+    def write_keys(self, keys: DistrictKeys) -> None:
+        """Write the keys that people would hold. Bidding, meter and voting keys stay with their processes."""
+        directory = self._directory / KEYS
+        directory.mkdir(mode=0o700)
+        files = {
+            directory / "auditor.key": keys.auditor,
+            **{
+                get_site_key_path(self._directory, i, self._site_ids[i]): item.owner
+                for i, item in enumerate(keys.sites)
+            },
+            **{directory / f"validator-{i:02}.key": item.owner for i, item in enumerate(keys.validators)},
+            **{directory / f"feeder-{i:02}.key": item.owner for i, item in enumerate(keys.feeders)},
+        }
+        for path, key in files.items():
+            write_key_file(path, key, is_durable=False)
+
     def write_report(self, report: Report) -> None:
         data = msgspec.json.format(msgspec.json.encode(report), indent=2)
         (self._directory / REPORT_FILE_NAME).write_bytes(data + b"\n")
@@ -61,22 +118,8 @@ class Output:
     def write_schedule(self, schedule: Schedule) -> None:
         summary = schedule.summary
         starts = [self.format_interval(summary.first_interval + column) for column in range(HORIZON)]
-        vectors_w = {self._site_ids[row.site]: decode_vector32(row.power_w) for row in schedule.rows}
-        if (shift_w := decode_vector32(summary.shift_w)).any():
-            vectors_w[DEMAND_RESPONSE_SITE_ID] = -shift_w
-        rows = [
-            [site_id, start, f"{electricity_kw:.3f}", f"{heat_kw:.3f}"]
-            for site_id, vector_w in vectors_w.items()
-            for start, electricity_kw, heat_kw in zip(starts, *(vector_w / 1000).tolist(), strict=True)
-        ]
-        header = ["site_id", "interval_start", *(f"{market}_kw" for market in MARKETS)]
-        self._write_csv(SCHEDULES, summary.solve, [header, *rows])
-        prices = (decode_vector64(summary.prices) / PRICE_SCALE).T.tolist()
-        rows = [
-            [start, *(f"{price:.6f}" for price in pair)] for start, pair in zip(starts, prices, strict=True)
-        ]
-        header = ["interval_start", *(f"{market}_per_kwh" for market in MARKETS)]
-        self._write_csv(PRICES, summary.solve, [header, *rows])
+        for kind, rows in create_schedule_tables(schedule, self._site_ids, starts).items():
+            self._write_csv(kind, summary.solve, rows)
 
     def write_states(self, schedule: Schedule, states: Mapping[int, list[DeviceState]]) -> None:
         document = {

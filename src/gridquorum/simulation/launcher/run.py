@@ -84,6 +84,7 @@ class _Run:
         await fleet.wait_for_workers()
         self._clock.set_time(self._first_solve_ms - START_UP_TIMEOUT_MS)
         district = await fleet.start_district(scenario)
+        self._output.write_keys(district.keys)
         self._output.write_genesis(district.genesis)
         await self._wait_until(self._are_validators_ready, "the validators to connect")
         pacer = self._connect_clients(district)

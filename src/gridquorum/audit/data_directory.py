@@ -1,0 +1,45 @@
+"""Audits one validator's data directory against what the auditor knows of the district."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from gridquorum.audit.findings import FaultError, Findings
+from gridquorum.audit.ledger import AuditResult, ProgressCallback, Reference, audit_ledger
+from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.protocol.errors import DecodeError, InputError, VerificationError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Committee
+from gridquorum.storage.record_files import read_record_file
+
+
+def audit_data_directory(
+    genesis: Genesis,
+    directory: Path,
+    references: Sequence[Reference],
+    job_count: int,
+    on_progress: ProgressCallback = lambda _: None,
+) -> AuditResult:
+    try:
+        copy = LedgerCopy(directory, genesis.fingerprint)
+    except FaultError as error:
+        return AuditResult(genesis, Findings([error.fault]))
+    return audit_ledger(genesis, [copy], references, job_count, on_progress)
+
+
+def load_reference(genesis: Genesis, path: Path) -> Reference:
+    """Return the verified header of a proof file, or the highest one of another data directory."""
+    try:
+        proof = _read_highest_proof(genesis, path) if path.is_dir() else read_record_file(path, Proof)
+        header = proof.verify(Committee.from_genesis(genesis))
+    except (FaultError, DecodeError, VerificationError) as error:
+        raise InputError(f"{path}: {error}") from error
+    return Reference(str(path), header.context.height, header.digest)
+
+
+def _read_highest_proof(genesis: Genesis, directory: Path) -> Proof:
+    copy = LedgerCopy(directory, genesis.fingerprint)
+    for height in range(copy.height, 0, -1):
+        if (stored := copy.read_block(height)).certificate is not None:
+            return Proof((stored.block.header,), stored.certificate)
+    raise InputError(f"{directory}: the data directory holds no finalized block")

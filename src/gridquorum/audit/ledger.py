@@ -1,0 +1,128 @@
+"""Audits a ledger from its genesis.
+
+A ledger that lacks its last blocks is a valid earlier ledger, so only a reference shows the truncation:
+another copy, a proof or height that the auditor has, or the copy's own snapshots, archive and torn log.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from itertools import pairwise
+from typing import Final, NamedTuple
+
+from gridquorum.audit.authenticity import check_heights
+from gridquorum.audit.findings import Fault, FaultError, FaultKind, Findings
+from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.audit.replay import replay_heights, restore_snapshot
+from gridquorum.audit.tasks import Monitor, Task, run_tasks
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.genesis import Genesis, is_card_signed
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.execution import execute_genesis
+
+# A task decompresses whole archive chunks, so it must span several; more tasks balance the cores better.
+MIN_TASK_BLOCK_COUNT: Final = 32
+MAX_TASK_BLOCK_COUNT: Final = 1024
+TASKS_PER_JOB: Final = 4
+
+# Gets the share of the work that is done.
+ProgressCallback = Callable[[float], None]
+
+
+class Reference(NamedTuple):
+    """Evidence that the ledger reaches a height."""
+
+    source: str
+    height: int
+    header_digest: Digest | None = None
+
+
+@dataclass(frozen=True)
+class AuditResult:
+    genesis: Genesis
+    findings: Findings
+    # The last header; None if the ledger is empty or has a fault.
+    tip: Header | None = None
+
+
+def audit_ledger(
+    genesis: Genesis,
+    copies: Sequence[LedgerCopy],
+    references: Sequence[Reference],
+    job_count: int,
+    on_progress: ProgressCallback = lambda _: None,
+    extra_tasks: Sequence[Task] = (),
+) -> AuditResult:
+    """Replay the first of `copies`, and compare the others with it. Only the first must be complete."""
+    copy, committee = copies[0], Committee.from_genesis(genesis)
+    if faults := _check_cards(genesis):
+        return AuditResult(genesis, Findings(faults))
+    # The replays come first, since they are the longest tasks.
+    starts = sorted(height for height in _list_snapshot_heights(copy) if height < copy.height)
+    tasks: list[Task] = [
+        partial(replay_heights, genesis, copy, range(start + 1, stop + 1))
+        for start, stop in pairwise([0, *starts, copy.height])
+    ]
+    size = min(max(copy.height // (TASKS_PER_JOB * job_count), MIN_TASK_BLOCK_COUNT), MAX_TASK_BLOCK_COUNT)
+    heights, genesis_header = range(1, copy.height + 1), execute_genesis(genesis).header
+    tasks += [
+        partial(check_heights, committee, genesis_header, copies, heights[offset : offset + size])
+        for offset in range(0, copy.height, size)
+    ]
+    tasks += [partial(_check_snapshots, genesis, item) for item in copies]
+    tasks += [partial(_check_end, copy, references), *extra_tasks]
+    findings = run_tasks(tasks, job_count, lambda count: on_progress(count / max(2 * copy.height, 1)))
+    findings.faults += [fault for item in copies for fault in item.list_damage()]
+    is_readable = copy.height > 0 and not findings.faults
+    return AuditResult(genesis, findings, copy.read_block(copy.height).block.header if is_readable else None)
+
+
+def check_reach(copy: LedgerCopy, reference: Reference) -> None:
+    if copy.height < reference.height:
+        cause = f"the copy ends at height {copy.height}, but {reference.source} has height {reference.height}"
+        raise FaultError(FaultKind.TRUNCATED, copy.height + 1, copy, cause)
+
+
+def _check_cards(genesis: Genesis) -> list[Fault]:
+    cards = [
+        *((f"validator {card.name!r}", is_card_signed(card)) for card in genesis.validators),
+        *((f"site {card.site_id!r}", is_card_signed(card)) for card in genesis.sites),
+        *((f"feeder {card.feeder!r}", is_card_signed(card)) for card in genesis.feeders),
+    ]
+    return [
+        Fault(FaultKind.INVALID, 0, "the genesis", f"the card of {name} is not signed by its owner")
+        for name, is_signed in cards
+        if not is_signed
+    ]
+
+
+def _list_snapshot_heights(copy: LedgerCopy) -> list[int]:
+    return [height for height, state in copy.snapshots.items() if state and 0 < height <= copy.height]
+
+
+def _check_snapshots(genesis: Genesis, copy: LedgerCopy, monitor: Monitor, findings: Findings) -> None:
+    for height in sorted(_list_snapshot_heights(copy)):
+        restore_snapshot(genesis, copy, height)
+
+
+def _check_end(
+    copy: LedgerCopy, references: Sequence[Reference], monitor: Monitor, findings: Findings
+) -> None:
+    for source, height, header_digest in sorted(references, key=lambda reference: reference.height):
+        if header_digest and 0 < height <= copy.height:  # noqa: SIM102
+            if copy.read_block(height).block.header.digest != header_digest:
+                raise FaultError(FaultKind.INVALID, height, copy, f"{source} has another header")
+    # A commit of several blocks stores the certificate with the last.
+    certified_height = copy.height
+    while certified_height and copy.read_block(certified_height).certificate is None:
+        certified_height -= 1
+    if certified_height < copy.height:
+        cause = f"the copy ends at height {copy.height}, before the certificate that covers this block"
+        raise FaultError(FaultKind.TRUNCATED, certified_height + 1, copy, cause)
+    for reference in (*references, Reference("its own snapshot or archive", copy.recorded_height)):
+        check_reach(copy, reference)
+    # A power loss can tear a record too, so a reference that the copy reaches overrules this sign.
+    if copy.reader.has_torn_tail and not references:
+        cause = f"the log ends inside a record, after height {copy.height}"
+        raise FaultError(FaultKind.TRUNCATED, copy.height + 1, copy, cause)

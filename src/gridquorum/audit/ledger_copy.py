@@ -1,0 +1,61 @@
+"""One validator's data directory, opened read-only."""
+
+from pathlib import Path
+
+from gridquorum.audit.findings import Fault, FaultError, FaultKind
+from gridquorum.protocol.blocks import FinalizedBlock
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.errors import DecodeError, InputError
+from gridquorum.storage.archive import list_archive_segments
+from gridquorum.storage.disk import FileDisk
+from gridquorum.storage.errors import StorageError
+from gridquorum.storage.frames import list_segments
+from gridquorum.storage.inspection import LedgerReader, MissingBlock
+from gridquorum.storage.manifest import MANIFEST_NAME
+from gridquorum.storage.snapshots import list_snapshot_heights, read_state
+
+
+class LedgerCopy:
+    def __init__(self, directory: Path, fingerprint: Digest) -> None:
+        self.directory = directory
+        try:
+            disk = FileDisk(directory, is_owner=False)
+            # Before the log, which in a live directory only grows.
+            states = {height: read_state(disk, fingerprint, height) for height in list_snapshot_heights(disk)}
+            sealed = list_archive_segments(disk)
+            if not (states or sealed or list_segments(disk) or disk.get_size(MANIFEST_NAME)):
+                raise InputError(f"{directory}: not a validator's data directory")
+            self.reader = LedgerReader(disk, fingerprint)
+            kept_heights = list_snapshot_heights(disk)
+        except (StorageError, OSError) as error:
+            raise InputError(f"{directory}: {error}") from error
+        except DecodeError as error:
+            cause = f"a log record is malformed: {error}"
+            raise FaultError(FaultKind.DAMAGED, None, directory, cause) from error
+        self.height = self.reader.height
+        # By height; None if the file is damaged. A live validator may have pruned one meanwhile.
+        self.snapshots = {
+            height: state for height, state in states.items() if state is not None or height in kept_heights
+        }
+        # A height that the directory's other files show to exist.
+        self.recorded_height = max([0, *states, *(heights.start for heights in sealed)])
+
+    def __str__(self) -> str:
+        return str(self.directory)
+
+    def read_block(self, height: int) -> FinalizedBlock:
+        try:
+            stored = self.reader.read_block(height)
+        except DecodeError as error:
+            raise FaultError(FaultKind.DAMAGED, height, self, f"the block is malformed: {error}") from error
+        if isinstance(stored, MissingBlock):
+            raise FaultError(FaultKind.DAMAGED, height, self, f"the block is missing: {stored.cause}")
+        return stored
+
+    def list_damage(self) -> list[Fault]:
+        faults = [Fault(FaultKind.DAMAGED, None, str(self), cause) for cause in self.reader.damage]
+        return faults + [
+            Fault(FaultKind.DAMAGED, None, str(self), f"the snapshot of height {height} fails its checksum")
+            for height, state in self.snapshots.items()
+            if state is None
+        ]

@@ -1,0 +1,59 @@
+"""Recomputes every block's result: prices, requests, rejections, flags, schedules and bills."""
+
+from gridquorum import market
+from gridquorum.audit.findings import FaultError, FaultKind, Findings
+from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.audit.tasks import Monitor
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.outcome import DocumentKind
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.execution import execute_batches
+
+
+def replay_heights(
+    genesis: Genesis, copy: LedgerCopy, heights: range, monitor: Monitor, findings: Findings
+) -> None:
+    """Start from the genesis or a snapshot. The replay of the heights below proves that snapshot's root."""
+    committee = Committee.from_genesis(genesis)
+    is_first = heights.start == 1
+    state = market.create_state(genesis) if is_first else restore_snapshot(genesis, copy, heights.start - 1)
+    for height in monitor.iterate_heights(heights):
+        block = copy.read_block(height).block
+        try:
+            if not block.matches_header():
+                raise FaultError(FaultKind.INVALID, height, copy, "the batches do not match the header")
+        except DecodeError as error:
+            raise FaultError(FaultKind.INVALID, height, copy, f"an entry is malformed: {error}") from error
+        executed = execute_batches(committee, state, block.header.context, block.batches)
+        if executed.header != block.header:
+            cause = f"the replay gives another {_list_differences(executed.header, block.header)}"
+            raise FaultError(FaultKind.INVALID, height, copy, cause)
+        state, outcome = executed.state, executed.header.outcome
+        findings.flags += [(height, flag) for flag in outcome.flags]
+        if outcome.solve_end is not None:
+            findings.solve_ends.append((height, outcome.solve_end))
+        findings.counts["schedules"] += outcome.document_kinds.count(DocumentKind.SCHEDULE)
+        findings.counts["billed intervals"] += outcome.document_kinds.count(DocumentKind.BILLS)
+
+
+def restore_snapshot(genesis: Genesis, copy: LedgerCopy, height: int) -> market.State:
+    state_root = copy.read_block(height).block.header.state_root
+    try:
+        return market.restore_state(genesis, copy.snapshots[height] or b"", state_root)
+    except (VerificationError, DecodeError) as error:
+        raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
+
+
+def _list_differences(replayed: Header, stored: Header) -> str:
+    names = [name for name in Header.__struct_fields__ if getattr(replayed, name) != getattr(stored, name)]
+    if "outcome_bytes" in names:
+        try:
+            first, second = replayed.outcome, stored.outcome
+        except DecodeError:
+            return "`outcome_bytes`"
+        names[:0] = [
+            name for name in first.__struct_fields__ if getattr(first, name) != getattr(second, name)
+        ]
+    return ", ".join(f"`{name}`" for name in names)

@@ -1,0 +1,98 @@
+"""`gridquorum audit`."""
+
+import os
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gridquorum.cli.district import (
+    FAILURE_EXIT_CODE,
+    Fingerprint,
+    check_fingerprint,
+    format_time,
+    load_genesis,
+    show_progress,
+)
+from gridquorum.protocol.errors import InputError
+
+if TYPE_CHECKING:
+    from gridquorum.audit.ledger import AuditResult
+
+
+def run_audit(
+    directory: Annotated[
+        Path, typer.Argument(help="A finished simulation's output or, with --genesis, a validator's data.")
+    ],
+    genesis_path: Annotated[Path | None, typer.Option("--genesis", help="The genesis file.")] = None,
+    fingerprint: Fingerprint = None,
+    min_height: Annotated[int | None, typer.Option(min=0, help="A height that the copy must reach.")] = None,
+    reference_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--compare", help="Another validator's data, or a proof file, that the copy must reach."
+        ),
+    ] = None,
+    job_count: Annotated[int | None, typer.Option("--jobs", min=1, help="By default one per core.")] = None,
+) -> None:
+    """Check every signature and certificate, and recompute every result. Exit 0 only if all are right."""
+    from gridquorum.audit.data_directory import audit_data_directory, load_reference
+    from gridquorum.audit.ledger import Reference
+
+    start_s = time.monotonic()
+    cores = os.sched_getaffinity(0) if hasattr(os, "sched_getaffinity") else range(os.cpu_count() or 1)
+    job_count = job_count or len(cores)
+    references = [] if min_height is None else [Reference("--min-height", min_height)]
+    with show_progress("Auditing") as on_progress:
+        if genesis_path is None:
+            from gridquorum.audit.run_output import audit_run, load_run
+
+            if references or reference_paths:
+                raise InputError("--min-height and --compare need --genesis; a run's report has its height")
+            check_fingerprint(load_run(directory).genesis, fingerprint)
+            result = audit_run(directory, job_count, on_progress)
+        elif fingerprint is None:
+            raise InputError("--genesis needs --fingerprint, from a source other than the audited validator")
+        else:
+            genesis = load_genesis(genesis_path, fingerprint)
+            references += [load_reference(genesis, path) for path in reference_paths or ()]
+            result = audit_data_directory(genesis, directory, references, job_count, on_progress)
+    typer.echo(f"District {result.genesis.name!r}, fingerprint {result.genesis.fingerprint.hex()}")
+    _print_evidence(result)
+    if fault := result.findings.get_first_fault():
+        position = "" if fault.height is None else f" first bad height {fault.height}:"
+        typer.echo(f"{fault.kind.upper()}:{position} {fault.source}: {fault.cause}")
+        raise typer.Exit(FAILURE_EXIT_CODE)
+    _print_summary(result, time.monotonic() - start_s)
+    if genesis_path is not None and not references:
+        typer.echo(
+            "Later blocks may exist: only --compare or --min-height can show that the copy is current."
+        )
+
+
+def _print_evidence(result: "AuditResult") -> None:
+    genesis, by_party = result.genesis, defaultdict(list)
+    site_ids = {card.bidding_key: card.site_id for card in genesis.sites}
+    for bid in result.findings.unsigned_bids:
+        by_party[bid.public_key, bid.relay].append(bid)
+    for (key, relay), bids in by_party.items():
+        signer = f"site {site_ids[key]!r}" if key in site_ids else f"key {key.hex()}"
+        typer.echo(
+            f"Evidence against {signer} and relay {relay}: {len(bids):,} bids with invalid signatures passed "
+            f"as authentic; the first is entry {bids[0].entry_index} at height {bids[0].height}"
+        )
+
+
+def _print_summary(result: "AuditResult", elapsed_s: float) -> None:
+    if result.tip is None:
+        typer.echo("OK: the ledger is empty")
+        return
+    context, findings = result.tip.context, result.findings
+    counts = {**findings.counts, "flags": len(findings.flags)}
+    typer.echo("Checked " + ", ".join(f"{count:,} {name}" for name, count in counts.items()))
+    typer.echo(
+        f"OK: whole and right up to height {context.height} ({format_time(context.time_ms)}), "
+        f"state root {result.tip.state_root.hex()}; {elapsed_s:.1f} s"
+    )
