@@ -10,7 +10,7 @@ from gridquorum.protocol.errors import DecodeError, InputError, VerificationErro
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Committee
-from gridquorum.storage.record_files import read_record_file
+from gridquorum.audit.proof_file import read_proof_file
 
 
 def audit_data_directory(
@@ -30,7 +30,7 @@ def audit_data_directory(
 def load_reference(genesis: Genesis, path: Path) -> Reference:
     """Return the verified header of a proof file, or the highest one of another data directory."""
     try:
-        proof = _read_highest_proof(genesis, path) if path.is_dir() else read_record_file(path, Proof)
+        proof = _read_highest_proof(genesis, path) if path.is_dir() else read_proof_file(path)
         header = proof.verify(Committee.from_genesis(genesis))
     except (FaultError, DecodeError, VerificationError) as error:
         raise InputError(f"{path}: {error}") from error

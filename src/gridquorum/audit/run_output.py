@@ -18,18 +18,18 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.launcher import output
 from gridquorum.simulation.report import Report, SolveReport
-from gridquorum.storage.record_files import read_record_file
+from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file
 
 
 class Run(NamedTuple):
     genesis: Genesis
     report: Report
     # The data directories of the validators that ended the run honest and running.
-    directories: list[Path]
+    directories: dict[int, Path]
 
 
-def load_run(directory: Path) -> Run:
-    genesis = read_record_file(directory / output.GENESIS_FILE_NAME, Genesis)
+def load_run(directory: Path, fingerprint: str | None = None) -> Run:
+    genesis = read_genesis_file(directory / GENESIS_FILE_NAME, fingerprint)
     path = directory / output.REPORT_FILE_NAME
     try:
         report = msgspec.json.decode(path.read_bytes(), type=Report)
@@ -40,17 +40,19 @@ def load_run(directory: Path) -> Run:
     parent = directory / output.VALIDATORS
     if not parent.is_dir():
         raise InputError(f"{parent}: not found; the ledger of a run on several machines is on its workers")
-    directories = [parent / f"validator-{validator.index:02}" for validator in report.validators]
+    directories = {item.index: parent / f"validator-{item.index:02}" for item in report.validators}
     if not directories:
         raise InputError(f"{path}: no validator was running at the end of the run")
     return Run(genesis, report, directories)
 
 
-def audit_run(directory: Path, job_count: int, on_progress: ProgressCallback = lambda _: None) -> AuditResult:
-    genesis, report, directories = load_run(directory)
+def audit_run(
+    directory: Path, fingerprint: str | None, job_count: int, on_progress: ProgressCallback = lambda _: None
+) -> AuditResult:
+    genesis, report, directories = load_run(directory, fingerprint)
     source = str(directory / output.REPORT_FILE_NAME)
     try:
-        copies = [LedgerCopy(path, genesis.fingerprint) for path in directories]
+        copies = [LedgerCopy(path, genesis.fingerprint) for path in directories.values()]
     except FaultError as error:
         return AuditResult(genesis, Findings([error.fault]))
     copies.sort(key=lambda copy: -copy.height)

@@ -11,9 +11,6 @@ import typer
 from gridquorum.cli.district import (
     FAILURE_EXIT_CODE,
     Fingerprint,
-    check_fingerprint,
-    format_time,
-    load_genesis,
     show_progress,
 )
 from gridquorum.protocol.errors import InputError
@@ -40,6 +37,7 @@ def run_audit(
     """Check every signature and certificate, and recompute every result. Exit 0 only if all are right."""
     from gridquorum.audit.data_directory import audit_data_directory, load_reference
     from gridquorum.audit.ledger import Reference
+    from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 
     start_s = time.monotonic()
     cores = os.sched_getaffinity(0) if hasattr(os, "sched_getaffinity") else range(os.cpu_count() or 1)
@@ -47,19 +45,18 @@ def run_audit(
     references = [] if min_height is None else [Reference("--min-height", min_height)]
     with show_progress("Auditing") as on_progress:
         if genesis_path is None:
-            from gridquorum.audit.run_output import audit_run, load_run
+            from gridquorum.audit.run_output import audit_run
 
             if references or reference_paths:
                 raise InputError("--min-height and --compare need --genesis; a run's report has its height")
-            check_fingerprint(load_run(directory).genesis, fingerprint)
-            result = audit_run(directory, job_count, on_progress)
+            result = audit_run(directory, fingerprint, job_count, on_progress)
         elif fingerprint is None:
             raise InputError("--genesis needs --fingerprint, from a source other than the audited validator")
         else:
-            genesis = load_genesis(genesis_path, fingerprint)
+            genesis = read_genesis_file(genesis_path, fingerprint)
             references += [load_reference(genesis, path) for path in reference_paths or ()]
             result = audit_data_directory(genesis, directory, references, job_count, on_progress)
-    typer.echo(f"District {result.genesis.name!r}, fingerprint {result.genesis.fingerprint.hex()}")
+    typer.echo(f"District {result.genesis.name!r}, fingerprint {format_fingerprint(result.genesis.fingerprint)}")
     _print_evidence(result)
     if fault := result.findings.get_first_fault():
         position = "" if fault.height is None else f" first bad height {fault.height}:"
@@ -86,6 +83,8 @@ def _print_evidence(result: "AuditResult") -> None:
 
 
 def _print_summary(result: "AuditResult", elapsed_s: float) -> None:
+    from gridquorum.audit.formatting import format_time
+
     if result.tip is None:
         typer.echo("OK: the ledger is empty")
         return

@@ -1,42 +1,103 @@
 """Options and helpers that the commands on an existing district share."""
 
-import datetime
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
+from gridquorum.cli.simulate import exit_with_failure
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
+    from gridquorum.client import Reader
     from gridquorum.protocol.genesis import Genesis
+    from gridquorum.config.client_config import Credentials
+
+T = TypeVar("T")
 
 FAILURE_EXIT_CODE = 1
 
+DistrictPath = Annotated[
+    Path,
+    typer.Argument(metavar="DISTRICT", help="A genesis file, a party's config, or a simulation's output."),
+]
+KeyPath = Annotated[Path | None, typer.Option("--key", help="The member's key file; by default the config's.")]
 Fingerprint = Annotated[
-    str | None, typer.Option(metavar="HEX", help="The district's fingerprint, which the genesis must have.")
+    str | None, typer.Option(help="The district's fingerprint, which the genesis must have.")
 ]
 
 
-def load_genesis(path: Path, fingerprint: str | None) -> "Genesis":
-    from gridquorum.protocol.genesis import Genesis
-    from gridquorum.storage.record_files import read_record_file
-
-    genesis = read_record_file(path, Genesis)
-    check_fingerprint(genesis, fingerprint)
-    return genesis
+def find_site(genesis: "Genesis", site_id: str) -> int:
+    for site, card in enumerate(genesis.sites):
+        if card.site_id == site_id:
+            return site
+    raise InputError(f"the district has no site {site_id!r}")
 
 
-def check_fingerprint(genesis: "Genesis", fingerprint: str | None) -> None:
-    actual = genesis.fingerprint.hex()
-    if fingerprint is not None and "".join(fingerprint.lower().replace(":", "").split()) != actual:
-        raise InputError(f"the genesis has fingerprint {actual}, but --fingerprint is {fingerprint}")
+def load_credentials(
+    path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None = None
+) -> "Credentials":
+    """`path` is a genesis file, a party's config, or a simulation's output, which has its parties' keys."""
+    from gridquorum.config.client_config import ClientConfig, Credentials, resolve_path
+    from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file
+    from gridquorum.config.key_files import read_key_file
+    from gridquorum.config.toml_files import read_toml
+
+    if path.is_dir():
+        from gridquorum.simulation.launcher import output
+
+        genesis = read_genesis_file(path / GENESIS_FILE_NAME, fingerprint)
+        if key_path is None and site_id is not None:
+            key_path = output.get_site_key_path(path, find_site(genesis, site_id), site_id)
+        key_path = key_path or path / output.KEYS / output.AUDITOR_KEY_FILE_NAME
+    elif path.suffix.lower() == ".toml":
+        config = read_toml(path, ClientConfig)
+        genesis = read_genesis_file(resolve_path(path, config.genesis), fingerprint or config.fingerprint)
+        key_path = key_path or resolve_path(path, config.key)
+    else:
+        genesis = read_genesis_file(path, fingerprint)
+    if key_path is None:
+        raise InputError("a genesis file needs --key")
+    return Credentials(genesis, read_key_file(key_path))
 
 
-def format_time(time_ms: int) -> str:
-    return datetime.datetime.fromtimestamp(time_ms // 1000, datetime.UTC).isoformat()
+def is_finished_run(path: Path) -> bool:
+    if not path.is_dir():
+        return False
+    from gridquorum.simulation.launcher.output import REPORT_FILE_NAME
+
+    return (path / REPORT_FILE_NAME).exists()
+
+
+def create_reader(path: Path, credentials: "Credentials") -> "Reader":
+    from gridquorum.client import Reader, Verifier
+
+    verifier = Verifier(credentials.genesis)
+    if not is_finished_run(path):
+        return Reader(verifier, credentials.key)
+    from gridquorum.audit.copy_reader import CopyReader
+    from gridquorum.audit.run_output import load_run
+
+    return CopyReader(verifier, credentials.key, load_run(path).directories)
+
+
+def run_reads(reader: "Reader", reads: Coroutine[Any, Any, T]) -> T:
+    import asyncio
+
+    from gridquorum.client import ReadError
+
+    async def run_and_close() -> T:
+        try:
+            return await reads
+        finally:
+            reader.close()
+
+    try:
+        return asyncio.run(run_and_close())
+    except ReadError as error:
+        exit_with_failure(f"no validator gave a valid answer: {error}")
 
 
 @contextmanager

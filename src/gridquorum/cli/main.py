@@ -9,7 +9,7 @@ from typing import Any
 import typer
 from typer.core import TyperGroup
 
-from gridquorum.cli import audit, demo, scenario, simulate
+from gridquorum.cli import audit, cases, demo, read, scenario, simulate, statement
 from gridquorum.protocol.errors import InputError
 
 INPUT_ERROR_EXIT_CODE = 2
@@ -38,4 +38,8 @@ app.add_typer(scenario.app, name="scenario")
 app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
 app.command("audit")(audit.run_audit)
+app.command("statement")(statement.run_statement)
+app.command("dispute")(cases.run_dispute)
+app.command("ruling")(cases.run_ruling)
+app.command("read")(read.run_read)
 app.command("worker")(simulate.run_worker)

@@ -7,8 +7,9 @@ from dataclasses import dataclass
 from typing import Final, Generic, NamedTuple, TypeVar
 
 from gridquorum.client.links import create_validator_order
-from gridquorum.client.verifier import Verifier
+from gridquorum.client.verifier import Verifier, verify_site_leaf
 from gridquorum.network import Connection, HandshakeError, Limits, connect
+from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Block, Header
 from gridquorum.protocol.client_messages import (
     Query,
@@ -16,13 +17,14 @@ from gridquorum.protocol.client_messages import (
     ReadFailure,
     ReadResult,
     ServerMessage,
+    find_own_site,
     get_own_keys,
 )
 from gridquorum.protocol.encoding import decode, decode_union, decode_vector64, encode
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.units import Int64Array
@@ -102,6 +104,22 @@ class Reader:
         """Read entries by their index in the block. A validator can omit some, but cannot invent any."""
         return await self._read(Query.OWN_ENTRIES, height, validator, self._verify_own_entries)
 
+    async def read_own_bill(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[tuple[BillsSummary, Bill] | None]:
+        """Read the latest bill of the key's site; None before the first."""
+        return await self._read(Query.OWN_BILL, height, validator, self._verify_own_bill)
+
+    async def read_own_row(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[tuple[ScheduleSummary, ScheduleRow] | None]:
+        """Read the row of the key's site in the schedule in force; None before the first."""
+        return await self._read(Query.OWN_ROW, height, validator, self._verify_own_row)
+
+    async def read_headers(self, height: int, validator: int | None = None) -> Verified[tuple[Header, ...]]:
+        """Read one or more consecutive headers from `height` on, under one certificate."""
+        return await self._read(Query.HEADERS, height, validator, lambda _, result: result.proof.headers)
+
     def close(self) -> None:
         for session in self._sessions.values():
             session.close()
@@ -144,6 +162,31 @@ class Reader:
                     card = genesis.validators[validator]
                     await connect(card, self._key, genesis.fingerprint, READ_LIMITS, session)
             return await session.request(query, height)
+
+    def _verify_own_bill(self, header: Header, result: ReadResult) -> tuple[BillsSummary, Bill] | None:
+        if (reference := header.outcome.bills) is None:
+            return None
+        summary, bill, index = self._get_own_leaves(result)
+        root = reference.root
+        return verify_site_leaf(summary, root, 0, BillsSummary), verify_site_leaf(bill, root, index, Bill)
+
+    def _verify_own_row(
+        self, header: Header, result: ReadResult
+    ) -> tuple[ScheduleSummary, ScheduleRow] | None:
+        if (reference := header.outcome.schedule) is None:
+            return None
+        summary, row, index = self._get_own_leaves(result)
+        root = reference.root
+        return verify_site_leaf(summary, root, 0, ScheduleSummary), verify_site_leaf(
+            row, root, index, ScheduleRow
+        )
+
+    def _get_own_leaves(self, result: ReadResult) -> tuple[Inclusion, Inclusion, int]:
+        """Also return the index that the site's leaf must have."""
+        site = find_own_site(self._key.public_key, self._verifier.genesis.sites)
+        if site is None or len(result.own_leaves) != 2:
+            raise VerificationError("the answer lacks a summary and a leaf of the reader's site")
+        return result.own_leaves[0], result.own_leaves[1], 1 + site
 
     def _verify_own_entries(self, header: Header, result: ReadResult) -> dict[int, Entry]:
         own_keys = get_own_keys(self._key.public_key, self._verifier.genesis.sites)

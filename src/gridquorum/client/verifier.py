@@ -2,18 +2,19 @@
 
 from typing import Final, TypeVar
 
+from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Inclusion
-from gridquorum.protocol.outcome import Request, ScheduleRow
+from gridquorum.protocol.outcome import Request, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Committee
 
 MAX_CACHED_HEADER_COUNT: Final = 256
 
-LeafT = TypeVar("LeafT", Request, ScheduleRow)
+LeafT = TypeVar("LeafT", Request, ScheduleRow, ScheduleSummary, Bill, BillsSummary)
 
 
 class Verifier:

@@ -36,12 +36,14 @@ class _StoredKey(msgspec.Struct, frozen=True):
     seed: Annotated[bytes, msgspec.Meta(min_length=SEED_SIZE, max_length=SEED_SIZE)]
 
 
+def encode_key_file(key: SigningKey, role: KeyRole) -> bytes:
+    return encode_versioned_file(_KIND, _StoredKey(role, key.public_key, key.seed))
+
+
 def write_key_file(path: Path, key: SigningKey, role: KeyRole) -> None:
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
-        create_file(
-            path, encode_versioned_file(_KIND, _StoredKey(role, key.public_key, key.seed)), PRIVATE_MODE
-        )
+        create_file(path, encode_key_file(key, role), PRIVATE_MODE)
     except FileExistsError as error:
         raise InputError(
             f"{error.filename2 or error.filename}: exists; a key is never overwritten"

@@ -14,6 +14,7 @@ from gridquorum.protocol.merkle import Inclusion, Path
 from gridquorum.protocol.proofs import Proof
 
 MAX_CLIENT_MESSAGE_SIZE: Final = 16 * 1024
+HEADER_PAGE_SIZE: Final = 64
 
 
 class Subscribe(Record, frozen=True, tag=1):
@@ -36,6 +37,11 @@ class Query(IntEnum):
     BLOCK = 1
     SCHEDULE = 2
     OWN_ENTRIES = 3
+    # The summary and the reader's own leaf, of the latest bills and of the schedule in force.
+    OWN_BILL = 4
+    OWN_ROW = 5
+    # The proof of the height, with at least HEADER_PAGE_SIZE headers if that many are finalized.
+    HEADERS = 6
 
 
 class Read(Record, frozen=True, tag=3):
@@ -78,6 +84,7 @@ class ReadResult(Record, frozen=True, tag=3):
     batches: Batches = ()
     schedule_leaves: tuple[bytes, ...] = ()
     entries: tuple[Inclusion, ...] = ()
+    own_leaves: Annotated[tuple[Inclusion, ...], Meta(max_length=2)] = ()
 
 
 class ReadFailure(Record, frozen=True, tag=4):
@@ -87,6 +94,12 @@ class ReadFailure(Record, frozen=True, tag=4):
 
 
 ServerMessage = Update | Refusal | ReadResult | ReadFailure
+
+
+def find_own_site(reader_key: PublicKey, sites: Iterable[SiteCard]) -> int | None:
+    """Return the site whose private data the key may read. A meter's key may read none."""
+    keys = ((card.owner_key, card.bidding_key) for card in sites)
+    return next((site for site, site_keys in enumerate(keys) if reader_key in site_keys), None)
 
 
 def get_own_keys(reader_key: PublicKey, sites: Iterable[SiteCard]) -> set[PublicKey]:

@@ -15,6 +15,7 @@ from gridquorum.protocol.client_messages import (
     Submit,
     Subscribe,
     Update,
+    find_own_site,
 )
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import parse_entry
@@ -83,7 +84,8 @@ class ClientService:
                         client, Refusal(entry.digest, "this key has submitted too many entries; retry")
                     )
             case Subscribe():
-                if message.site is not None and state.roster.get_site(client.remote_key) != message.site:
+                # Not the site's meter: a request reveals the site's previous bid.
+                if message.site not in (None, find_own_site(client.remote_key, state.roster.sites)):
                     raise DecodeError(f"the connection's key does not belong to site {message.site}")
                 session.subscription = message
                 self._update_relayed_sites()

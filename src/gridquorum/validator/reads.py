@@ -1,20 +1,48 @@
 """Answers an authenticated member's reads from the finalized ledger."""
 
+from typing import Protocol
+
 from gridquorum.market import Roster
-from gridquorum.protocol.client_messages import Query, Read, ReadFailure, ReadResult, get_own_keys
+from gridquorum.protocol.blocks import FinalizedBlock, Header
+from gridquorum.protocol.client_messages import (
+    HEADER_PAGE_SIZE,
+    Query,
+    Read,
+    ReadFailure,
+    ReadResult,
+    find_own_site,
+    get_own_keys,
+)
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.merkle import Inclusion
-from gridquorum.protocol.proofs import Proof
-from gridquorum.storage.store import Store
+from gridquorum.protocol.merkle import Document, Inclusion
+from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
+from gridquorum.storage.archive import Documents
+
+
+class Ledger(Protocol):
+    """A validator's store, or a copy of its data. A read returns None if the data is missing."""
+
+    @property
+    def height(self) -> int: ...
+
+    def read_block(self, height: int) -> FinalizedBlock | None: ...
+
+    def read_header(self, height: int) -> Header | None: ...
+
+    def read_proof(self, height: int) -> Proof | None: ...
+
+    def read_documents(self, height: int) -> Documents | None: ...
 
 
 def answer_read(
-    read: Read, reader_key: PublicKey, store: Store, roster: Roster, genesis: Genesis
+    read: Read, reader_key: PublicKey, store: Ledger, roster: Roster, genesis: Genesis
 ) -> ReadResult | ReadFailure:
     height = store.height if read.height is None else read.height
     if read.query is Query.BLOCK and not _may_read_blocks(reader_key, genesis):
         cause = "only validators and auditors may read blocks"
+    elif read.query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, roster.sites) is None:
+        cause = "only a site's owner or bidding key may read its bill or its own row"
     elif height == 0:
         cause = "height 0 is the genesis, which has no block"
     elif height > store.height:
@@ -33,10 +61,17 @@ def _may_read_blocks(key: PublicKey, genesis: Genesis) -> bool:
     )
 
 
-def _read(read: Read, proof: Proof, reader_key: PublicKey, store: Store, roster: Roster) -> ReadResult | None:
+def _read(
+    read: Read, proof: Proof, reader_key: PublicKey, store: Ledger, roster: Roster
+) -> ReadResult | None:
     """Return None if the store lacks the data, as it does below a snapshot."""
     if read.query is Query.HEADER:
         return ReadResult(read.request_id, proof)
+    if read.query is Query.HEADERS:
+        return _read_header_page(read, proof, store)
+    if read.query in (Query.OWN_BILL, Query.OWN_ROW):
+        site = find_own_site(reader_key, roster.sites)
+        return None if site is None else _read_own_leaves(read, proof, site, store)
     if read.query is Query.SCHEDULE:
         if (schedule := proof.header.outcome.schedule) is None:
             return ReadResult(read.request_id, proof)
@@ -54,3 +89,27 @@ def _read(read: Read, proof: Proof, reader_key: PublicKey, store: Store, roster:
         if entry.public_key in own_keys
     )
     return ReadResult(read.request_id, proof, entries=inclusions)
+
+
+def _read_header_page(read: Read, proof: Proof, store: Ledger) -> ReadResult | None:
+    first_height = proof.header.context.height
+    last_height = min(first_height + HEADER_PAGE_SIZE - 1, store.height)
+    headers = [header for height in range(first_height, last_height) if (header := store.read_header(height))]
+    last = store.read_proof(last_height)
+    if last is None or len(headers) < last_height - first_height:
+        return None
+    if len(headers) + len(last.headers) > MAX_PROOF_HEADER_COUNT:
+        return ReadResult(read.request_id, proof)
+    return ReadResult(read.request_id, Proof((*headers, *last.headers), last.certificate))
+
+
+def _read_own_leaves(read: Read, proof: Proof, site: int, store: Ledger) -> ReadResult | None:
+    outcome, is_bill = proof.header.outcome, read.query is Query.OWN_BILL
+    if (reference := outcome.bills if is_bill else outcome.schedule) is None:
+        return ReadResult(read.request_id, proof)
+    header, documents = store.read_header(reference.height), store.read_documents(reference.height)
+    if header is None or not documents:
+        return None
+    document = Document(documents[header.document_roots.index(reference.root)])
+    inclusions = (document.get_inclusion(0), document.get_inclusion(1 + site))
+    return ReadResult(read.request_id, proof, own_leaves=inclusions)

@@ -19,7 +19,8 @@ from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.founding import DistrictKeys
 from gridquorum.simulation.report import Report
 from gridquorum.simulation.scenario import DEMAND_RESPONSE_SITE_ID, Scenario
-from gridquorum.storage.key_files import write_key_file
+from gridquorum.config.key_files import KeyRole, encode_key_file
+from gridquorum.config.durable_files import PRIVATE_MODE
 
 REPORT_FILE_NAME: Final = "report.json"
 SCHEDULES: Final = "schedules"
@@ -27,6 +28,7 @@ PRICES: Final = "prices"
 TABLE_KINDS: Final = (SCHEDULES, PRICES)
 STATES: Final = "states"
 KEYS: Final = "keys"
+AUDITOR_KEY_FILE_NAME: Final = "auditor.key"
 MAX_ID_LENGTH_IN_FILE_NAME: Final = 48
 VALIDATORS: Final = "validators"
 _RUN_NAMES: Final = (
@@ -100,7 +102,7 @@ class Output:
         directory = self._directory / KEYS
         directory.mkdir(mode=0o700)
         files = {
-            directory / "auditor.key": keys.auditor,
+            directory / AUDITOR_KEY_FILE_NAME: keys.auditor,
             **{
                 get_site_key_path(self._directory, i, self._site_ids[i]): item.owner
                 for i, item in enumerate(keys.sites)
@@ -108,8 +110,10 @@ class Output:
             **{directory / f"validator-{i:02}.key": item.owner for i, item in enumerate(keys.validators)},
             **{directory / f"feeder-{i:02}.key": item.owner for i, item in enumerate(keys.feeders)},
         }
+        # Without the two syncs per key that a real party's file gets, which would delay the start.
         for path, key in files.items():
-            write_key_file(path, key, is_durable=False)
+            path.touch(PRIVATE_MODE)
+            path.write_bytes(encode_key_file(key, KeyRole.AUDITOR if key is keys.auditor else KeyRole.OWNER))
 
     def write_report(self, report: Report) -> None:
         data = msgspec.json.format(msgspec.json.encode(report), indent=2)

@@ -1,0 +1,23 @@
+"""The file in which a member keeps the proof of a height."""
+
+from pathlib import Path
+from typing import Final
+
+from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
+from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.proofs import Proof
+
+_KIND: Final = "proof"
+
+
+def write_proof_file(path: Path, proof: Proof) -> None:
+    try:
+        replace_file(path, encode_versioned_file(_KIND, proof), PUBLIC_MODE)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+
+
+def read_proof_file(path: Path) -> Proof:
+    """The proof is not verified."""
+    return read_versioned_file(path, _KIND).decode_content(Proof)

@@ -1,0 +1,1 @@
+"""A site's bills and flags, with the bills recomputed from verified reads."""

@@ -1,0 +1,176 @@
+"""Reads what a site's statement needs: its bills, its rows, its readings and the headers' flags."""
+
+from bisect import bisect_left
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from gridquorum.client import Reader
+from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
+from gridquorum.protocol.bills import Bill, BillsSummary
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+
+
+class BilledInterval(NamedTuple):
+    height: int
+    summary: BillsSummary
+    bill: Bill
+    # Accepted since the previous bill. Of an interval that was measured exactly, only the last is needed.
+    readings: list[Reading]
+
+
+class Trade(NamedTuple):
+    binding_interval: int
+    summary: ScheduleSummary
+    row: ScheduleRow
+
+
+@dataclass
+class RaisedFlag:
+    height: int
+    time_ms: int
+    flag: Flag
+    # The site's entries that the same block rejected.
+    rejections: list[Rejection]
+    closed_height: int | None = None
+
+
+@dataclass
+class Records:
+    """In ascending order. The bills may begin before the period, since an estimate is corrected later."""
+
+    # Of the ledger when it was read.
+    height: int
+    intervals: list[BilledInterval] = field(default_factory=list)
+    trades: list[Trade] = field(default_factory=list)
+    flags: list[RaisedFlag] = field(default_factory=list)
+
+
+class Collector:
+    """`reader` has the site's owner or bidding key. `on_progress` gets the share that is done."""
+
+    def __init__(
+        self, reader: Reader, genesis: Genesis, site: int, on_progress: Callable[[float], None]
+    ) -> None:
+        self._reader, self._site, self._on_progress = reader, site, on_progress
+        self._card = genesis.sites[site]
+        feeders: list[str | None] = [card.feeder for card in genesis.feeders]
+        self._feeder = feeders.index(self._card.feeder) if self._card.feeder in feeders else None
+        # The time of each block from self._first_height on.
+        self._first_height = 1
+        self._times_ms: list[int] = []
+
+    async def collect_records(self, period: range) -> Records:
+        """`period` holds interval numbers. Flags are those from its start until its last bill or the tip."""
+        tip = (await self._reader.read_header()).value
+        records = Records(tip.context.height)
+        last_height = await self._find_height(tip, lambda header: _is_billed(header, period.stop - 1))
+        records.intervals = await self._read_bills(last_height, period)
+        start_ms = period.start * INTERVAL_MS
+        if records.intervals:
+            start_ms = min(start_ms, records.intervals[0].bill.interval * INTERVAL_MS)
+            records.trades = await self._read_trades(last_height, records.intervals[0].bill.interval)
+        # The first bill ever also needs the reading before its interval, however old that is.
+        if not records.intervals or records.intervals[0].summary.previous_height:
+            start_ms -= MAX_CLOCK_SKEW_MS
+            self._first_height = await self._find_height(tip, lambda item: item.context.time_ms >= start_ms)
+        records.flags = await self._scan_headers(last_height)
+        await self._read_readings(records.intervals)
+        return records
+
+    async def _find_height(self, tip: Header, is_reached: Callable[[Header], bool]) -> int:
+        """Return the first height at which the monotonic `is_reached` holds, or else the tip's."""
+        low, high = 1, tip.context.height
+        while low < high and is_reached(tip):
+            middle = (low + high) // 2
+            if is_reached((await self._reader.read_header(middle)).value):
+                high = middle
+            else:
+                low = middle + 1
+        return high
+
+    async def _read_bills(self, height: int, period: range) -> list[BilledInterval]:
+        """Go back to a bill before the period that ends with a reading, so that no estimate is pending."""
+        intervals = []
+        while height:
+            result = await self._reader.read_own_bill(height)
+            if result.value is None or (reference := result.proof.header.outcome.bills) is None:
+                break
+            summary, bill = result.value
+            if bill.interval < period.stop:
+                intervals.append(BilledInterval(reference.height, summary, bill, []))
+            if bill.interval < period.start and not bill.is_estimated:
+                break
+            height = summary.previous_height
+        return intervals[::-1]
+
+    async def _read_trades(self, height: int, first_interval: int) -> list[Trade]:
+        trades = []
+        while height:
+            result = await self._reader.read_own_row(height)
+            if result.value is None or (reference := result.proof.header.outcome.schedule) is None:
+                break
+            summary, row = result.value
+            if summary.first_interval + HORIZON <= first_interval:
+                break
+            # Without a binding interval, the plan has not been traded yet.
+            if reference.binding_interval is not None:
+                trades.append(Trade(reference.binding_interval, summary, row))
+            height = reference.height - 1
+        return trades[::-1]
+
+    async def _scan_headers(self, last_height: int) -> list[RaisedFlag]:
+        flags: list[RaisedFlag] = []
+        block_count = last_height - self._first_height + 1
+        while (missing_count := block_count - len(self._times_ms)) > 0:
+            page = await self._reader.read_headers(self._first_height + len(self._times_ms))
+            for header in page.value[:missing_count]:
+                self._times_ms.append(header.context.time_ms)
+                self._record_flags(header, flags)
+            self._on_progress(len(self._times_ms) / block_count / 2)
+        return flags
+
+    def _record_flags(self, header: Header, flags: list[RaisedFlag]) -> None:
+        outcome, context = header.outcome, header.context
+        for flag in outcome.flags:
+            is_on_feeder = flag.site is None and flag.feeder is not None and flag.feeder == self._feeder
+            if flag.site == self._site or is_on_feeder:
+                rejections = [item for item in outcome.rejections if item.site == self._site]
+                flags.append(RaisedFlag(context.height, context.time_ms, flag, rejections))
+        for raised in flags if outcome.closed_cases else ():
+            if raised.flag.case in outcome.closed_cases:
+                raised.closed_height = context.height
+
+    async def _read_readings(self, intervals: list[BilledInterval]) -> None:
+        height, last_time_ms = self._first_height, -1
+        for index, interval in enumerate(intervals):
+            end_ms = (interval.bill.interval + 1) * INTERVAL_MS
+            # Registers are cumulative, so the readings at both ends give an exact interval's energy.
+            is_exact = not interval.bill.is_estimated and interval.summary.previous_height > 0
+            if is_exact:
+                offset = bisect_left(self._times_ms, end_ms - MAX_CLOCK_SKEW_MS)
+                height = max(height, self._first_height + offset)
+            while height <= interval.height and not (is_exact and last_time_ms >= end_ms):
+                for reading in await self._read_accepted_readings(height):
+                    interval.readings.append(reading)
+                    last_time_ms = reading.time_ms
+                height += 1
+            self._on_progress((1 + (index + 1) / len(intervals)) / 2)
+
+    async def _read_accepted_readings(self, height: int) -> list[Reading]:
+        result = await self._reader.read_own_entries(height)
+        rejected_indexes = {rejection.entry_index for rejection in result.proof.header.outcome.rejections}
+        readings = [
+            entry.payload
+            for index, entry in result.value.items()
+            if isinstance(entry.payload, Reading) and index not in rejected_indexes
+        ]
+        return sorted(readings, key=lambda reading: reading.sequence)
+
+
+def _is_billed(header: Header, interval: int) -> bool:
+    return header.outcome.bills is not None and header.outcome.bills.interval >= interval

@@ -1,0 +1,104 @@
+"""A statement's rows: each billed line beside its recomputed amount."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from decimal import Decimal
+from typing import Final
+
+from gridquorum.audit.formatting import escape_cell, format_decimal, format_time
+from gridquorum.audit.statement.collection import BilledInterval, RaisedFlag, Records
+from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, recompute_bills
+from gridquorum.protocol.bills import Bill, LineKind
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS
+
+COLUMN_NAMES: Final = (
+    "site_id",
+    "interval_start",
+    "height",
+    "line",
+    "market",
+    "scheduled_kwh",
+    "metered_kwh",
+    "recomputed_metered_kwh",
+    "is_estimated",
+    "price_per_kwh",
+    "amount",
+    "recomputed_amount",
+    "difference",
+)
+
+
+@dataclass
+class Statement:
+    rows: list[dict[str, str]] = field(default_factory=list)
+    interval_count: int = 0
+    # Positive if the site pays.
+    total_micros: int = 0
+    differing_row_count: int = 0
+    last_bill: Bill | None = None
+
+
+def create_statement(genesis: Genesis, site: int, records: Records, period: range) -> Statement:
+    statement, site_id = Statement(), escape_cell(genesis.sites[site].site_id)
+    for interval, recomputed in zip(records.intervals, recompute_bills(genesis, site, records), strict=True):
+        if interval.bill.interval in period:
+            statement.interval_count += 1
+            statement.total_micros += interval.bill.total_micros
+            statement.last_bill = interval.bill
+            for row in _create_rows(interval, recomputed):
+                statement.rows.append({"site_id": site_id, **row})
+                is_energy_equal = row.get("metered_kwh") == row.get("recomputed_metered_kwh")
+                statement.differing_row_count += Decimal(row.get("difference", 0)) != 0 or not is_energy_equal
+    return statement
+
+
+def describe_flag(raised: RaisedFlag) -> str:
+    flag = raised.flag
+    party = "the site" if flag.site is not None else "the site's feeder"
+    parts = [f"{flag.rule} against {party} at height {raised.height} ({format_time(raised.time_ms)})"]
+    if flag.numbers:
+        parts.append(", ".join(f"{name} = {value}" for name, value in flag.numbers))
+    if flag.heights:
+        parts.append(f"evidence at heights {flag.heights[0]} to {flag.heights[1]}")
+    parts += [
+        f"entry {item.entry_index} rejected as {item.reason.name.lower()}" for item in raised.rejections
+    ]
+    clearance = f"clears by {flag.clearance.name.lower().replace('_', ' ')}"
+    status = clearance if raised.closed_height is None else f"closed at height {raised.closed_height}"
+    return "; ".join([*parts, f"case {flag.case}, {status}" if flag.case else status])
+
+
+def _create_rows(interval: BilledInterval, recomputed: Bill) -> Iterator[dict[str, str]]:
+    bill = interval.bill
+    amounts, expected_amounts = _sum_lines(bill), _sum_lines(recomputed)
+    # The deviation's row shows the energy, so a market with any has that row even if its amount is 0.
+    energies = zip(bill.scheduled_w, bill.metered_wh, recomputed.metered_wh, strict=True)
+    energy_keys = [(LineKind.DEVIATION, market) for market, values in enumerate(energies) if any(values)]
+    for kind, market in dict.fromkeys([*amounts, *expected_amounts, *energy_keys]):
+        amount, expected_amount = amounts[kind, market], expected_amounts[kind, market]
+        row = {
+            "interval_start": format_time(bill.interval * INTERVAL_MS),
+            "height": str(interval.height),
+            "line": kind.name.lower(),
+            "market": "" if market is None else MARKETS[market],
+            "amount": format_decimal(amount, 6),
+        }
+        if kind in RECOMPUTED_KINDS:
+            row["recomputed_amount"] = format_decimal(expected_amount, 6)
+            row["difference"] = format_decimal(amount - expected_amount, 6)
+        if kind == LineKind.DEVIATION and market is not None:
+            row["scheduled_kwh"] = format_decimal(25 * bill.scheduled_w[market], 5)
+            row["metered_kwh"] = format_decimal(bill.metered_wh[market], 3)
+            row["recomputed_metered_kwh"] = format_decimal(recomputed.metered_wh[market], 3)
+            row["is_estimated"] = str(bill.is_estimated).lower()
+            row["price_per_kwh"] = format_decimal(interval.summary.prices_micros_per_kwh[market], 6)
+        yield row
+
+
+def _sum_lines(bill: Bill) -> Counter[tuple[LineKind, int | None]]:
+    amounts: Counter[tuple[LineKind, int | None]] = Counter()
+    for line in bill.lines:
+        amounts[line.kind, line.market] += line.amount_micros
+    return amounts

@@ -1,0 +1,117 @@
+"""`gridquorum dispute` and `gridquorum ruling`."""
+
+import time
+from decimal import Decimal
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Final, Literal
+
+import typer
+
+from gridquorum.cli.district import DistrictPath, Fingerprint, find_site, is_finished_run, load_credentials, run_reads
+from gridquorum.cli.simulate import exit_with_failure
+from gridquorum.protocol.errors import DecodeError, InputError
+
+if TYPE_CHECKING:
+    from gridquorum.protocol.cases import Dispute, Ruling
+    from gridquorum.config.client_config import Credentials
+
+RECEIPT_TIMEOUT_S: Final = 30.0
+MAX_PENALTY: Final = 10**12
+_CAUSE_BY_REASON: Final = {
+    "UNKNOWN_CASE": "no open case has this number",
+    "WRONG_KEY": "a dispute needs the flagged party's owner key, and a ruling a validator's owner key",
+    "REPLAY": "the case already has a dispute, or a later ruling of this key",
+    "OUT_OF_BOUNDS": "--liable-site is neither the flagged site nor on the flagged feeder",
+}
+
+OwnerKeyPath = Annotated[Path, typer.Option("--key", help="The owner's key file.")]
+CaseNumber = Annotated[int, typer.Option("--case", min=1, help="As `gridquorum statement` shows it.")]
+
+
+def run_dispute(
+    district_path: DistrictPath,
+    key_path: OwnerKeyPath,
+    case: CaseNumber,
+    statement: Annotated[str, typer.Option(help="The objection, in up to 1,000 characters.")],
+    fingerprint: Fingerprint = None,
+) -> None:
+    """File a flagged site's or feeder's signed objection. A case takes one."""
+    from gridquorum.protocol.cases import Dispute
+
+    credentials = load_credentials(district_path, fingerprint, key_path)
+    height, _ = _submit(district_path, credentials, Dispute(case, statement))
+    typer.echo(f"The dispute of case {case} is saved at height {height}")
+
+
+def run_ruling(
+    district_path: DistrictPath,
+    key_path: OwnerKeyPath,
+    case: CaseNumber,
+    verdict: Annotated[Literal["dismissed", "site-liable", "check-meter-false"], typer.Option()],
+    liable_site_id: Annotated[str | None, typer.Option("--liable-site", help="With site-liable.")] = None,
+    penalty: Annotated[str, typer.Option(help="With site-liable: an amount in the currency.")] = "0",
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Sign a validator owner's vote on a case. A quorum of equal votes closes it."""
+    from gridquorum.protocol.cases import Ruling, Verdict
+
+    credentials = load_credentials(district_path, fingerprint, key_path)
+    penalty_micros = _parse_penalty_micros(penalty)
+    if (verdict == "site-liable") != (liable_site_id is not None):
+        raise InputError("--verdict site-liable and --liable-site must be given together")
+    if penalty_micros and liable_site_id is None:
+        raise InputError("--penalty needs --verdict site-liable")
+    site = None if liable_site_id is None else find_site(credentials.genesis, liable_site_id)
+    # The clock orders one owner's votes, so that the latest counts.
+    sequence = time.time_ns() // 1_000_000
+    ruling = Ruling(sequence, case, Verdict[verdict.upper().replace("-", "_")], site, penalty_micros)
+    height, is_closed = _submit(district_path, credentials, ruling)
+    status = "is closed" if is_closed else "awaits a quorum of equal votes"
+    typer.echo(f"The vote is saved at height {height}; case {case} {status}")
+
+
+def _parse_penalty_micros(text: str) -> int:
+    try:
+        micros = Decimal(text).scaleb(6)
+        if 0 <= Decimal(text) <= MAX_PENALTY and micros == int(micros):
+            return int(micros)
+    except ArithmeticError:
+        pass
+    raise InputError(f"--penalty is {text!r}; expected an amount such as 1250.50, with at most 6 decimals")
+
+
+def _submit(district_path: Path, credentials: "Credentials", payload: "Dispute | Ruling") -> tuple[int, bool]:
+    """Return the entry's verified height, and whether that block closes its case."""
+    import asyncio
+
+    from gridquorum.client import Client, Reader, Verifier
+    from gridquorum.market import Roster
+    from gridquorum.protocol.entries import parse_entry, sign_entry
+
+    if is_finished_run(district_path):
+        raise InputError(f"{district_path}: the simulation has ended, so its ledger takes no more entries")
+    genesis, key = credentials
+    if not Roster(genesis).is_member(key.public_key):
+        raise InputError(f"--key belongs to no member of district {genesis.name!r}")
+    try:
+        entry = parse_entry(sign_entry(payload, key, genesis.fingerprint).data)
+    except (DecodeError, OverflowError, UnicodeEncodeError) as error:
+        raise InputError(f"the {type(payload).__name__.lower()} exceeds a limit: {error}") from error
+    verifier = Verifier(genesis)
+    reader = Reader(verifier, key)
+
+    async def submit_entry() -> tuple[int, bool]:
+        client = Client(verifier, key)
+        try:
+            result = await asyncio.wait_for(client.submit(entry), RECEIPT_TIMEOUT_S)
+        except TimeoutError:
+            exit_with_failure(f"no receipt within {RECEIPT_TIMEOUT_S:.0f} s; repeating the command is safe")
+        finally:
+            client.close()
+        if result.rejection is not None and not result.is_saved:
+            cause = _CAUSE_BY_REASON.get(result.rejection.name, result.rejection.name.lower())
+            exit_with_failure(f"rejected at height {result.height}: {cause}")
+        header = (await reader.read_header(result.height)).value
+        return result.height, payload.case in header.outcome.closed_cases
+
+    return run_reads(reader, submit_entry())

@@ -1,0 +1,78 @@
+"""`gridquorum read`: prints verified prices, schedules, blocks and own entries."""
+
+import csv
+import sys
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+import typer
+
+from gridquorum.cli.district import DistrictPath, Fingerprint, KeyPath, create_reader, load_credentials, run_reads
+from gridquorum.cli.simulate import exit_with_failure
+from gridquorum.protocol.errors import InputError
+
+if TYPE_CHECKING:
+    from gridquorum.client import Verified
+    from gridquorum.protocol.genesis import Genesis
+
+
+def run_read(
+    subject: Annotated[
+        Literal["prices", "schedule", "block", "entries"],
+        typer.Argument(
+            help="The prices or schedule in force as CSV; a block or the key's own entries as JSON."
+        ),
+    ],
+    district_path: DistrictPath,
+    key_path: KeyPath = None,
+    height: Annotated[int | None, typer.Option(min=1, max=1 << 59, help="By default the latest.")] = None,
+    validator: Annotated[int | None, typer.Option(min=0, help="Ask only this validator.")] = None,
+    proof_path: Annotated[
+        Path | None, typer.Option("--proof-file", help="Save the height's proof, for `audit --compare`.")
+    ] = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Read from the ledger, and verify the answer against the genesis."""
+    from gridquorum.audit.formatting import format_block, format_time
+    from gridquorum.audit.proof_file import write_proof_file
+
+    credentials = load_credentials(district_path, fingerprint, key_path)
+    genesis, reader = credentials.genesis, create_reader(district_path, credentials)
+    methods: dict[str, Callable[[int | None, int | None], Awaitable[Verified[Any]]]] = {
+        "block": reader.read_block,
+        "entries": reader.read_own_entries,
+    }
+
+    async def read_subject() -> "Verified[Any]":
+        try:
+            return await methods.get(subject, reader.read_schedule)(height, validator)
+        except ValueError as error:
+            raise InputError(f"--validator is {validator}, which cannot be asked in this district") from error
+
+    result = run_reads(reader, read_subject())
+    header = result.proof.header
+    time = format_time(header.context.time_ms)
+    typer.echo(f"Verified at height {result.height} ({time}), from validator {result.validator}", err=True)
+    if proof_path is not None:
+        write_proof_file(proof_path, result.proof)
+    if subject in methods:
+        entries = dict(enumerate(result.value.entries)) if subject == "block" else result.value
+        typer.echo(format_block(header, entries))
+    elif result.value is None:
+        exit_with_failure(f"no schedule has been published up to height {result.height}")
+    else:
+        csv.writer(sys.stdout, lineterminator="\n").writerows(_create_table(subject, genesis, result))
+
+
+def _create_table(subject: str, genesis: "Genesis", result: "Verified[Any]") -> list[list[str]]:
+    from gridquorum.audit.formatting import escape_cell, format_time
+    from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+    from gridquorum.simulation.launcher.output import PRICES, SCHEDULES, create_schedule_tables
+
+    first_interval = result.value.summary.first_interval
+    starts = [format_time((first_interval + column) * INTERVAL_MS) for column in range(HORIZON)]
+    tables = create_schedule_tables(
+        result.value, [escape_cell(card.site_id) for card in genesis.sites], starts
+    )
+    return tables[PRICES if subject == "prices" else SCHEDULES]

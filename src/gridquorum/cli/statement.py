@@ -1,0 +1,85 @@
+"""`gridquorum statement`."""
+
+import csv
+import datetime
+import sys
+from typing import Annotated
+
+import typer
+
+from gridquorum.cli.district import (
+    DistrictPath,
+    Fingerprint,
+    KeyPath,
+    create_reader,
+    load_credentials,
+    run_reads,
+    show_progress,
+)
+from gridquorum.cli.simulate import exit_with_failure
+from gridquorum.protocol.errors import InputError
+
+MAX_INTERVAL = 1 << 40
+_TIME_HELP = "an ISO 8601 time with an offset, or a date in UTC"
+
+
+def run_statement(
+    district_path: DistrictPath,
+    key_path: KeyPath = None,
+    site_id: Annotated[
+        str | None, typer.Option("--site", help="For a simulation, instead of --key.")
+    ] = None,
+    start: Annotated[str | None, typer.Option("--from", help=f"The period's start: {_TIME_HELP}.")] = None,
+    end: Annotated[str | None, typer.Option("--until", help=f"Its exclusive end: {_TIME_HELP}.")] = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
+    from gridquorum.audit.formatting import format_decimal
+    from gridquorum.audit.statement.collection import Collector
+    from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement, describe_flag
+    from gridquorum.protocol.client_messages import find_own_site
+
+    period = range(_parse_interval("--from", start, 0), _parse_interval("--until", end, MAX_INTERVAL))
+    if not period:
+        raise InputError(f"no interval begins between --from {start} and --until {end}")
+    genesis, key = credentials = load_credentials(district_path, fingerprint, key_path, site_id)
+    site = find_own_site(key.public_key, genesis.sites)
+    if site is None:
+        raise InputError("a statement needs a site's owner or bidding key as --key or, for a run, --site")
+    if site_id not in (None, genesis.sites[site].site_id):
+        raise InputError(f"--key belongs to site {genesis.sites[site].site_id!r}, not to --site {site_id!r}")
+    reader = create_reader(district_path, credentials)
+    with show_progress("Reading") as on_progress:
+        records = run_reads(reader, Collector(reader, genesis, site, on_progress).collect_records(period))
+    statement = create_statement(genesis, site, records, period)
+    writer = csv.DictWriter(sys.stdout, COLUMN_NAMES, lineterminator="\n")
+    writer.writeheader()
+    writer.writerows(statement.rows)
+    summary = (
+        f"Site {genesis.sites[site].site_id!r} at height {records.height}: {statement.interval_count:,} "
+        f"intervals, {format_decimal(statement.total_micros, 6)} to pay"
+    )
+    if bill := statement.last_bill:
+        held, deposit = (format_decimal(micros, 6) for micros in (bill.held_micros, bill.deposit_micros))
+        summary += f", {held} held, {deposit} deposited"
+    typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
+    if statement.differing_row_count:
+        exit_with_failure(f"{statement.differing_row_count:,} rows differ from their recomputed values")
+
+
+def _parse_interval(option: str, text: str | None, default: int) -> int:
+    """Return the first interval that begins at or after the time."""
+    from gridquorum.protocol.units import INTERVAL_MS
+
+    if text is None:
+        return default
+    try:
+        time = datetime.datetime.combine(datetime.date.fromisoformat(text), datetime.time(), datetime.UTC)
+    except ValueError:
+        try:
+            time = datetime.datetime.fromisoformat(text)
+        except ValueError:
+            raise InputError(f"{option} is {text!r}; expected {_TIME_HELP}") from None
+    if time.tzinfo is None:
+        raise InputError(f"{option} is {text!r}, which has no offset; append one, such as Z or +01:00")
+    return -(-round(time.timestamp() * 1000) // INTERVAL_MS)
