@@ -6,11 +6,11 @@ from pathlib import Path
 from gridquorum.audit.findings import FaultError, Findings
 from gridquorum.audit.ledger import AuditResult, ProgressCallback, Reference, audit_ledger
 from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.audit.proof_file import read_proof_file
 from gridquorum.protocol.errors import DecodeError, InputError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Committee
-from gridquorum.audit.proof_file import read_proof_file
 
 
 def audit_data_directory(

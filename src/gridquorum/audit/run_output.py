@@ -13,12 +13,12 @@ from gridquorum.audit.ledger import AuditResult, ProgressCallback, Reference, au
 from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.audit.tasks import Monitor, Task
 from gridquorum.client import Schedule
+from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.launcher import output
 from gridquorum.simulation.report import Report, SolveReport
-from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file
 
 
 class Run(NamedTuple):

@@ -56,7 +56,9 @@ def run_audit(
             genesis = read_genesis_file(genesis_path, fingerprint)
             references += [load_reference(genesis, path) for path in reference_paths or ()]
             result = audit_data_directory(genesis, directory, references, job_count, on_progress)
-    typer.echo(f"District {result.genesis.name!r}, fingerprint {format_fingerprint(result.genesis.fingerprint)}")
+    typer.echo(
+        f"District {result.genesis.name!r}, fingerprint {format_fingerprint(result.genesis.fingerprint)}"
+    )
     _print_evidence(result)
     if fault := result.findings.get_first_fault():
         position = "" if fault.height is None else f" first bad height {fault.height}:"

@@ -7,13 +7,20 @@ from typing import TYPE_CHECKING, Annotated, Final, Literal
 
 import typer
 
-from gridquorum.cli.district import DistrictPath, Fingerprint, find_site, is_finished_run, load_credentials, run_reads
+from gridquorum.cli.district import (
+    DistrictPath,
+    Fingerprint,
+    find_site,
+    is_finished_run,
+    load_credentials,
+    run_reads,
+)
 from gridquorum.cli.simulate import exit_with_failure
 from gridquorum.protocol.errors import DecodeError, InputError
 
 if TYPE_CHECKING:
-    from gridquorum.protocol.cases import Dispute, Ruling
     from gridquorum.config.client_config import Credentials
+    from gridquorum.protocol.cases import Dispute, Ruling
 
 RECEIPT_TIMEOUT_S: Final = 30.0
 MAX_PENALTY: Final = 10**12

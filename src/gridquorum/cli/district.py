@@ -12,8 +12,8 @@ from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
     from gridquorum.client import Reader
-    from gridquorum.protocol.genesis import Genesis
     from gridquorum.config.client_config import Credentials
+    from gridquorum.protocol.genesis import Genesis
 
 T = TypeVar("T")
 
@@ -23,7 +23,9 @@ DistrictPath = Annotated[
     Path,
     typer.Argument(metavar="DISTRICT", help="A genesis file, a party's config, or a simulation's output."),
 ]
-KeyPath = Annotated[Path | None, typer.Option("--key", help="The member's key file; by default the config's.")]
+KeyPath = Annotated[
+    Path | None, typer.Option("--key", help="The member's key file; by default the config's.")
+]
 Fingerprint = Annotated[
     str | None, typer.Option(help="The district's fingerprint, which the genesis must have.")
 ]

@@ -8,7 +8,14 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
-from gridquorum.cli.district import DistrictPath, Fingerprint, KeyPath, create_reader, load_credentials, run_reads
+from gridquorum.cli.district import (
+    DistrictPath,
+    Fingerprint,
+    KeyPath,
+    create_reader,
+    load_credentials,
+    run_reads,
+)
 from gridquorum.cli.simulate import exit_with_failure
 from gridquorum.protocol.errors import InputError
 

@@ -10,7 +10,9 @@ from zoneinfo import ZoneInfo
 import msgspec
 
 from gridquorum.client import Schedule
+from gridquorum.config.durable_files import PRIVATE_MODE
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
+from gridquorum.config.key_files import KeyRole, encode_key_file
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
@@ -19,8 +21,6 @@ from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.founding import DistrictKeys
 from gridquorum.simulation.report import Report
 from gridquorum.simulation.scenario import DEMAND_RESPONSE_SITE_ID, Scenario
-from gridquorum.config.key_files import KeyRole, encode_key_file
-from gridquorum.config.durable_files import PRIVATE_MODE
 
 REPORT_FILE_NAME: Final = "report.json"
 SCHEDULES: Final = "schedules"
