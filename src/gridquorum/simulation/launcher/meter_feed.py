@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import Final
 
 from gridquorum.client import Client, Schedule, SubmitResult, Verifier
 from gridquorum.client.outbox import MAX_QUEUED_COUNT_PER_KEY
@@ -13,6 +14,9 @@ from gridquorum.simulation.launcher.energy import EnergyLog
 from gridquorum.simulation.meters import DueReading
 from gridquorum.simulation.physics import PhysicalDistrict
 from gridquorum.simulation.scenario import Scenario
+
+# A meter's periodic reading, and one each for an interval's boundary and a large step.
+MAX_READINGS_PER_STEP: Final = 3
 
 
 class MeterFeed:
@@ -24,6 +28,7 @@ class MeterFeed:
         self.physics = PhysicalDistrict(scenario, district)
         self.energy = EnergyLog(district.genesis)
         self.unsaved_count = 0
+        self._unsaved_counts = [0] * len(self.physics.meters)
         self._on_drained = on_drained
         keys = [site.meter for site in district.keys.sites[: verifier.committee.size]]
         self._clients = [Client(verifier, key, validator) for validator, key in enumerate(keys)]
@@ -34,10 +39,15 @@ class MeterFeed:
     def is_connected(self) -> bool:
         return all(client.links.relay is not None for client in self._clients)
 
+    @property
+    def has_backlog(self) -> bool:
+        return max(self._unsaved_counts) > MAX_READINGS_PER_STEP
+
     def advance(self, time_ms: int) -> None:
         for reading in self.physics.advance(time_ms):
             self._backlogs[reading.meter % len(self._clients)].append(reading)
             self.unsaved_count += 1
+            self._unsaved_counts[reading.meter] += 1
         for index in range(len(self._clients)):
             self._submit_backlog(index)
 
@@ -63,6 +73,7 @@ class MeterFeed:
         if result.result().is_saved and isinstance(reading.entry.payload, Reading):
             self.energy.add_reading(reading.meter, reading.entry.payload)
         self.unsaved_count -= 1
+        self._unsaved_counts[reading.meter] -= 1
         if self.unsaved_count == 0:
             self._on_drained()
         else:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Final
 
@@ -17,11 +18,14 @@ from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.recorder import Recorder
 from gridquorum.simulation.report import MINUTE_MS, HaltReport
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.validator.proposals import MAX_CLOCK_SKEW_MS
 
 MAX_STEP_MS: Final = 60_000
 # Within the validators' tolerance for a block's time, so it is safe while a block is in flight.
-BACKLOG_STEP_MS: Final = 1000
+BACKLOG_STEP_MS: Final = MAX_CLOCK_SKEW_MS * 3 // 4
 POLL_S: Final = 0.05
+RECOVERY_TIMEOUT_MS: Final = 10_000
+MAX_NORMAL_LAG_BLOCK_COUNT: Final = 2
 # How long without a block counts as a halt: if the events leave no quorum, and if they do.
 EVENT_HALT_TIMEOUT_MS: Final = 1000
 HALT_TIMEOUT_MS: Final = 30_000
@@ -60,6 +64,7 @@ class Pacer:
     def __post_init__(self) -> None:
         self._progress = (-1, -1)
         self._progress_ms = 0.0
+        self._recovery_start_ms: float | None = None
 
     async def run(self) -> HaltReport | None:
         """Return when the run is complete, or with the reason why the ledger will not resume."""
@@ -92,12 +97,31 @@ class Pacer:
         hosts = await self.fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)
         if any(host.unsaved_entry_count for host in hosts.values()):
             return None
-        statuses = (await self.fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)).values()
-        if (latest := max(statuses, key=lambda status: status.height, default=None)) is None:
+        statuses = await self.fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)
+        latest = max(statuses.values(), key=lambda status: status.height, default=None)
+        if latest is None or self._is_recovery_awaited(statuses, latest.height):
             return None
-        self.injector.view = max(self.injector.view, *(status.view for status in statuses))
+        self.injector.view = max(self.injector.view, *(status.view for status in statuses.values()))
         is_idle = latest.height == self.recorder.height and self._is_idle()
         return latest.due_time_ms if is_idle and latest.due_time_ms > self.clock.get_time_ms() else None
+
+    def _is_recovery_awaited(self, statuses: Mapping[int, control.ValidatorStatus], height: int) -> bool:
+        """Skipped minutes would have let a returning validator reconnect and catch up, so wait for that."""
+        now_ms = self.clock.get_monotonic_ms()
+        healthy = [
+            slot.index for slot in self.fleet.validators if not slot.faults and slot.worker.is_connected
+        ]
+        if all(
+            (status := statuses.get(index))
+            and status.is_serving
+            and status.connected_peer_count >= len(healthy) - 1
+            and status.height >= height - MAX_NORMAL_LAG_BLOCK_COUNT
+            for index in healthy
+        ):
+            self._recovery_start_ms = None
+            return False
+        self._recovery_start_ms = self._recovery_start_ms or now_ms
+        return now_ms - self._recovery_start_ms < RECOVERY_TIMEOUT_MS
 
     async def _skip(self, limit_ms: float) -> None:
         await self.fleet.set_time(int(min([limit_ms, self.end_time_ms, *self.injector.list_due_times_ms()])))
@@ -112,7 +136,7 @@ class Pacer:
             self._progress, self._progress_ms = (self.recorder.height, available_count), now_ms
         stall_ms, is_caused_by_events = now_ms - self._progress_ms, available_count < quorum
         if stall_ms < (EVENT_HALT_TIMEOUT_MS if is_caused_by_events else HALT_TIMEOUT_MS):
-            await self._speed_up_backlog(stall_ms, is_caused_by_events)
+            await self._speed_up_backlog()
             return None
         if self.injector.will_fault_end_in_wall_time:
             return None
@@ -131,8 +155,8 @@ class Pacer:
             f"the ledger is halted at height {self.recorder.height}: {cause}", is_caused_by_events
         )
 
-    async def _speed_up_backlog(self, stall_ms: float, is_halting: bool) -> None:
+    async def _speed_up_backlog(self) -> None:
         """After a halt, each meter saves one reading per block, and block time limits idle blocks."""
-        has_backlog = self.meters.unsaved_count > 2 * len(self.meters.physics.meters)
-        if has_backlog and not is_halting and not self.recorder.is_solve_open and stall_ms >= 1000 * POLL_S:
-            await self.fleet.set_time(self.clock.get_time_ms() + BACKLOG_STEP_MS)
+        header = self.recorder.header
+        if header and not self.recorder.is_solve_open and self.meters.has_backlog:
+            await self.fleet.set_time(header.context.time_ms + BACKLOG_STEP_MS)

@@ -36,7 +36,7 @@ class Workers:
         for role, name in DIRECTORY_NAME_BY_ROLE.items():
             arguments = ["-m", "gridquorum.simulation.worker", role, str(port), str(output_directory / name)]
             self._processes[role] = subprocess.Popen(
-                [sys.executable, *arguments], stdin=subprocess.DEVNULL, start_new_session=True
+                [sys.executable, "-P", *arguments], stdin=subprocess.DEVNULL, start_new_session=True
             )
 
     def find_exited_role(self) -> Role | None:

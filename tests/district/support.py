@@ -1,0 +1,123 @@
+"""Runs the real command on a generated district."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.scenario import SCENARIO_FILE_NAME, load_scenario
+from gridquorum.simulation.scenario_events import add_events
+from tests.oracle.checker import check_run
+
+COMMAND = (sys.executable, "-c", "from gridquorum.cli.main import app; app()")
+# Only guards against a hang.
+TIMEOUT_S = 900
+NOISE_KEYS = ("forecast_error_fraction", "meter_error_fraction", "meter_noise_fraction")
+
+
+class Size(NamedTuple):
+    site_count: int
+    validator_count: int
+
+    @property
+    def max_faulty(self):
+        return (self.validator_count - 1) // 3
+
+
+SMALL = Size(20, 4)
+FULL = Size(400, 31)
+SIZES = [pytest.param(Size(20, 7), id="small"), pytest.param(FULL, id="full", marks=pytest.mark.many_cores)]
+
+
+class District:
+    """Has no noise, so that only a test's events cause drift."""
+
+    def __init__(self, directory, size=SMALL, rescheduling_cost_per_kwh=0.03):
+        self.size = size
+        self.scenario_directory, self.output_directory = directory / "scenario", directory / "output"
+        generate_scenario(self.scenario_directory, size.site_count, day_count=1)
+        path = self.scenario_directory / SCENARIO_FILE_NAME
+        lines = path.read_text().splitlines(keepends=True)
+        text = "".join(line for line in lines if not line.startswith(NOISE_KEYS))
+        path.write_text(re.sub(r"(?<=rescheduling_cost_per_kwh = ).*", str(rescheduling_cost_per_kwh), text))
+        self.scenario = load_scenario(self.scenario_directory)
+
+    def add_events(self, *events):
+        add_events(self.scenario_directory, events)
+
+    def get_command(self, *options):
+        paths = (self.scenario_directory, "--output-directory", self.output_directory)
+        return [
+            *COMMAND,
+            "simulate",
+            *map(str, (*paths, "--validators", self.size.validator_count, *options)),
+        ]
+
+    def run(self, *options):
+        return subprocess.run(self.get_command(*options), capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    def start(self, *options):
+        return subprocess.Popen(
+            self.get_command(*options), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+        )
+
+    def simulate(self, *options):
+        """Return the report of a run that succeeds, and whose schedules pass the central check."""
+        result = self.run(*options)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return self.check_output()
+
+    def check_output(self):
+        job_count = 8 if self.size == FULL else 1
+        assert check_run(self.scenario_directory, self.output_directory, job_count).problems == []
+        report = self.read_json("report.json")
+        assert all(solve["missing_row_count"] == 0 for solve in report["solves"])
+        assert len({(item["block_hash"], item["content_hash"]) for item in report["validators"]}) == 1
+        return report
+
+    def read_json(self, name):
+        return json.loads((self.output_directory / name).read_bytes())
+
+
+def list_outcomes(report):
+    return [(solve["trigger"], solve["outcome"]) for solve in report["solves"]]
+
+
+def read_until(process, text):
+    for line in process.stdout:
+        if text in line:
+            return
+    pytest.fail(f"the launcher ended before printing {text!r}: {process.stderr.read()}")
+
+
+def read_process_state(pid):
+    """Return the kernel's state letter, or None if the process has ended."""
+    try:
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return None
+    return None if state in "ZX" else state
+
+
+def list_descendants(pid):
+    paths = Path(f"/proc/{pid}/task").glob("*/children")
+    children = [int(child) for path in paths for child in path.read_text().split()]
+    return [descendant for child in children for descendant in (child, *list_descendants(child))]
+
+
+def find_process(pids, log_name):
+    return next(pid for pid in pids if os.readlink(f"/proc/{pid}/fd/2").endswith(log_name))
+
+
+def wait_until(condition):
+    deadline_s = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline_s
+        time.sleep(0.02)

@@ -1,0 +1,124 @@
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+
+import pytest
+
+from gridquorum.simulation.events import ValidatorFault
+from tests.district.support import (
+    COMMAND,
+    TIMEOUT_S,
+    District,
+    find_process,
+    list_descendants,
+    list_outcomes,
+    read_process_state,
+    read_until,
+    wait_until,
+)
+
+pytestmark = pytest.mark.district
+
+
+@pytest.fixture
+def own_process():
+    """Register a process to be killed when the test ends."""
+    with contextlib.ExitStack() as stack:
+
+        def register(process):
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+
+        yield register
+
+
+@pytest.mark.parametrize(
+    "number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL], ids=lambda item: item.name
+)
+def test_no_process_outlives_the_launcher(tmp_path, own_process, number):
+    district = District(tmp_path)
+    district.add_events(ValidatorFault(at_solve=1, at_round=2, mode="pause", validators=(3,)))
+    launcher = own_process(district.start("--solves", 90))
+    read_until(launcher, "started: pause")
+    pids = list_descendants(launcher.pid)
+    wait_until(lambda: read_process_state(find_process(pids, "validator-03.log")) == "T")
+
+    launcher.send_signal(number)
+
+    assert launcher.wait(TIMEOUT_S) != 0
+    wait_until(lambda: not any(map(read_process_state, pids)))
+
+
+@pytest.mark.parametrize("name", ["validator-02", "site-host-00"])
+def test_unexpected_death_of_a_process_fails_the_run(tmp_path, own_process, name):
+    launcher = own_process(District(tmp_path).start("--solves", 90))
+    read_until(launcher, "solve 1")
+    pids = list_descendants(launcher.pid)
+
+    os.kill(find_process(pids, f"{name}.log"), signal.SIGKILL)
+
+    assert f"{name} was ended by SIGKILL" in launcher.communicate(timeout=TIMEOUT_S)[1]
+    assert launcher.returncode == 1
+    assert not any(map(read_process_state, pids))
+
+
+def test_restarted_worker_rejoins_the_run(tmp_path, own_process):
+    district = District(tmp_path)
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+
+    def start_worker(role, name):
+        options = ["--role", role, "--advertise", "127.0.0.1", "--data-directory", str(tmp_path / name)]
+        return own_process(subprocess.Popen([*COMMAND, "worker", "--launcher", address, *options]))
+
+    options = ("--listen", address, "--validator-hosts", 2, "--site-hosts", 2)
+    launcher = own_process(district.start("--solves", 4, *options))
+    workers = [start_worker(role, f"{role}-{index}") for role in ("validator", "sites") for index in (0, 1)]
+    read_until(launcher, "solve 1")
+
+    # It has two of the four validators, so the run cannot finish without it.
+    pids = list_descendants(workers[0].pid)
+    workers[0].kill()
+    wait_until(lambda: not any(map(read_process_state, pids)))
+    workers[0] = start_worker("validator", "validator-0")
+
+    errors = launcher.communicate(timeout=TIMEOUT_S)[1]
+    assert launcher.returncode == 0, errors
+    assert [worker.wait(TIMEOUT_S) for worker in workers] == [0] * 4
+    report = district.check_output()
+    assert list_outcomes(report)[-1] == ("roll", "published")
+    assert len(report["validators"]) == 4
+
+
+def test_concurrent_runs_do_not_collide(tmp_path, own_process):
+    districts = [District(tmp_path / name) for name in ("first", "second")]
+    launchers = [own_process(district.start()) for district in districts]
+
+    assert [launcher.wait(TIMEOUT_S) for launcher in launchers] == [0, 0]
+    assert [list_outcomes(district.check_output()) for district in districts] == [[("roll", "published")]] * 2
+
+
+def test_demo_scales_down_and_draws_the_plan(tmp_path):
+    cores = sorted(os.sched_getaffinity(0))[:2]
+
+    result = subprocess.run(
+        [*COMMAND, "demo", "--output-directory", str(tmp_path)],
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+        preexec_fn=lambda: os.sched_setaffinity(0, cores),
+    )
+
+    assert result.returncode == 0, result.stderr
+    for text in (
+        "Scaled down",
+        "started: load_step",
+        "started: crash",
+        "(drift,",
+        "4 validators served identical",
+    ):
+        assert text in result.stdout
+    assert (tmp_path / "plan.png").read_bytes().startswith(b"\x89PNG")
