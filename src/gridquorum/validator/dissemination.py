@@ -189,6 +189,9 @@ class Dissemination:
             if not self._unacknowledged:
                 self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
             self._unacknowledged.append(batch.digest)
+            # A validator that is rejoining acknowledges nothing, while batches leave the pool.
+            if len(self._unacknowledged) > len(self.pool.batches):
+                self._repeat_acknowledgements()
 
     def _are_signatures_as_declared(self, batch: Batch) -> bool:
         district = self._committee.district

@@ -139,6 +139,8 @@ class Voter:
         self._pacemaker = pacemaker
         self._store = store
         self._limits = limits
+        # A leader can evict its own candidate, and must not get a second block of that view executed.
+        self._executed_view = 0
         self._candidates: defaultdict[int, BoundedMap[int, _Candidate]] = defaultdict(
             lambda: BoundedMap(MAX_PROPOSALS_PER_LEADER)
         )
@@ -174,9 +176,8 @@ class Voter:
         for view, candidate in list(candidates.items()):
             if view <= self._chain.tip.context.view or self._committee.get_term(view) < self._simplex.term:
                 del candidates[view]
-            elif (
-                view <= self._simplex.view and candidate.executed is None and self._execute(candidate, timer)
-            ):
+            elif self._executed_view < view <= self._simplex.view and self._execute(candidate, timer):
+                self._executed_view = view
                 return True
         return False
 

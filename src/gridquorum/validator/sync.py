@@ -22,6 +22,7 @@ from gridquorum.validator.messages import (
     SyncResponse,
 )
 from gridquorum.validator.peers import Peers
+from gridquorum.validator.sync_server import TARGET_RESPONSE_BYTES, estimate_size
 from gridquorum.validator.timer import Timer
 
 MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
@@ -42,8 +43,12 @@ def verify_blocks(blocks: Sequence[FinalizedBlock], committee: Committee) -> Non
             raise VerificationError(f"the body at height {header.context.height} does not match its header")
 
 
+def _is_full_page(blocks: Sequence[FinalizedBlock]) -> bool:
+    return estimate_size(finalized.block for finalized in blocks) >= TARGET_RESPONSE_BYTES
+
+
 class _PeerRotation:
-    """Stays with a peer while it is useful, so that peers that lie or stall each cost one timeout."""
+    """Stays with a peer while it sends full pages, so that one that lies or stalls costs one timeout."""
 
     def __init__(self, index: int, size: int) -> None:
         self.peer = index
@@ -81,7 +86,7 @@ class CatchUp:
         # Peers whose answer is still welcome; a large one may come after its timeout.
         self._asked_peers: set[int] = set()
         self._failure_count = 0
-        self._was_useful = False
+        self._was_useful = self._was_page_full = False
         # By peer, where its next page of certificates begins.
         self._first_views: dict[int, int] = {}
 
@@ -114,7 +119,7 @@ class CatchUp:
             candidates = self._peers.list_connected()
         is_continuing = self._was_useful and is_certain
         if candidates and (is_continuing or timer.has_passed(self._lacking_since_ms + delay_ms)):
-            peer = self._rotation.select(candidates, keep_current=self._was_useful)
+            peer = self._rotation.select(candidates, keep_current=self._was_useful and self._was_page_full)
             # Slow links need longer for a snapshot, but f stalling peers in a row are no sign of that.
             factor = 1 + self._failure_count // (simplex.committee.max_faulty + 1)
             self._response_deadline_ms = timer.now_ms + min(
@@ -129,13 +134,15 @@ class CatchUp:
         if peer not in self._asked_peers:
             return
         self._asked_peers.remove(peer)
-        before = self._summarize()
+        before, height = self._summarize(), self._chain.height
         try:
             self._apply(response)
         finally:
             is_useful = self._summarize() != before
             if peer == self._rotation.peer:
                 self._record_response(is_useful)
+                new_count = self._chain.height - height
+                self._was_page_full = new_count > 0 and _is_full_page(response.finalized_blocks[-new_count:])
         if len(response.certificates) == MAX_SYNC_CERTIFICATE_COUNT:
             self._first_views[peer] = response.certificates[-1].statement.view
 
@@ -207,14 +214,14 @@ class Backfill:
         self._rotation = _PeerRotation(index, committee.size)
         self._deadline_ms = 0.0
         self._asked_peers: set[int] = set()
-        self._was_useful = False
+        self._was_page_full = False
 
     def step(self, timer: Timer) -> None:
         gap = self._store.get_gap()
         if gap and timer.has_passed(self._deadline_ms) and (candidates := self._peers.list_connected()):
-            peer = self._rotation.select(candidates, keep_current=self._was_useful)
+            peer = self._rotation.select(candidates, keep_current=self._was_page_full)
             self._asked_peers.add(peer)
-            self._deadline_ms, self._was_useful = timer.now_ms + HISTORY_TIMEOUT_MS, False
+            self._deadline_ms, self._was_page_full = timer.now_ms + HISTORY_TIMEOUT_MS, False
             self._transport.send(peer, HistoryRequest(gap[0], gap[-1]))
 
     def receive(self, peer: int, response: HistoryResponse) -> None:
@@ -228,10 +235,10 @@ class Backfill:
         verify_blocks(blocks, self._committee)
         if not all(finalized.matches_header() for finalized in blocks):
             raise VerificationError(f"a document up to height {gap[-1]} is invalid")
-        # Without this, a peer could strip every certificate, and no short proof of these heights would remain.
+        # Otherwise a peer could strip every certificate, leaving no short proof of these heights.
         if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
             self._store.fill_gap(blocks)
-            self._deadline_ms, self._was_useful = 0.0, True
+            self._deadline_ms, self._was_page_full = 0.0, _is_full_page(blocks)
 
     def _get_expected_digest(self, height: int) -> Digest | None:
         if height == self._chain.height:
