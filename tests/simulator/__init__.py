@@ -1,1 +1,1 @@
-"""A seeded deterministic simulator around the real validator Node. Run it with `python -m tests.simulator`."""
+"""A seeded deterministic simulator around the real validator Node: `python -m tests.simulator`."""

@@ -6,18 +6,21 @@ import sys
 import time
 import traceback
 from collections import Counter
+from contextlib import nullcontext
 from functools import partial
 from multiprocessing import Pool
 
+from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.run import run_seed
 
 
-def try_seed(validator_count, seed):
+def try_seed(validator_count, planted_bug, seed):
     """Return the seed, its coverage counts, and its traceback if it failed."""
     logging.disable()
     start_seconds = time.process_time()
     try:
-        coverage, failure = run_seed(seed, validator_count).count_coverage(), None
+        with PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext():
+            coverage, failure = run_seed(seed, validator_count).count_coverage(), None
     except Exception:
         coverage, failure = Counter(), traceback.format_exc(limit=-6)
     coverage["cpu_ms"] = round(1000 * (time.process_time() - start_seconds))
@@ -34,16 +37,18 @@ def main():
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--seeds", type=parse_seeds, default="0:100", help="A, or A:B without B")
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="shows how many seeds catch this bug")
     arguments = parser.parse_args()
     totals, failed_seeds = Counter(), []
     with Pool(arguments.jobs) as pool:
         for seed, coverage, failure in pool.imap_unordered(
-            partial(try_seed, arguments.validators), arguments.seeds
+            partial(try_seed, arguments.validators, arguments.planted_bug), arguments.seeds
         ):
             totals.update(coverage)
             if failure:
                 failed_seeds.append(seed)
                 command = f"{parser.prog} --validators {arguments.validators} --seeds {seed}"
+                command += f" --planted-bug {arguments.planted_bug}" if arguments.planted_bug else ""
                 print(f"FAILED seed {seed}: {command}\n{failure}", flush=True)
     for name, count in sorted(totals.items()):
         print(f"{name:<28}{count:>14,}")

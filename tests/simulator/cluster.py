@@ -18,8 +18,6 @@ from tests.simulator.scheduler import Scheduler
 from tests.simulator.sites import Site
 from tests.simulator.stub_signer import use_stub_signer
 
-# Two honest clocks then differ by less than the 2 s that the protocol allows.
-MAX_HONEST_CLOCK_SKEW_MS = 900
 # Measuring every container costs as much as a hundred steps.
 MEMORY_CHECK_STEP_COUNT = 500
 
@@ -31,6 +29,8 @@ class Settings:
     term_length: int = 4096
     checkpoint_block_count: int = 256
     store_limits: StoreLimits = DEFAULT_LIMITS
+    # Of each clock from true time, unless a fault sets more.
+    max_clock_skew_ms: int = 0
     latency_ms: float = 5.0
     # From an input until the node steps.
     step_delay_ms: float = 0.5
@@ -76,7 +76,7 @@ class Cluster:
         return next(host for host in self.hosts if host.index == self.committee.get_leader(view))
 
     def draw_clock_skew_ms(self):
-        return self.random.randint(-MAX_HONEST_CLOCK_SKEW_MS, MAX_HONEST_CLOCK_SKEW_MS)
+        return self.random.randint(-self.settings.max_clock_skew_ms, self.settings.max_clock_skew_ms)
 
     def advance_clocks(self, duration_ms, includes_monotonic=False):
         self.scheduler.time_offset_ms += duration_ms
@@ -86,7 +86,7 @@ class Cluster:
 
     def start_next_interval(self):
         """Return the first interval of the solve that this triggers."""
-        delay_ms = self.genesis.parameters.roll_delay_ms + MAX_HONEST_CLOCK_SKEW_MS
+        delay_ms = self.genesis.parameters.roll_delay_ms + self.settings.max_clock_skew_ms
         self.advance_clocks(INTERVAL_MS - self.scheduler.time_ms % INTERVAL_MS + delay_ms)
         return self.scheduler.time_ms // INTERVAL_MS + 1
 

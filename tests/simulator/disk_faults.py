@@ -3,7 +3,7 @@
 from tests.simulator.faults import draw_host
 
 
-def _damage_disk(cluster, host, duration_ms, damage, may_go_unnoticed):
+def damage_disk(cluster, host, duration_ms, damage, may_go_unnoticed):
     cluster.damaged_hosts = {other for other in cluster.damaged_hosts if not _has_recovered(other)}
     faulty_indexes = cluster.byzantine_indexes | {other.index for other in (host, *cluster.damaged_hosts)}
     if len(faulty_indexes) > cluster.committee.max_faulty:
@@ -13,8 +13,7 @@ def _damage_disk(cluster, host, duration_ms, damage, may_go_unnoticed):
     host.crash(restart_delay_ms=duration_ms / 2)
     host.disk.fail_after(None)
     damage()
-    if may_go_unnoticed:
-        cluster.votes.suspect_rollback(host)
+    cluster.votes.record_damage(host, may_go_unnoticed)
     if cluster.random.random() < 0.3:
         host.disk.fail_after(cluster.random.randrange(30))
         cluster.scheduler.call_later(duration_ms, host.disk.fail_after, None)
@@ -33,20 +32,20 @@ def _has_recovered(host):
 
 def wipe_disk(cluster, duration_ms):
     host = draw_host(cluster)
-    _damage_disk(cluster, host, duration_ms, host.disk.wipe, may_go_unnoticed=False)
+    damage_disk(cluster, host, duration_ms, host.disk.wipe, may_go_unnoticed=False)
 
 
 def corrupt_disk(cluster, duration_ms):
     """Damage to the last synced record looks like a torn write, and then it is a rollback."""
     host = draw_host(cluster)
-    _damage_disk(cluster, host, duration_ms, host.disk.corrupt_byte, may_go_unnoticed=True)
+    damage_disk(cluster, host, duration_ms, host.disk.corrupt_byte, may_go_unnoticed=True)
 
 
 def roll_back_disk(cluster, duration_ms):
     host = draw_host(cluster)
     backup = host.disk.device.copy()
     cluster.scheduler.call_later(
-        duration_ms / 2, _damage_disk, cluster, host, duration_ms / 2, lambda: host.disk.restore(backup), True
+        duration_ms / 2, damage_disk, cluster, host, duration_ms / 2, lambda: host.disk.restore(backup), True
     )
 
 

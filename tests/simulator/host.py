@@ -98,7 +98,7 @@ class Host:
         try:
             self.handle_peer_message(peer, decode_union(frame, PeerMessage))
         except (DecodeError, VerificationError) as error:
-            if peer not in self.cluster.byzantine_indexes:
+            if self.is_honest and peer not in self.cluster.byzantine_indexes:
                 raise CheckError(f"{self.name} refused honest validator {peer}: {error}") from error
             self.cluster.coverage["refused_messages"] += 1
             if isinstance(error, DecodeError):

@@ -1,5 +1,6 @@
 """One seed: draw a district, adversaries and faults, run them, heal, and check progress."""
 
+from dataclasses import replace
 from random import Random
 
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
@@ -13,6 +14,7 @@ from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.adversaries.mutator import Mutator
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.adversaries.slow_leader import SlowLeader
+from tests.simulator.adversaries.trickling_peer import TricklingPeer
 from tests.simulator.adversaries.twin import Twin
 from tests.simulator.adversaries.withholder import Withholder
 from tests.simulator.checkers import CheckError
@@ -36,6 +38,7 @@ ADVERSARIES = (
     [Mutator],
     [Silent],
     [SlowLeader],
+    [TricklingPeer],
     [Twin, Twin],
     [Withholder],
 )
@@ -56,18 +59,25 @@ def draw_settings(random, validator_count):
         store_limits=random.choice(
             [DEFAULT_LIMITS, StoreLimits(log_segment_bytes=1 << 16, archive_block_count=16)]
         ),
+        # The protocol allows 2 s between two clocks.
+        max_clock_skew_ms=random.choice([0, 50, 900]),
         latency_ms=random.choice([1.0, 3.0, 10.0]),
         step_delay_ms=random.choice([0.2, 1.0, 3.0]),
         adversaries={index: random.choice(kinds) for index in indexes},
     )
 
 
-def inject_faults(cluster):
+def draw_faults(cluster):
     """Each seed uses a few kinds of fault only, so that those meet each other often."""
-    random, scheduler = cluster.random, cluster.scheduler
+    random = cluster.random
     faults = random.sample(TRANSIENT_FAULTS, random.randint(2, 6))
     if len(cluster.byzantine_indexes) < cluster.committee.max_faulty:
         faults += random.choices(DISK_FAULTS, k=2)
+    return faults
+
+
+def inject_faults(cluster, faults):
+    random, scheduler = cluster.random, cluster.scheduler
     mean_gap_ms, end_ms = random.choice([100.0, 300.0, 600.0]), 0.0
     while len(cluster.votes.views) < MIN_VIEW_COUNT or cluster.coverage["faults"] < MIN_FAULT_COUNT:
         if scheduler.now_ms > MAX_FAULT_PHASE_MS:
@@ -86,11 +96,11 @@ def inject_faults(cluster):
     cluster.network.reset_damaged_links()
 
 
-def run_seed(seed, validator_count):
+def run_seed(seed, validator_count, faults=None, **fixed_settings):
     """Return the cluster after a run that passed. Any exception is a failure."""
     random = Random(f"{validator_count} {seed}")
-    with start_cluster(draw_settings(random, validator_count), random) as cluster:
-        inject_faults(cluster)
+    with start_cluster(replace(draw_settings(random, validator_count), **fixed_settings), random) as cluster:
+        inject_faults(cluster, faults or draw_faults(cluster))
         cluster.coverage["views_under_faults"] = len(cluster.votes.views)
         check_progress(cluster)
     return cluster

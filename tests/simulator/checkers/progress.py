@@ -6,6 +6,7 @@ from tests.simulator.checkers.memory import check_memory
 RECOVERY_TIMEOUT_MS = 30_000.0
 SOLVE_TIMEOUT_MS = 60_000.0
 HISTORY_TIMEOUT_MS = 60_000.0
+HANDOVER_WAIT_MS = 200.0
 
 
 def wait_until(cluster, description, timeout_ms, predicate):
@@ -62,9 +63,24 @@ def check_recovery(cluster):
 def check_next_solve(cluster):
     """The next interval's solve publishes a schedule with a bid of every honest site."""
     wait_until(cluster, "the open solve ends", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
+    _hand_over_to_adversary(cluster)
     first_interval = cluster.start_next_interval()
     schedules = cluster.ledger.schedules
     wait_until(cluster, "a schedule is published", SOLVE_TIMEOUT_MS, lambda: first_interval in schedules)
     for site, row in zip(cluster.sites, schedules[first_interval], strict=True):
         if row.round == 0 and site.key.public_key not in cluster.dishonest_keys:
             raise CheckError(f"site {site.index} was kept out of the schedule from interval {first_interval}")
+
+
+def _hand_over_to_adversary(cluster):
+    """Honest leaders resign, as they do for a validator that has rejoined, until an adversary leads."""
+    for _ in cluster.hosts if cluster.settings.adversaries else ():
+        leader = cluster.get_leader()
+        if not leader.is_honest:
+            return
+        view = cluster.committee.get_next_term_start(leader.node.simplex.view)
+        leader.node.oversight.record_voting_floor(leader.index, view, leader.clock.get_monotonic_ms())
+        leader.queue_step()
+        cluster.scheduler.run_until(
+            lambda leader=leader: cluster.get_leader() is not leader, HANDOVER_WAIT_MS
+        )

@@ -18,17 +18,24 @@ class VoteChecker:
         self.suspected_indexes = set()
         self._cluster = cluster
         self._committee = cluster.committee
+        # Not the committee's own figure, which is under test.
+        self._quorum = self._committee.size - (self._committee.size - 1) // 3
         self._signers = defaultdict(set)
         self._lowest_nullified_views = {}
         self._highest_finalize_views = {}
+        self._forgotten_terms = {}
 
     def could_be_certified(self, kind, view, digest):
         """Whether the honest votes so far, and a vote of every Byzantine validator, make a quorum."""
         signers = self._signers.get((kind, view, digest), set())
-        return len(signers | self._cluster.byzantine_indexes) >= self._committee.quorum
+        return len(signers | self._cluster.byzantine_indexes) >= self._quorum
 
-    def suspect_rollback(self, host):
-        self.suspected_indexes.add(host.index)
+    def record_damage(self, host, may_go_unnoticed):
+        if may_go_unnoticed:
+            self.suspected_indexes.add(host.index)
+        else:
+            views = [view for _, view in self.statements[host.index]]
+            self._forgotten_terms[host.index] = self._committee.get_term(max(views, default=-1))
 
     def judge_rollback(self, host):
         """A validator that may vote where it has forgotten a vote counts as Byzantine from now on."""
@@ -68,6 +75,8 @@ class VoteChecker:
         key = (host.index, self._committee.get_term(view))
         if earlier is not None:
             return "for two blocks"
+        if key[1] <= self._forgotten_terms.get(host.index, -1):
+            return "in a term whose votes it has lost"
         if not host.disk.is_durable(vote.signature):
             return "before its sync"
         if statement.kind == VoteKind.NULLIFY:

@@ -1,0 +1,117 @@
+"""Catching up from peers that lie, stall or hide certificates."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.messages import Proposal, SyncResponse
+from tests.simulator.adversaries.certificate_hider import CertificateHider
+from tests.simulator.adversaries.lying_peer import LyingPeer
+from tests.simulator.adversaries.mutator import mutate_value
+from tests.simulator.adversaries.silent import Silent
+from tests.simulator.adversaries.trickling_peer import TricklingPeer
+from tests.simulator.checkers.progress import check_progress, wait_until
+from tests.simulator.scripting import (
+    FOREVER_MS,
+    drop_messages,
+    get_kind,
+    heal_network,
+    run_to_height,
+    wait_for_votes,
+)
+
+
+@pytest.mark.parametrize("checkpoint_block_count", [8, 256], ids=["snapshot", "blocks"])
+@pytest.mark.parametrize("adversary", [LyingPeer, TricklingPeer])
+def test_sync_peer_that_lies_or_stalls_delays_catching_up_by_seconds(
+    create_cluster, adversary, checkpoint_block_count
+):
+    cluster = create_cluster(adversaries={3: [adversary]}, checkpoint_block_count=checkpoint_block_count)
+    host = cluster.hosts[2]
+    host.crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 60)
+    # The adversary is this validator's successor, so it is asked first.
+    host.boot()
+    cluster.network.connect_all()
+    store = host.node.store
+    wait_until(cluster, "the history", 5000, lambda: store.height >= 60 and not store.get_gap())
+    assert cluster.ledger.check_history(host)
+    assert bool(cluster.coverage["install_snapshot_calls"]) == (checkpoint_block_count == 8)
+
+
+def test_snapshot_with_any_field_altered_is_refused(create_cluster):
+    cluster = create_cluster(checkpoint_block_count=8)
+    laggard = cluster.hosts[3]
+    drop_messages(cluster, lambda _, receiver, __: receiver is laggard)
+    run_to_height(cluster, 35)
+    wait_until(cluster, "a snapshot", 5000, cluster.hosts[0].node.store.read_snapshot)
+    height, state_bytes = cluster.hosts[0].node.store.read_snapshot()
+    finalized = cluster.hosts[0].node.store.read_block(height)
+    fields, header = msgspec.msgpack.decode(state_bytes), finalized.block.header
+
+    def receive_snapshot(block, data):
+        laggard.node._catch_up._asked_peers.add(0)
+        laggard.node.receive_from_peer(0, SyncResponse((block,), data, (), ()))
+
+    forgeries = [
+        (
+            replace(finalized, block=replace(finalized.block, header=replace(header, state_root=bytes(32)))),
+            state_bytes,
+        ),
+        (replace(finalized, documents=((b"invented",),)), state_bytes),
+        (replace(finalized, certificate=None), state_bytes),
+    ]
+    for index, value in enumerate(fields):
+        while (altered := mutate_value(value, cluster.random)) == value:
+            pass
+        forgeries.append(
+            (finalized, msgspec.msgpack.encode([*fields[:index], altered, *fields[index + 1 :]]))
+        )
+    for forgery in forgeries:
+        with pytest.raises(VerificationError):
+            receive_snapshot(*forgery)
+    assert laggard.node.store.height == 0
+    receive_snapshot(finalized, state_bytes)
+    assert laggard.node.chain.tip.header == header
+
+
+@pytest.mark.parametrize("kind", VoteKind)
+def test_certificate_that_only_one_validator_saw(create_cluster, kind):
+    """The fourth validator is silent, so the other three have to agree on how view 1 ended."""
+    silent_index = 0 if kind == VoteKind.NULLIFY else 3
+    cluster = create_cluster(adversaries={silent_index: [Silent]})
+    witness = cluster.hosts[1]
+    drop_messages(
+        cluster,
+        lambda _, receiver, message: receiver is not witness and get_kind(message) in (kind, SyncResponse),
+    )
+    wait_for_votes(cluster, cluster.honest_hosts, kind, view=1)
+    cluster.scheduler.run_for(2000)
+    heal_network(cluster)
+    check_progress(cluster)
+    assert (cluster.ledger.headers[1].context.view == 1) == (kind != VoteKind.NULLIFY)
+
+
+def test_leader_that_completes_certificates_at_one_validator_cannot_stop_solves(create_cluster):
+    cluster = create_cluster(adversaries={0: [CertificateHider]})
+    check_progress(cluster)
+    assert cluster.coverage["failed_solves"] == 0
+
+
+def test_nullification_missed_before_a_later_one_is_fetched(create_cluster):
+    """Validator 2 enters term 2 without the nullification of term 0, and its vote is needed."""
+    cluster = create_cluster()
+    laggard = cluster.hosts[2]
+
+    def is_dropped(_, receiver, message):
+        is_first_term = get_kind(message) == VoteKind.NULLIFY and message.statement.view == 1
+        return type(message) in (Proposal, SyncResponse) or (receiver is laggard and is_first_term)
+
+    drop_messages(cluster, is_dropped)
+    wait_until(cluster, "term 2", 5000, lambda: laggard.node.simplex.term == 2)
+    assert list(laggard.node.simplex.nullifications) == [1]
+    cluster.hosts[0].crash(restart_delay_ms=FOREVER_MS)
+    cluster.network.conditions.clear()
+    wait_until(cluster, "a block", 5000, lambda: laggard.node.chain.height > 0)
