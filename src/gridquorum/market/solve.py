@@ -219,7 +219,9 @@ def _is_waiting(solve: Solve) -> bool:
 
 def _may_begin_closing(solve: Solve, parameters: MarketParameters) -> bool:
     register = solve.register
-    if solve.round < parameters.min_round_count:
+    # The minimum counts full rounds, so a late bid that skipped one is made up for.
+    min_submission_count = parameters.min_round_count * int(solve.find_responsive_sites().sum())
+    if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return False
     if (
         solve.round - solve.grace_round_count >= FORCED_CLOSING_ROUND

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from gridquorum import market
 from gridquorum.protocol.blocks import Batch, Block, Context, Header, build_entry_tree, hash_batches
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
+from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.votes import Committee
@@ -34,7 +35,7 @@ def execute_genesis(genesis: Genesis) -> ExecutedBlock:
 def execute_batches(
     committee: Committee, parent_state: market.State, context: Context, batches: tuple[Batch, ...]
 ) -> ExecutedBlock:
-    entries = []
+    entries: list[Entry] = []
     forged_indexes: set[int] = set()
     for batch in batches:
         forged_indexes.update(len(entries) + index for index in batch.forged_indexes)

@@ -231,7 +231,8 @@ class Node:
     def _send_votes(self) -> bool:
         """The one place where new votes leave: append, sync, and only then send and count them."""
         output = self.simplex.take_output()
-        for record in (*output.certificates, *output.votes):
+        records: list[Certificate | Vote] = [*output.certificates, *output.votes]
+        for record in records:
             self.store.append(record)
         if output.votes:
             with self.stage_times.measure_work():

@@ -111,8 +111,9 @@ class ValidatorProcess:
             self._failure.result()
         finally:
             self._failure.cancel()
-            for endpoint in (listener, *dialers):
-                endpoint.close()
+            listener.close()
+            for dialer in dialers:
+                dialer.close()
             self._disk.close()
 
     def get_status(self) -> NodeStatus:
