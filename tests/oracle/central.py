@@ -21,6 +21,8 @@ class Optimum:
     """Site id to its draw, shaped (market, interval)."""
     next_states: dict
     """Site id to its devices' states after the first interval."""
+    solution: np.ndarray
+    """The value of every variable. The sites' variables come first, in the scenario's order."""
 
 
 def solve_central(scenario, inputs=None, imbalance_kw=0.0):
@@ -47,6 +49,7 @@ def solve_central(scenario, inputs=None, imbalance_kw=0.0):
         cost=float(sum(site_terms.sum() for site_terms in terms)),
         absolute_cost=float(sum(np.abs(site_terms).sum() for site_terms in terms)),
         draw_kw=draw_kw | inputs.held_kw,
+        solution=solution,
         next_states={
             site.id: [
                 {
