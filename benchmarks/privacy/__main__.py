@@ -4,6 +4,7 @@ OPENBLAS_NUM_THREADS=1 python -m benchmarks.privacy attack SCENARIO_DIRECTORY [-
 OPENBLAS_NUM_THREADS=1 python -m benchmarks.privacy cost SCENARIO_DIRECTORY... [--draws 8] [--jobs 6]
 
 With `--import-factor 0.8` the grid's import limit is 80% of the scenario's, as in a partial outage.
+With `--curtailment-factor 0.25` curtailment costs about as much as grid electricity.
 """
 
 import argparse
@@ -26,13 +27,15 @@ from tests.oracle.model import DT, INTERVAL_COUNT, PlanInputs, SiteModel
 from tests.oracle.program import Program
 
 
-def load_district(directory, import_factor):
-    def limit_import(device):
+def load_district(directory, import_factor, curtailment_factor):
+    def adjust_device(device):
+        if isinstance(device, CurtailableLoad):
+            return replace(device, cost_per_kwh=device.cost_per_kwh * curtailment_factor)
         is_grid = isinstance(device, Grid)
         return replace(device, max_import_kw=device.max_import_kw * import_factor) if is_grid else device
 
     scenario = load_scenario(directory)
-    sites = tuple(replace(site, devices=tuple(map(limit_import, site.devices))) for site in scenario.sites)
+    sites = tuple(replace(site, devices=tuple(map(adjust_device, site.devices))) for site in scenario.sites)
     return replace(scenario, sites=sites)
 
 
@@ -86,7 +89,7 @@ def compute_response(scenario, masked, index, prices):
     return cost + payments.sum(), np.abs(payments).sum()
 
 
-def measure_costs(scenario, draw_count):
+def measure_costs(scenario, draw_count, names):
     """Return, by defence, each draw's added cost gap and the largest loss of a site per its payments."""
     optimum, district = solve_central(scenario), InProcessDistrict(scenario)
     district.run_until(-5)
@@ -94,9 +97,9 @@ def measure_costs(scenario, draw_count):
     indexes = range(len(scenario.sites))
     responses = [compute_response(scenario, scenario, index, prices) for index in indexes]
     results = {}
-    for name, defend in list(DEFENCES.items())[1:]:
-        for draw in range(draw_count):
-            masked = defend(scenario, np.random.default_rng(draw))
+    for name in names:
+        for draw in range(1 if "rounded" in name else draw_count):
+            masked = DEFENCES[name](scenario, np.random.default_rng(draw))
             cost = compute_true_cost(scenario, scenario.sites, solve_central(masked).solution)
             losses = [
                 (compute_response(scenario, masked, index, prices)[0] - total) / max(size, 1)
@@ -113,22 +116,27 @@ def main():
     parser.add_argument("measurement", choices=("attack", "cost"))
     parser.add_argument("directories", type=Path, nargs="+")
     parser.add_argument("--import-factor", type=float, default=1.0)
+    parser.add_argument("--curtailment-factor", type=float, default=1.0)
     parser.add_argument("--minutes", type=int, default=60)
     parser.add_argument("--draws", type=int, default=8)
     parser.add_argument("--jobs", type=int, default=6)
-    parser.add_argument("--defence", action="append", choices=DEFENCES, help="For attack; by default all.")
+    parser.add_argument("--defence", action="append", choices=DEFENCES, help="By default all.")
     arguments = parser.parse_args()
+    names = arguments.defence or list(DEFENCES)
     logging.disable(logging.WARNING)
-    scenarios = [load_district(directory, arguments.import_factor) for directory in arguments.directories]
+    scenarios = [
+        load_district(directory, arguments.import_factor, arguments.curtailment_factor)
+        for directory in arguments.directories
+    ]
     with ProcessPoolExecutor(arguments.jobs) as pool:
         if arguments.measurement == "attack":
             print("Estimates within 1% / 5% / 30% of the truth")
             print("| Defence | Solves / rounds | Curtailment costs | Tariffs | Tariffs, from prices alone |")
             for scenario in scenarios:
                 attack = partial(run_attack, scenario, arguments.minutes)
-                print(*pool.map(attack, arguments.defence or DEFENCES), sep="\n", flush=True)
+                print(*pool.map(attack, names), sep="\n", flush=True)
             return
-        results = list(pool.map(partial(measure_costs, draw_count=arguments.draws), scenarios))
+        results = list(pool.map(partial(measure_costs, draw_count=arguments.draws, names=names), scenarios))
     print("| Defence | Added cost gap, median | ... largest | A site's largest loss |")
     for name in results[0]:
         gaps, losses = np.array([pair for result in results for pair in result[name]]).T

@@ -70,5 +70,7 @@ DEFENCES = {
         f"demand costs, {width:.0%}": partial(scale_costs, width=width, device_types=DEMAND_DEVICE_TYPES)
         for width in (0.01, 0.02, 0.05, 0.1, 0.25)
     },
-    "demand costs rounded, 10%": partial(round_costs, width=0.1),
+    **{
+        f"demand costs rounded, {width:.0%}": partial(round_costs, width=width) for width in (0.02, 0.05, 0.1)
+    },
 }
