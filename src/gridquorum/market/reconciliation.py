@@ -40,6 +40,8 @@ MIN_LOCATING_SAMPLE_COUNT: Final = 6
 # A site's shortfall must leave this many times less squared residual than any other explanation.
 SHORTFALL_MARGIN: Final = 3
 INSIDE_SMOOTHING_SAMPLE_COUNT: Final = 4
+# Given days, some honest site's deviation matches any lasting residual by chance.
+MAX_SHORTFALL_ALARM_SAMPLE_COUNT: Final = 32
 MAX_SHORTFALL_PPM: Final = 4 * PPM
 
 
@@ -58,7 +60,8 @@ class Monitor(Record, frozen=True):
     packed_inside_misfits: bytes = b""
     packed_outside_misfits: bytes = b""
     outside_sample_count: int = 0
-    has_alarmed: bool = False
+    # The number of samples from the first finding on.
+    alarm_sample_count: int = 0
 
 
 class Finding(NamedTuple):
@@ -117,11 +120,13 @@ def reconcile(
         is_outside_band = abs(residual_ppm) > band_ppm
         monitor, position = _test_shortfalls(monitor, sample, residual_ppm, throughput_wh, is_outside_band)
         monitor, score, regression_position = _test_shapes(monitor, sample, residual_wh, height, parameters)
+    if monitor.alarm_sample_count:
+        monitor = replace(monitor, alarm_sample_count=monitor.alarm_sample_count + 1)
     if monitor.excess_ppm < alarm_ppm and score < ALARM_SCORE:
         return monitor, None
-    if not monitor.has_alarmed:
+    if not monitor.alarm_sample_count:
         # Samples from before the meter changed would point to any site whose load changed at that time.
-        monitor, regression_position = replace(monitor, has_alarmed=True, regression=None), None
+        monitor, regression_position = replace(monitor, alarm_sample_count=1, regression=None), None
     numbers = (
         ("residual_wh", residual_wh),
         ("residual_ppm", residual_ppm),
@@ -153,6 +158,7 @@ def _test_shortfalls(
     best, *others = np.argsort(misfits, kind="stable").tolist()
     is_located = (
         count >= MIN_LOCATING_SAMPLE_COUNT
+        and monitor.alarm_sample_count <= MAX_SHORTFALL_ALARM_SAMPLE_COUNT
         and best < len(shortfalls_wh)
         and SHORTFALL_MARGIN * misfits[best] < misfits[others[0]]
     )
@@ -180,9 +186,12 @@ def _test_shapes(
     does_fit = regression.get_chi_squared(posterior) - score <= 3 * posterior.sample_count // 2 + ALARM_SCORE
     if not does_fit or posterior.sample_count >= MAX_REGRESSION_SAMPLE_COUNT:
         return replace(monitor, regression=None, first_height=height), score, None
+    # A large gain error also scales its meter's noise, which the model omits. That favours one meter over
+    # another by up to about twice the residual's share in each sample.
+    bias = 4 * posterior.sample_count * abs(residual_wh) // (int(sample[GROSS].max()) + 1)
     is_located = (
         posterior.sample_count >= MIN_LOCATING_SAMPLE_COUNT
         and position < meter_count - 1
-        and score - second_score >= LOCATING_SCORE_MARGIN
+        and score - second_score >= LOCATING_SCORE_MARGIN + bias
     )
     return replace(monitor, regression=posterior), score, position if is_located else None
