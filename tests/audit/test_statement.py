@@ -96,7 +96,8 @@ def test_wrong_amount_and_wrong_energy_are_shown(directory):
 def test_flags_come_with_their_evidence(directory):
     assert collect_records(directory, GRID).flags == []
     (bounds_flag,) = map(describe_flag, collect_records(directory, PLANT).flags)
-    assert bounds_flag.startswith("out_of_bounds against the site at height 4 ")
+    height = get_ledger().find_height(lambda stored: stored.block.header.outcome.flags)
+    assert bounds_flag.startswith(f"out_of_bounds against the site at height {height} ")
     assert bounds_flag.endswith("; entry 2 rejected as out_of_bounds; clears by next solve")
     (forgery_flag,) = map(describe_flag, collect_records(directory, OFFICE).flags)
     closed_height = get_ledger().find_height(lambda stored: stored.block.header.outcome.closed_cases)
