@@ -24,12 +24,16 @@ def test_load_step_triggers_a_solve_and_the_meters_show_repayment(tmp_path, size
     assert disturbed["metered_kwh"] - disturbed["scheduled_kwh"] == pytest.approx(step_kwh, rel=0.01)
     assert len(repaying) == 2
     # The market carries a remainder that would vanish in the balance tolerance.
-    carried_kwh = report["balancing_account"]["electricity"]["carried_kwh"]
-    assert abs(carried_kwh) < 2 * district.scenario.balance_tolerance_kw / 4
-    for energy in repaying:
-        assert energy["demand_response_kwh"] == pytest.approx(-(step_kwh - carried_kwh) / 8, rel=0.02)
+    account = report["balancing_account"]["electricity"]
+    assert abs(account["carried_kwh"]) < 2 * district.scenario.balance_tolerance_kw / 4
+    share_kwh = (step_kwh - account["carried_kwh"]) / 8
+    first_kwh, second_kwh = (-energy["demand_response_kwh"] for energy in repaying)
+    assert second_kwh == pytest.approx(share_kwh, rel=0.02)
+    # The step's last minute may be read only after the last solve that plans the first of these intervals.
+    assert 11 / 12 * share_kwh <= first_kwh <= 1.02 * share_kwh
+    assert account["repaid_kwh"] == pytest.approx(first_kwh + second_kwh, abs=0.01)
     shed_kwh = sum(energy["unshifted_kwh"] - energy["metered_kwh"] for energy in repaying)
-    assert shed_kwh == pytest.approx(2 * (step_kwh - carried_kwh) / 8, rel=0.3)
+    assert shed_kwh == pytest.approx(account["repaid_kwh"], rel=0.3)
     assert "demand-response," in (district.output_directory / "schedules/solve-0003.csv").read_text()
 
 
