@@ -49,6 +49,9 @@ def run_simulate(
     listen_address: ListenAddress = None,
     validator_host_count: ValidatorHostCount = None,
     site_host_count: SiteHostCount = None,
+    records_history: Annotated[
+        bool, typer.Option("--record-history", help="Write what clients send and get back to history.bin.")
+    ] = False,
 ) -> None:
     """Run a scenario with real validator processes, site agents and simulated meters."""
     from gridquorum.simulation.launcher.options import RunOptions
@@ -61,7 +64,13 @@ def run_simulate(
         solve_count = solve_count or 1
     workers = create_worker_plan(listen_address, validator_host_count, site_host_count)
     options = RunOptions(
-        output_directory, validator_count, solve_count, minute_count, min_round_count, workers
+        output_directory,
+        validator_count,
+        solve_count,
+        minute_count,
+        min_round_count,
+        workers,
+        records_history,
     )
     scenario = load_scenario(directory)
     print_warnings(scenario.warnings)

@@ -74,7 +74,7 @@ class Reader:
         self.invalid_counts: Counter[int] = Counter()
         self._verifier, self._key, self._timeout_s = verifier, key, timeout_s
         self._order = create_validator_order(verifier.committee.size, key.public_key, None)
-        self._sessions: defaultdict[int, _Session] = defaultdict(_Session)
+        self._sessions: defaultdict[int, ReadSession] = defaultdict(ReadSession)
         self._heights = [0] * verifier.committee.size
 
     async def read_header(self, height: int | None = None, validator: int | None = None) -> Verified[Header]:
@@ -214,7 +214,7 @@ def _verify_block(header: Header, result: ReadResult) -> Block:
     return block
 
 
-class _Session:
+class ReadSession:
     """Matches one validator's answers to requests."""
 
     def __init__(self) -> None:

@@ -26,7 +26,7 @@ class Pacemaker:
         self._has_timed_out = False
         self._punctual_block_count = 0
         self._quick_block_count = 0
-        self._lateness_ms = 0.0
+        self.lateness_ms = 0.0
         self._due_ms: float | None = None
 
     @property
@@ -40,7 +40,7 @@ class Pacemaker:
 
     def get_deadline_ms(self) -> float | None:
         """When the leader has failed, unless a block is finalized first."""
-        if self._lateness_ms > self.timeout_ms:
+        if self.lateness_ms > self.timeout_ms:
             return 0.0
         return None if self._due_ms is None else self._due_ms + self.timeout_ms
 
@@ -56,7 +56,7 @@ class Pacemaker:
         self._due_ms = None
         # One block cannot exhaust the account: that case is the timeout's, whose complaint is withdrawn.
         excess_ms = min(delay_ms - self.allowance_ms, self.timeout_ms / 2)
-        self._lateness_ms = min(max(self._lateness_ms + excess_ms, 0.0), 2 * self.timeout_ms)
+        self.lateness_ms = min(max(self.lateness_ms + excess_ms, 0.0), 2 * self.timeout_ms)
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
         if self._punctual_block_count >= HEALTHY_BLOCK_COUNT:
@@ -73,7 +73,7 @@ class Pacemaker:
             self._punctual_block_count = 0
         self._has_timed_out = False
         self._due_ms = None
-        self._lateness_ms = 0.0
+        self.lateness_ms = 0.0
         # More than f different leaders include an honest one, so the timeouts were too short.
         if len(self._failed_leaders) > self._max_faulty:
             self._failed_leaders.clear()

@@ -46,6 +46,8 @@ def receive_blocking(connection: socket.socket, expected_union: Any) -> Any:
 class Channel:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
+        # Makes uvloop write at once, so a process may block right after a notification.
+        writer.transport.set_write_buffer_limits(high=0)
 
     def send(self, message: Message) -> None:
         if not self._writer.is_closing():

@@ -119,6 +119,10 @@ class StartFault(Message, frozen=True):
     event: int
     mode: str
     sites: tuple[int, ...]
+    # All that the event hits.
+    validators: tuple[int, ...] = ()
+    # If set, the validator waits at this phase for the launcher to apply `mode`.
+    phase: str | None = None
 
 
 class StartEvent(Message, frozen=True):
@@ -140,6 +144,16 @@ class HashReplica(Message, frozen=True):
     height: int
 
 
+class StartHistory(Message, frozen=True):
+    """`offset_ms` is the history's time minus the receiver's monotonic time."""
+
+    offset_ms: float
+
+
+class StopHistory(Message, frozen=True):
+    """Answered with Usage, after the last HistoryRecords."""
+
+
 ProcessRequest = (
     Ping
     | SetClock
@@ -150,6 +164,8 @@ ProcessRequest = (
     | EndEvent
     | GetDeviceStates
     | HashReplica
+    | StartHistory
+    | StopHistory
 )
 
 
@@ -235,5 +251,14 @@ class RowsHeld(Message, frozen=True):
     monotonic_ms_by_site: dict[int, float]
 
 
-Notification = ProcessExit | SolveFinalized | RowsHeld
+class PhaseReached(Message, frozen=True):
+    event: int
+    validator: int
+
+
+class HistoryRecords(Message, frozen=True):
+    data: bytes
+
+
+Notification = ProcessExit | SolveFinalized | RowsHeld | PhaseReached | HistoryRecords
 LauncherMessage = WorkerHello | ProcessHello | Reply | Notification

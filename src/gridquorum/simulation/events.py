@@ -21,8 +21,19 @@ AttackMode = Literal[
     "meter_forge",
 ]
 ValidatorFaultMode = Literal[
-    "crash", "pause", "partition", "wipe", "rollback", "equivocate", "withhold", "censor", "delay", "forge"
+    "crash",
+    "pause",
+    "partition",
+    "split",
+    "wipe",
+    "rollback",
+    "equivocate",
+    "withhold",
+    "censor",
+    "delay",
+    "forge",
 ]
+Phase = Literal["collect", "propose", "notarize", "finalize", "announce"]
 
 
 class _Event(msgspec.Struct, frozen=True, kw_only=True, tag_field="type", forbid_unknown_fields=True):
@@ -80,7 +91,13 @@ class ValidatorFault(_Event, frozen=True, tag="validator_fault"):
     mode: ValidatorFaultMode
     validators: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(min_length=1)] | None = None
     count: Ordinal | None = None
+    # `count` skips this many leaders first.
+    leader_offset: Annotated[int, Meta(ge=0)] | None = None
     sites: tuple[Name, ...] = ()
+    # Each validator fails only when it leads a round and reaches this phase.
+    phase: Phase | None = None
+    # The fault ends with this many solves.
+    duration_solves: Ordinal | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -88,6 +105,12 @@ class ValidatorFault(_Event, frozen=True, tag="validator_fault"):
             raise ValueError("a validator fault needs exactly one of `validators` and `count`")
         if self.mode == "censor" and not self.sites:
             raise ValueError('`mode` = "censor" needs `sites`')
+        if self.leader_offset is not None and self.count is None:
+            raise ValueError("`leader_offset` needs `count`")
+        if self.phase is not None and self.mode not in ("crash", "pause", "wipe", "rollback"):
+            raise ValueError('`phase` needs `mode` = "crash", "pause", "wipe" or "rollback"')
+        if self.duration_solves is not None and (self.duration_minutes or self.duration_seconds):
+            raise ValueError("`duration_solves` excludes `duration_minutes` and `duration_seconds`")
 
 
 Event = LoadStep | DeviceOutage | SiteSilent | SiteSlow | SiteAttack | ValidatorFault

@@ -44,6 +44,8 @@ class EventReport(Struct):
     start_height: int | None = None
     end_height: int | None = None
     validators: list[int] = []
+    # Of an event with a `phase` that has ended: the validators that reached it.
+    struck_validators: list[int] = []
 
 
 class RejectionReport(Struct):

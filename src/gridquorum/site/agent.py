@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRow, Verifier
@@ -52,7 +53,7 @@ class SiteAgent:
 
     def submit_entry(self, entry: Entry) -> None:
         try:
-            self.client.submit(entry).add_done_callback(self._log_rejection)
+            self.client.submit(entry).add_done_callback(partial(self.handle_result, entry))
         except QueueFullError as error:
             _logger.warning("site %d dropped a %s: %s", self.core.site, type(entry.payload).__name__, error)
 
@@ -95,6 +96,11 @@ class SiteAgent:
         if not self._is_closed and (entry := self.core.update_fallback()) is not None:
             self.submit_entry(entry)
 
-    def _log_rejection(self, result: asyncio.Future[SubmitResult]) -> None:
+    def handle_result(self, entry: Entry, result: asyncio.Future[SubmitResult]) -> None:
         if not result.cancelled() and not result.result().is_saved:
-            _logger.warning("site %d: an entry was rejected: %s", self.core.site, result.result())
+            _logger.warning(
+                "site %d: a %s was rejected: %s",
+                self.core.site,
+                type(entry.payload).__name__,
+                result.result(),
+            )

@@ -40,6 +40,7 @@ class Fleet:
         self.site_hosts: dict[int, Remote] = {}
         self.site_host_count = 0
         self.on_notification: Callable[[Remote, control.Notification], None] | None = None
+        self.on_history: Callable[[bytes], object] | None = None
         # Fails with a SimulationError when a process dies.
         self.failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._options, self._clock = options, clock
@@ -193,5 +194,10 @@ class Fleet:
     def _handle_notification(self, remote: Remote, notification: control.Notification) -> None:
         if isinstance(notification, control.ProcessExit):
             self.fail(SimulationError(notification.description))
+        elif isinstance(notification, control.PhaseReached):
+            self.validators[notification.validator].handle_phase(notification.event)
+        elif isinstance(notification, control.HistoryRecords):
+            if self.on_history:
+                self.on_history(notification.data)
         elif self.on_notification:
             self.on_notification(remote, notification)

@@ -10,6 +10,7 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
 from gridquorum.simulation.events import Event, LoadStep, SiteAttack, SiteSilent, ValidatorFault
+from gridquorum.simulation.history import FaultEnd, FaultStart, History
 from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener
@@ -33,6 +34,9 @@ def check_events(scenario: Scenario, validator_count: int) -> None:
             needed_count = max(event.validators) + 1 if event.validators else event.count or 0
             if needed_count > validator_count:
                 raise InputError(f"{location} needs {needed_count} validators; the run has {validator_count}")
+            listed_count = len(set(event.validators)) if event.validators else needed_count
+            if event.mode == "split" and 2 * listed_count > validator_count:
+                raise InputError(f"{location}: a split names its smaller side, not {listed_count} validators")
 
 
 class Injector:
@@ -44,6 +48,7 @@ class Injector:
         meters: MeterFeed,
         clock: SimulatedClock,
         listener: RunListener,
+        history: History,
     ) -> None:
         self.reports = [EventReport(event.type_name) for event in scenario.events]
         # The highest view that a header or a validator's status has shown.
@@ -51,7 +56,9 @@ class Injector:
         self._scenario, self._committee, self._fleet = scenario, committee, fleet
         self._meters, self._clock, self._listener = meters, clock, listener
         self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
+        self._history = history
         self._height = 0
+        self._remaining_solve_counts: dict[int, int] = {}
         self._active: dict[int, Event] = {}
         self._timers: dict[int, asyncio.TimerHandle] = {}
         self._end_times_ms: dict[int, int] = {}
@@ -100,6 +107,11 @@ class Injector:
     def handle_header(self, header: Header) -> None:
         self._height, self.view = header.context.height, max(self.view, header.context.view)
         opened, end = header.outcome.open_solve, header.outcome.solve_end
+        for index in list(self._remaining_solve_counts) if end and not end.is_retried else ():
+            self._remaining_solve_counts[index] -= 1
+            if not self._remaining_solve_counts[index]:
+                del self._remaining_solve_counts[index]
+                self._end(index, self._clock.get_time_ms())
         for index, (solve, round_number) in list(self._round_triggers.items()):
             is_open = opened is not None and opened.solve == solve and opened.round >= round_number
             # A round is known to be the last only when its block is finalized.
@@ -113,20 +125,27 @@ class Injector:
         for timer in self._timers.values():
             timer.cancel()
         self._round_triggers.clear()
+        self._remaining_solve_counts.clear()
 
     def _start(self, index: int, time_ms: int) -> None:
         event = self._active[index] = self._scenario.events[index]
         report = self.reports[index]
         report.fired, report.start_height = True, self._height
         report.start_minute = convert_to_minute(time_ms, self._scenario.start_interval)
+        sites = tuple(self._site_indexes[site_id] for site_id in event.sites)
+        mode, phase = event.mode if isinstance(event, SiteAttack | ValidatorFault) else event.type_name, None
         if isinstance(event, ValidatorFault):
-            report.validators = self._select_validators(event)
-            sites = tuple(self._site_indexes[site_id] for site_id in event.sites)
+            report.validators, phase = self._select_validators(event), event.phase
+            request = control.StartFault(index, mode, sites, tuple(report.validators), phase)
             for validator in report.validators:
-                self._fleet.validators[validator].start_fault(control.StartFault(index, event.mode, sites))
+                self._fleet.validators[validator].start_fault(request)
+            if event.duration_solves is not None:
+                self._remaining_solve_counts[index] = event.duration_solves
         else:
             self._notify_sites(control.StartEvent(index), time_ms)
             self._meters.physics.start_event(event)
+        history = self._history
+        history.add(FaultStart(history.get_time_ms(), index, mode, report.validators, sites, bool(phase)))
         if isinstance(event, LoadStep):
             self._step_report_ms = time_ms + STEP_REPORT_DELAY_MS
         if event.duration_minutes is not None:
@@ -145,9 +164,12 @@ class Injector:
         event, report = self._active.pop(index), self.reports[index]
         report.end_minute = convert_to_minute(time_ms, self._scenario.start_interval)
         report.end_height = self._height
+        self._history.add(FaultEnd(self._history.get_time_ms(), index))
         if isinstance(event, ValidatorFault):
-            for validator in report.validators:
-                self._fleet.validators[validator].end_fault(index)
+            slots = [self._fleet.validators[validator] for validator in report.validators]
+            report.struck_validators = [slot.index for slot in slots if index in slot.struck_events]
+            for slot in slots:
+                slot.end_fault(index)
         else:
             self._notify_sites(control.EndEvent(index), time_ms)
             self._meters.physics.end_event(event)
@@ -162,7 +184,7 @@ class Injector:
         if event.validators is not None:
             return sorted(set(event.validators))
         size, leader = self._committee.size, self._committee.get_leader(self.view)
-        order = [(leader + offset) % size for offset in range(size)]
+        order = [(leader + (event.leader_offset or 0) + offset) % size for offset in range(size)]
         # A validator that is already down does not lead, so it comes last.
         return sorted(order, key=lambda index: not self._fleet.validators[index].is_available)[: event.count]
 

@@ -10,6 +10,7 @@ from gridquorum.client import Client, Schedule, SubmitResult, Verifier
 from gridquorum.client.outbox import MAX_QUEUED_COUNT_PER_KEY
 from gridquorum.protocol.payloads import Reading
 from gridquorum.simulation.founding import District
+from gridquorum.simulation.history import History
 from gridquorum.simulation.launcher.energy import EnergyLog
 from gridquorum.simulation.meters import DueReading
 from gridquorum.simulation.physics import PhysicalDistrict
@@ -23,8 +24,14 @@ class MeterFeed:
     """Meters share one connection per validator, which spreads them over the relays as their own would."""
 
     def __init__(
-        self, scenario: Scenario, district: District, verifier: Verifier, on_drained: Callable[[], None]
+        self,
+        scenario: Scenario,
+        district: District,
+        verifier: Verifier,
+        on_drained: Callable[[], None],
+        history: History,
     ) -> None:
+        self._history = history
         self.physics = PhysicalDistrict(scenario, district)
         self.energy = EnergyLog(district.genesis)
         self.unsaved_count = 0
@@ -65,11 +72,13 @@ class MeterFeed:
         client, backlog = self._clients[index], self._backlogs[index]
         while backlog and client.outbox.queued_count < MAX_QUEUED_COUNT_PER_KEY:
             reading = backlog.popleft()
+            self._history.add_entry(reading.entry)
             client.submit(reading.entry).add_done_callback(partial(self._handle_result, reading))
 
     def _handle_result(self, reading: DueReading, result: asyncio.Future[SubmitResult]) -> None:
         if result.cancelled():
             return
+        self._history.add_receipt(reading.entry, result.result())
         if result.result().is_saved and isinstance(reading.entry.payload, Reading):
             self.energy.add_reading(reading.meter, reading.entry.payload)
         self.unsaved_count -= 1

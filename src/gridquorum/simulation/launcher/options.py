@@ -5,6 +5,7 @@ from pathlib import Path
 
 from gridquorum.protocol.blocks import Header
 from gridquorum.simulation.channel import Address
+from gridquorum.simulation.founding import District
 from gridquorum.simulation.report import SolveReport
 
 
@@ -27,6 +28,9 @@ class RunOptions:
     minute_count: float | None = None
     min_round_count: int = 0
     workers: WorkerPlan | None = None
+    records_history: bool = False
+    # Skip no time until timed faults have ended and their validators vote again, so faults never add up.
+    awaits_recovery: bool = False
 
 
 class RunListener:
@@ -34,6 +38,9 @@ class RunListener:
 
     def handle_message(self, text: str) -> None:
         """A phase of the run, or an event, has begun or ended."""
+
+    def handle_district(self, district: District) -> None:
+        """The district is ready, and its first solve is next."""
 
     def handle_header(self, header: Header) -> None:
         pass

@@ -107,13 +107,16 @@ class Pacer:
 
     def _is_recovery_awaited(self, statuses: Mapping[int, control.ValidatorStatus], height: int) -> bool:
         """Skipped minutes would have let a returning validator reconnect and catch up, so wait for that."""
-        now_ms = self.clock.get_monotonic_ms()
+        now_ms, is_strict = self.clock.get_monotonic_ms(), self.options.awaits_recovery
+        if is_strict and self.injector.will_fault_end_in_wall_time:
+            return True
         healthy = [
             slot.index for slot in self.fleet.validators if not slot.faults and slot.worker.is_connected
         ]
         if all(
             (status := statuses.get(index))
             and status.is_serving
+            and status.is_voting
             and status.connected_peer_count >= len(healthy) - 1
             and status.height >= height - MAX_NORMAL_LAG_BLOCK_COUNT
             for index in healthy
@@ -121,7 +124,7 @@ class Pacer:
             self._recovery_start_ms = None
             return False
         self._recovery_start_ms = self._recovery_start_ms or now_ms
-        return now_ms - self._recovery_start_ms < RECOVERY_TIMEOUT_MS
+        return is_strict or now_ms - self._recovery_start_ms < RECOVERY_TIMEOUT_MS
 
     async def _skip(self, limit_ms: float) -> None:
         await self.fleet.set_time(int(min([limit_ms, self.end_time_ms, *self.injector.list_due_times_ms()])))

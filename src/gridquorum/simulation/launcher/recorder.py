@@ -198,7 +198,7 @@ class Recorder:
     async def _read_schedule(self, height: int) -> Schedule:
         while True:
             # Asking a validator that the launcher itself has stopped would only cost a timeout.
-            for slot in self.fleet.validators:
+            for slot in sorted(self.fleet.validators, key=lambda slot: bool(slot.faults)):
                 try:
                     if (
                         slot.is_available

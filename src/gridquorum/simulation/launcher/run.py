@@ -16,7 +16,9 @@ from gridquorum.simulation.clock import SimulatedClock
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.founding import District
+from gridquorum.simulation.history import History
 from gridquorum.simulation.launcher.fleet import Fleet
+from gridquorum.simulation.launcher.history_recorder import HistoryRecorder
 from gridquorum.simulation.launcher.injector import Injector, check_events
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener, RunOptions
@@ -58,6 +60,8 @@ class _Run:
         self._clock = SimulatedClock()
         self._start_ms = self._clock.get_monotonic_ms()
         self._changed = asyncio.Event()
+        self._history = History()
+        self._history_recorder: HistoryRecorder | None = None
         # Closes whatever follows or feeds the ledger.
         self._clients = contextlib.ExitStack()
 
@@ -75,6 +79,8 @@ class _Run:
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
             self._clients.close()
+            if self._history_recorder:
+                self._history_recorder.close()
             await fleet.close()
 
     async def _run(self) -> Report:
@@ -87,6 +93,10 @@ class _Run:
         self._output.write_keys(district.keys)
         self._output.write_genesis(district.genesis)
         await self._wait_until(self._are_validators_ready, "the validators to connect")
+        if options.records_history:
+            self._history_recorder = HistoryRecorder(
+                options.output_directory, district.genesis, district.keys.auditor, fleet, self._history
+            )
         pacer = self._connect_clients(district)
         fleet.send_site_clocks()
         await self._wait_until(self._are_sites_ready, "the sites to connect and to save their fallbacks")
@@ -98,9 +108,14 @@ class _Run:
             f"{options.validator_count} validators, and {len(scenario.sites):,} sites in "
             f"{fleet.site_host_count} processes, were ready after {self._get_wall_seconds():.1f} s"
         )
+        self._listener.handle_district(district)
         halt = await pacer.run()
         self._clients.close()
+        if self._history_recorder:
+            await self._history_recorder.stop_clients()
         report = await self._create_report(halt)
+        if self._history_recorder:
+            await self._history_recorder.record_ledger()
         self._output.write_report(report)
         return report
 
@@ -108,8 +123,10 @@ class _Run:
         genesis, fleet, clock, wake = district.genesis, self._fleet, self._clock, self._changed.set
         verifier, key = Verifier(genesis), district.keys.auditor
         committee, reader = verifier.committee, Reader(verifier, key)
-        self._meters = meters = MeterFeed(self._scenario, district, verifier, wake)
-        self._injector = injector = Injector(self._scenario, committee, fleet, meters, clock, self._listener)
+        self._meters = meters = MeterFeed(self._scenario, district, verifier, wake, self._history)
+        self._injector = injector = Injector(
+            self._scenario, committee, fleet, meters, clock, self._listener, self._history
+        )
         self._recorder = recorder = Recorder(
             genesis, reader, fleet, meters, injector, self._output, clock, self._listener, wake
         )
@@ -130,6 +147,8 @@ class _Run:
         )
 
     def _handle_header(self, header: Header) -> None:
+        if self._history_recorder:
+            self._history_recorder.handle_header(header)
         solve_count = self._options.solve_count
         if header.outcome.solve_end and solve_count is not None and len(self._recorder.solves) >= solve_count:
             return  # The ledger went on to another solve while the run's last one was being recorded.

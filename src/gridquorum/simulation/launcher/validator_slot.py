@@ -2,6 +2,8 @@
 
 from typing import Final
 
+from msgspec import structs
+
 from gridquorum.simulation import control
 from gridquorum.simulation.control import Disk, Signal
 from gridquorum.simulation.founding import District
@@ -10,7 +12,7 @@ from gridquorum.simulation.launcher.remote import Remote
 # The modes that kill the process, from the least to the most destructive.
 DISK_BY_KILLING_MODE: Final = {"crash": Disk.INTACT, "rollback": Disk.ROLLED_BACK, "wipe": Disk.WIPED}
 PROCESS_FAULT_MODES: Final = (*DISK_BY_KILLING_MODE, "pause")
-UNAVAILABLE_MODES: Final = (*PROCESS_FAULT_MODES, "partition")
+UNAVAILABLE_MODES: Final = (*PROCESS_FAULT_MODES, "partition", "split")
 
 
 class ValidatorSlot:
@@ -22,6 +24,8 @@ class ValidatorSlot:
         # None from a kill or a start until the new process has its clock.
         self.remote: Remote | None = None
         self.faults: dict[int, control.StartFault] = {}
+        # The events with a `phase` that this validator has reached.
+        self.struck_events: set[int] = set()
         self._district = district
         self._next_disk = Disk.INITIALIZED
 
@@ -30,7 +34,7 @@ class ValidatorSlot:
         return not self.has_fault(*UNAVAILABLE_MODES)
 
     def has_fault(self, *modes: str) -> bool:
-        return any(fault.mode in modes for fault in self.faults.values())
+        return any(fault.mode in modes and not fault.phase for fault in self.faults.values())
 
     def start_process(self) -> None:
         """Do nothing while a fault keeps the validator down."""
@@ -48,30 +52,39 @@ class ValidatorSlot:
     def attach(self, remote: Remote) -> None:
         self.remote = remote
         for fault in self.faults.values():
-            if fault.mode not in PROCESS_FAULT_MODES:
+            if fault.phase or fault.mode not in PROCESS_FAULT_MODES:
                 remote.request(fault)
         remote.send_clock()
 
     def start_fault(self, fault: control.StartFault) -> None:
         self.faults[fault.event] = fault
-        if disk := DISK_BY_KILLING_MODE.get(fault.mode):
+        if fault.phase or fault.mode not in PROCESS_FAULT_MODES:
+            if self.remote:
+                self.remote.request(fault)
+        elif disk := DISK_BY_KILLING_MODE.get(fault.mode):
             self._next_disk = max(disk, self._next_disk, key=list(DISK_BY_KILLING_MODE.values()).index)
             self._send_signal(Signal.KILL)
             self._detach()
-        elif fault.mode == "pause":
+        else:
             self._send_signal(Signal.PAUSE)
-        elif self.remote:
-            self.remote.request(fault)
+
+    def handle_phase(self, event: int) -> None:
+        """The validator is blocked until it is killed or resumed."""
+        if fault := self.faults.get(event):
+            self.struck_events.add(event)
+            self.start_fault(structs.replace(fault, phase=None))
+        elif not self.has_fault("pause"):
+            self._send_signal(Signal.RESUME)
 
     def end_fault(self, event: int) -> None:
-        mode = self.faults.pop(event).mode
-        if mode in DISK_BY_KILLING_MODE:
+        fault = self.faults.pop(event)
+        if fault.phase or fault.mode not in PROCESS_FAULT_MODES:
+            if self.remote:
+                self.remote.request(control.EndEvent(event))
+        elif fault.mode in DISK_BY_KILLING_MODE:
             self.start_process()
-        elif mode == "pause":
-            if not self.has_fault("pause"):
-                self._send_signal(Signal.RESUME)
-        elif self.remote:
-            self.remote.request(control.EndEvent(event))
+        elif not self.has_fault("pause"):
+            self._send_signal(Signal.RESUME)
 
     def _detach(self) -> None:
         """Leave the connection open: a validator that lost it would exit, and be reported as dead."""

@@ -1,16 +1,18 @@
 """The real site agent, with a scenario's faults and a record of the state that it planned from."""
 
+import asyncio
 import random
 from collections import Counter
 from functools import partial
 from typing import Any, Final, NamedTuple
 
-from gridquorum.client import Verifier
+from gridquorum.client import SubmitResult, Verifier
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import OpenSolve
 from gridquorum.protocol.payloads import Bid
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.events import DeviceOutage, Event
+from gridquorum.simulation.history import BidSigned, History
 from gridquorum.simulation.worker.site_faults import Forward, SiteFault, create_site_fault
 from gridquorum.site.agent import RowCallback, SiteAgent
 from gridquorum.site.agent_core import AgentCore
@@ -84,6 +86,7 @@ class SimulatedSite(SiteAgent):
         on_adoption: RowCallback,
         events: dict[int, Event],
         seed: int,
+        history: History,
     ) -> None:
         """`events` are those that name this site, by their index in the scenario."""
         super().__init__(core, verifier, on_row, on_adoption)
@@ -92,6 +95,9 @@ class SimulatedSite(SiteAgent):
         self._outages: dict[int, DeviceOutage] = {}
         self._faults: dict[int, SiteFault] = {}
         self._generator = random.Random(f"{seed}/{core.site}")
+        self._history = history
+        if history.is_recording:
+            self.client.on_bid_result = history.add_receipt
 
     def start_event(self, index: int, interval: int) -> None:
         event = self._unstarted_events.pop(index, None)
@@ -111,10 +117,23 @@ class SimulatedSite(SiteAgent):
     def submit_bid(self, entry: Entry) -> None:
         if isinstance(bid := entry.payload, Bid):
             self._start_round_faults(bid)
+            if self._history.is_recording and (request := self.client.request):
+                position = bid.site, bid.solve, bid.round, request.header.context.height
+                time_ms = self._history.get_time_ms()
+                self._history.add(BidSigned(time_ms, entry.digest, *position, request.header.digest))
         self._apply_faults(entry, super().submit_bid)
 
     def submit_entry(self, entry: Entry) -> None:
-        self._apply_faults(entry, super().submit_entry)
+        self._apply_faults(entry, self._submit_recorded)
+
+    def handle_result(self, entry: Entry, result: asyncio.Future[SubmitResult]) -> None:
+        super().handle_result(entry, result)
+        if not result.cancelled():
+            self._history.add_receipt(entry, result.result())
+
+    def _submit_recorded(self, entry: Entry) -> None:
+        self._history.add_entry(entry)
+        super().submit_entry(entry)
 
     def _start_round_faults(self, bid: Bid) -> None:
         """The launcher's request could arrive after the site has answered the event's round."""

@@ -8,12 +8,13 @@ from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Reader, VerifiedRow, Verifier
-from gridquorum.protocol.encoding import decode
+from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation import control
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.events import Event, ValidatorFault
+from gridquorum.simulation.history import History, RowAccepted
 from gridquorum.simulation.site_setup import SiteHostSetup
 from gridquorum.simulation.worker.controlled import ControlledProcess, measure_usage
 from gridquorum.simulation.worker.replica_hash import hash_replica
@@ -24,6 +25,7 @@ from gridquorum.site.planner import SitePlanner
 
 AUDIT_READ_TIMEOUT_S: Final = 30.0
 TIMER_MARGIN_S: Final = 0.005
+HISTORY_DELAY_S: Final = 0.5
 
 
 def run_process(launcher: Address, start: control.StartSiteHost, directory: Path) -> None:
@@ -38,6 +40,8 @@ class SiteHost(ControlledProcess):
         self._sites: list[SimulatedSite] = []
         self._held_rows: defaultdict[int, dict[int, float]] = defaultdict(dict)
         self._fallback_time_s = 0.0
+        self._history = History()
+        self._history_chunks: list[bytes] = []
         forecast, first_interval = setup.create_forecast(), setup.genesis.first_interval
         directory.mkdir()
         self._cores = [
@@ -61,7 +65,8 @@ class SiteHost(ControlledProcess):
         for core in self._cores:
             events = events_by_site_id[core.planner.specification.id]
             callbacks = partial(self._record_row, core.site), self._record_adoption
-            self._sites.append(SimulatedSite(core, self._verifier, *callbacks, events, self._setup.seed))
+            site = SimulatedSite(core, self._verifier, *callbacks, events, self._setup.seed, self._history)
+            self._sites.append(site)
         gc.freeze()
 
     async def handle_request(self, request: control.ProcessRequest) -> control.Result:
@@ -83,6 +88,12 @@ class SiteHost(ControlledProcess):
                 )
             case control.GetUsage():
                 return measure_usage()
+            case control.StartHistory():
+                self._history.start(request.offset_ms, self._buffer_history)
+            case control.StopHistory():
+                self._history.stop()
+                self._send_history()
+                return measure_usage()
             case control.GetDeviceStates():
                 states = {core.site: core.describe_states(request.solve) for core in self._cores}
                 return control.DeviceStates({site: item for site, item in states.items() if item is not None})
@@ -94,7 +105,19 @@ class SiteHost(ControlledProcess):
                     reader.close()
         return None
 
+    def _buffer_history(self, data: bytes) -> None:
+        if not self._history_chunks:
+            asyncio.get_running_loop().call_later(HISTORY_DELAY_S, self._send_history)
+        self._history_chunks.append(data)
+
+    def _send_history(self) -> None:
+        self.notify(control.HistoryRecords(b"".join(self._history_chunks)))
+        self._history_chunks.clear()
+
     def _record_row(self, site: int, row: VerifiedRow) -> None:
+        if self._history.is_recording:
+            position = row.header.context.height, row.header.digest
+            self._history.add(RowAccepted(self._history.get_time_ms(), site, *position, encode(row.row)))
         if schedule := row.header.outcome.schedule:
             if not self._held_rows:
                 asyncio.get_running_loop().call_soon(self._report_rows)

@@ -1,50 +1,35 @@
-"""Faults that act on a running validator's messages.
-
-A Byzantine mode is a subclass of MessageFault in its own module, with an entry in FAULT_BY_MODE.
-"""
+"""The faults that act on a running validator's messages, by `mode`."""
 
 from typing import Final
 
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import ServerMessage
-from gridquorum.protocol.keys import SigningKey
-from gridquorum.validator.process import ValidatorProcess
+from gridquorum.simulation.byzantine.censor import Censor
+from gridquorum.simulation.byzantine.delayer import Delayer
+from gridquorum.simulation.byzantine.equivocator import Equivocator
+from gridquorum.simulation.byzantine.forger import Forger
+from gridquorum.simulation.byzantine.withholder import Withholder
+from gridquorum.simulation.worker.message_fault import MessageFault
 
 
-class MessageFault:
-    """Each filter returns what passes in place of its input. The base class changes nothing."""
+class Split(MessageFault):
+    """The event's validators reach each other and the clients. Only timeouts reveal that the rest is lost."""
 
-    # Whether messages were dropped that a live TCP connection would have retransmitted.
-    resets_connections = False
-
-    def __init__(self, validator: ValidatorProcess, key: SigningKey, sites: tuple[int, ...]) -> None:
-        self.validator, self.key, self.sites = validator, key, sites
-
-    def filter_to_peer(self, peer: int, frame: bytes) -> list[bytes]:
-        return [frame]
-
-    def filter_from_peer(self, peer: int, frame: bytes) -> list[bytes]:
-        return [frame]
-
-    def filter_to_client(self, connection: Connection, message: ServerMessage) -> list[ServerMessage]:
-        return [message]
-
-    def filter_from_client(self, connection: Connection, frame: bytes) -> list[bytes]:
-        return [frame]
-
-    def close(self) -> None:
-        """Called when the event ends."""
-
-
-class Partition(MessageFault):
-    """Drops everything, while connections stay open, so only timeouts reveal it."""
-
-    resets_connections = True
+    resets_peer_connections = True
 
     def filter_to_peer(self, peer: int, frame: bytes) -> list[bytes]:
-        return []
+        return [frame] if peer in self.context.request.validators else []
 
     def filter_from_peer(self, peer: int, frame: bytes) -> list[bytes]:
+        return self.filter_to_peer(peer, frame)
+
+
+class Partition(Split):
+    """Drops everything."""
+
+    resets_client_connections = True
+
+    def filter_to_peer(self, peer: int, frame: bytes) -> list[bytes]:
         return []
 
     def filter_to_client(self, connection: Connection, message: ServerMessage) -> list[ServerMessage]:
@@ -54,4 +39,12 @@ class Partition(MessageFault):
         return []
 
 
-FAULT_BY_MODE: Final[dict[str, type[MessageFault]]] = {"partition": Partition}
+FAULT_BY_MODE: Final[dict[str, type[MessageFault]]] = {
+    "partition": Partition,
+    "split": Split,
+    "equivocate": Equivocator,
+    "withhold": Withholder,
+    "censor": Censor,
+    "delay": Delayer,
+    "forge": Forger,
+}

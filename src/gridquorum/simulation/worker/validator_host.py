@@ -13,7 +13,9 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.simulation import control
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.worker.controlled import ControlledProcess, measure_usage
-from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE, MessageFault
+from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
+from gridquorum.simulation.worker.phase_trigger import PhaseTrigger
+from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
 from gridquorum.validator.process import ValidatorProcess, initialize_data_directory
 
 T = TypeVar("T")
@@ -38,14 +40,18 @@ class SimulatedValidator(ValidatorProcess):
         self._reported_height = self._reported_solve = 0
 
     def start_fault(self, request: control.StartFault) -> None:
-        self._faults[request.event] = FAULT_BY_MODE[request.mode](self, self._signing_key, request.sites)
+        senders = super().send_to_peer, super().send_to_client
+        context = FaultContext(self, self._signing_key, request, *senders, self._host.notify)
+        fault_type = PhaseTrigger if request.phase else FAULT_BY_MODE[request.mode]
+        self._faults[request.event] = fault_type(context)
 
     def end_fault(self, event: int) -> None:
         if fault := self._faults.pop(event, None):
             fault.close()
-            if fault.resets_connections:
-                for connection in (*self._peer_connections.values(), *self._client_connections):
-                    connection.close()
+            for connection in self._peer_connections.values() if fault.resets_peer_connections else ():
+                connection.close()
+            for connection in self._client_connections if fault.resets_client_connections else ():
+                connection.close()
 
     def send_to_peer(self, peer: int, frame: bytes) -> None:
         for passed in self._filter(frame, lambda fault, item: fault.filter_to_peer(peer, item)):

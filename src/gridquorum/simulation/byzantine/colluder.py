@@ -1,0 +1,50 @@
+"""What all Byzantine modes share: the validators of one event know and protect each other."""
+
+from contextlib import ExitStack
+from typing import Any
+
+from msgspec import structs
+
+from gridquorum.protocol.encoding import decode_union, encode
+from gridquorum.protocol.votes import Statement, Vote, VoteKind
+from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
+from gridquorum.validator.messages import PeerMessage, Status
+
+
+class Colluder(MessageFault):
+    """Never objects to a colluder's term, so the honest validators have to end it by themselves."""
+
+    def __init__(self, context: FaultContext) -> None:
+        super().__init__(context)
+        self.committee = self.node.committee
+        self.colluders = context.request.validators
+        self.honest_peers = [peer for peer in range(self.committee.size) if peer not in self.colluders]
+        self._overrides = ExitStack()
+
+    @property
+    def is_colluder_leading(self) -> bool:
+        return self.node.simplex.leader in self.colluders
+
+    def rewrite_to_peer(self, peer: int, message: PeerMessage) -> list[PeerMessage]:
+        return [message]
+
+    def filter_to_peer(self, peer: int, frame: bytes) -> list[bytes]:
+        message = decode_union(frame, PeerMessage)
+        if self.is_colluder_leading:
+            if isinstance(message, Vote) and message.statement.kind == VoteKind.NULLIFY:
+                if self.committee.get_leader(message.statement.view) in self.colluders:
+                    return []
+            elif isinstance(message, Status):
+                message = structs.replace(message, complaint_term=None)
+        return [encode(item) for item in self.rewrite_to_peer(peer, message)]
+
+    def sign_vote(self, statement: Statement) -> Vote:
+        return self.committee.sign_vote(statement, self.node.index, self.context.key)
+
+    def override_method(self, owner: object, name: str, replacement: Any) -> None:
+        """Replace a method of one of the node's parts until the event ends."""
+        self._overrides.callback(setattr, owner, name, getattr(owner, name))
+        setattr(owner, name, replacement)
+
+    def close(self) -> None:
+        self._overrides.close()

@@ -1,0 +1,23 @@
+"""`withhold`: sends to some peers and clients only, while its status keeps showing it as up."""
+
+from gridquorum.network import Connection
+from gridquorum.protocol.client_messages import ServerMessage
+from gridquorum.simulation.byzantine.colluder import Colluder
+from gridquorum.validator.messages import BatchMessage, Greeting, PeerMessage, Status
+
+
+class Withholder(Colluder):
+    def rewrite_to_peer(self, peer: int, message: PeerMessage) -> list[PeerMessage]:
+        if isinstance(message, Greeting | Status) or peer in self.colluders:
+            return [message]
+        # A bare quorum keeps a colluder in office while the other honest validators have to fetch each block.
+        recipient_count = self.committee.quorum - len(self.colluders)
+        if isinstance(message, BatchMessage):
+            # Enough for acknowledgements to attest the batch, one too few, or hardly any.
+            recipient_count = (recipient_count, recipient_count - 1, 1)[message.batch.sequence % 3]
+        return [message] if peer in self.honest_peers[:recipient_count] else []
+
+    def filter_to_client(self, connection: Connection, message: ServerMessage) -> list[ServerMessage]:
+        """Each half of the clients is ignored in every second solve."""
+        solve_count = self.node.chain.tip.state.solve_count
+        return [message] if (connection.remote_key[0] + solve_count) % 2 else []

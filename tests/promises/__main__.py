@@ -1,0 +1,83 @@
+"""Runs fault campaigns and judges their histories. Exits 0 if every promise was kept, and 1 if not."""
+
+import argparse
+import sys
+from pathlib import Path
+
+from gridquorum.simulation.worker.environment import prepare_environment
+
+prepare_environment()
+
+from gridquorum.cli.simulate import create_worker_plan  # noqa: E402
+from gridquorum.protocol.errors import InputError  # noqa: E402
+from gridquorum.simulation.errors import SimulationError  # noqa: E402
+from gridquorum.simulation.history import HISTORY_FILE_NAME  # noqa: E402
+from gridquorum.simulation.progress import PrintingListener  # noqa: E402
+from tests.promises import campaigns  # noqa: E402
+from tests.promises.checker.records import read_history  # noqa: E402
+from tests.promises.checker.verdict import judge_history  # noqa: E402
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="run campaigns one after another in one district, and check it")
+    run.add_argument("campaigns", nargs="+", choices=campaigns.CAMPAIGNS)
+    run.add_argument("--output-directory", type=Path, required=True)
+    run.add_argument("--sites", type=int, default=400)
+    run.add_argument("--validators", type=int, default=31)
+    run.add_argument("--solves", type=int, default=0, help="run at least this many solves")
+    run.add_argument("--min-rounds", type=int, default=campaigns.DEFAULT_MIN_ROUND_COUNT)
+    run.add_argument("--listen", metavar="HOST:PORT", help="wait for workers, as `gridquorum simulate` does")
+    run.add_argument("--validator-hosts", type=int)
+    run.add_argument("--site-hosts", type=int)
+    run.set_defaults(outage=[])
+    check = commands.add_parser("check", help="check a recorded history")
+    check.add_argument("output_directory", type=Path)
+    check.add_argument(
+        "--outage",
+        nargs=2,
+        type=float,
+        action="append",
+        default=[],
+        metavar=("START", "END"),
+        help="Unix times between which a fault from outside the run left no quorum; may be repeated",
+    )
+    return parser.parse_args()
+
+
+def run_campaigns(arguments):
+    try:
+        report = campaigns.run_campaigns(
+            arguments.campaigns,
+            arguments.output_directory,
+            arguments.sites,
+            arguments.validators,
+            PrintingListener(),
+            arguments.solves,
+            min_round_count=arguments.min_rounds,
+            workers=create_worker_plan(arguments.listen, arguments.validator_hosts, arguments.site_hosts),
+        )
+    except SimulationError as error:
+        return [str(error)]
+    return campaigns.list_run_problems(report)
+
+
+def main():
+    arguments = parse_arguments()
+    problems = run_campaigns(arguments) if arguments.command == "run" else []
+    if (path := arguments.output_directory / HISTORY_FILE_NAME).exists():
+        outages_ms = [(1000 * start_s, 1000 * end_s) for start_s, end_s in arguments.outage]
+        verdict = judge_history(read_history(path), outages_ms)
+        print(*verdict.describe(), sep="\n")
+        problems += [f"{len(texts)} violations of `{name}`" for name, texts in verdict.violations.items()]
+    else:
+        problems.append(f"{path} does not exist")
+    print(*(f"FAILED: {problem}" for problem in problems) if problems else ["PASSED"], sep="\n")
+    return 1 if problems else 0
+
+
+try:
+    sys.exit(main())
+except InputError as error:
+    sys.exit(f"error: {error}")

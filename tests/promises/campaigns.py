@@ -1,0 +1,127 @@
+"""Named sequences of faults. Each step hits one solve, and the district recovers before the next."""
+
+from dataclasses import dataclass, field
+
+from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.launcher.options import RunOptions
+from gridquorum.simulation.launcher.run import run_simulation
+from gridquorum.simulation.scenario import load_scenario
+from gridquorum.simulation.scenario_events import add_events
+
+PHASES = ("collect", "propose", "notarize", "finalize", "announce")
+FAULT_ROUND = 3
+# An event in a round that no solve reaches fires when the solve ends.
+AFTER_LAST_ROUND = 1_000_000
+# Every solve has this many rounds, so that most of them run under the fault.
+DEFAULT_MIN_ROUND_COUNT = 20
+CENSORED_SITE_COUNT = 5
+# Beyond the 4 s after which the kernel closes a silent connection.
+HALT_SECONDS = 6
+RESTART_SECONDS = 1
+
+
+@dataclass
+class Plan:
+    site_ids: list
+    validator_count: int
+    events: list = field(default_factory=list)
+    solve_count: int = 0
+
+    @property
+    def max_faulty(self):
+        return (self.validator_count - 1) // 3
+
+    def add_step(self, *modes, count=None, **keys):
+        """The modes share `count` validators, by default f: the leader and its successors."""
+        self.solve_count += 1
+        count, offset = count or self.max_faulty, 0
+        for position, mode in enumerate(modes[:count]):
+            share = len(range(position, count, len(modes)))
+            self._add_fault(mode, {"count": share, "leader_offset": offset} | keys)
+            offset += share
+
+    def _add_fault(self, mode, keys):
+        keys = {"at_solve": self.solve_count, "at_round": FAULT_ROUND} | keys
+        if not keys.keys() & {"duration_seconds", "duration_minutes"}:
+            # Lost disks return while the solve is running.
+            keys |= (
+                {"duration_seconds": RESTART_SECONDS}
+                if mode in ("wipe", "rollback")
+                else {"duration_solves": 1}
+            )
+        if mode == "censor":
+            # From before the first bid, which would otherwise get the sites into the schedule.
+            keys |= {"at_solve": self.solve_count - 1, "at_round": AFTER_LAST_ROUND}
+            keys |= {"sites": tuple(self.site_ids[1 : 1 + CENSORED_SITE_COUNT])}
+        self.events.append(ValidatorFault(mode=mode, **keys))
+
+
+def plan_phases(plan):
+    """Each of the next f leaders fails at the same phase of the first round that it leads."""
+    for mode in ("crash", "pause"):
+        for phase in PHASES:
+            plan.add_step(mode, phase=phase)
+
+
+def plan_outages(plan):
+    for mode in ("crash", "pause", "partition", "split", "wipe", "rollback"):
+        plan.add_step(mode)
+
+
+def plan_halts(plan):
+    for count in (plan.max_faulty + 1, plan.validator_count // 2):
+        plan.add_step("split", count=count, duration_seconds=HALT_SECONDS)
+    plan.add_step("crash", count=plan.validator_count, duration_seconds=HALT_SECONDS)
+    plan.add_step("partition", count=plan.max_faulty + 1, duration_minutes=180)
+    plan.solve_count += 1  # The interrupted solve is retried under a new number.
+
+
+def plan_byzantine(plan):
+    for mode in ("delay", "censor", "withhold", "forge", "equivocate"):
+        plan.add_step(mode)
+
+
+def plan_mixed(plan):
+    """With f = 2, each step has its first two modes."""
+    plan.add_step("withhold", "delay", "forge")
+    plan.add_step("censor", "pause", "delay")
+    plan.add_step("delay", "wipe", "withhold", "crash")
+    plan.add_step("forge", "rollback", "wipe")
+    plan.add_step("equivocate", "partition", "crash", "withhold", "pause")
+
+
+CAMPAIGNS = {
+    "phases": plan_phases,
+    "outages": plan_outages,
+    "halts": plan_halts,
+    "byzantine": plan_byzantine,
+    "mixed": plan_mixed,
+    "none": lambda plan: None,
+}
+
+
+def run_campaigns(names, directory, site_count, validator_count, listener, solve_count=0, **options):
+    """Run the campaigns in one district, and then a solve without faults. Return the launcher's report."""
+    generate_scenario(directory / "scenario", site_count)
+    plan = Plan([site.id for site in load_scenario(directory / "scenario").sites], validator_count)
+    for name in names:
+        CAMPAIGNS[name](plan)
+    scenario = add_events(directory / "scenario", plan.events)
+    options = {"min_round_count": DEFAULT_MIN_ROUND_COUNT, "awaits_recovery": bool(plan.events)} | options
+    solve_count = max(solve_count, plan.solve_count + 1)
+    run_options = RunOptions(directory, validator_count, solve_count, records_history=True, **options)
+    return run_simulation(scenario, run_options, listener)
+
+
+def list_run_problems(report):
+    """What the launcher saw go wrong, and faults that did not happen, which would make the run prove less."""
+    problems = [report.halt.message] if report.halt else []
+    if not report.replicas_identical:
+        problems.append(f"the replicas differ: {[item.error for item in report.validators if item.error]}")
+    problems += [f"event {index} did not fire" for index, item in enumerate(report.events) if not item.fired]
+    for solve, successor in zip(report.solves, [*report.solves[1:], None], strict=True):
+        is_retried = successor is not None and successor.start_minute - solve.start_minute < 1
+        if solve.failure and solve.failure.cause == "infeasible" and not is_retried:
+            problems.append(f"solve {solve.solve} of a feasible district failed as infeasible")
+    return problems

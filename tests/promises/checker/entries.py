@@ -1,0 +1,14 @@
+"""An entry with a receipt is on the ledger at the receipt's position, whatever failed afterwards."""
+
+
+def check_receipts(history, ledger, verdict):
+    for receipt in history["ReceiptAccepted"]:
+        verdict.count("saved")
+        block, index = ledger.blocks.get(receipt.height), receipt.entry_index
+        position = f"entry {index} of height {receipt.height}"
+        if block is None or block.entry_digests[index : index + 1] != [receipt.entry_digest]:
+            verdict.fail(
+                "saved", f"{receipt.entry_digest.hex()[:16]} has a receipt as {position}, but is lost"
+            )
+        elif block.header.rejections.get(index) != receipt.rejection:
+            verdict.fail("saved", f"the receipt for {position} has another result than the ledger")

@@ -1,0 +1,79 @@
+"""The ledger as it was read after the run, against which everything that clients saw is compared."""
+
+from dataclasses import dataclass
+
+from tests.promises.checker import wire
+
+
+@dataclass
+class Block:
+    header: wire.Header
+    batches: list
+    entries: list
+    entry_digests: list
+
+
+@dataclass
+class Solve:
+    number: int
+    first_interval: int
+    shift: bytes
+    first_height: int
+    # None while the solve is open.
+    last_height: int | None = None
+    round_count: int = 0
+    failure_cause: int | None = None
+
+    @property
+    def is_published(self):
+        return self.last_height is not None and self.failure_cause is None
+
+
+class Ledger:
+    """Holds only what a quorum's signatures prove, from height 1 without a gap."""
+
+    def __init__(self, district, reads, verdict):
+        self.blocks, self.solves, self._schedules = {}, {}, {}
+        for read in reads:
+            if read.is_final and read.accepted_digest is not None:
+                self._add_read(district, read, verdict)
+        for block in self.blocks.values():
+            self._follow_solves(block.header)
+
+    def get_header(self, height):
+        return self.blocks[height].header if height in self.blocks else None
+
+    def get_schedule_leaves(self, height):
+        """Of the schedule in force at `height`: none before the first, and None if it was not served."""
+        reference = self.blocks[height].header.schedule
+        return self._schedules.get(reference[2]) if reference else []
+
+    def _add_read(self, district, read, verdict):
+        result = wire.parse_reply(read.reply)
+        header = result.headers[0]
+        if read.query == wire.SCHEDULE_QUERY:
+            self._schedules[wire.compute_merkle_root(list(map(wire.hash_leaf, result.leaves)))] = (
+                result.leaves
+            )
+            return
+        if header.height != len(self.blocks) + 1:
+            return
+        entries = [entry for batch in result.batches for entry in batch[2]]
+        digests = list(map(wire.hash_leaf, entries))
+        parent = self.get_header(header.height - 1)
+        if not district.is_proof_valid(result):
+            verdict.fail("saved", f"height {header.height} is not finalized by {district.quorum} validators")
+        elif parent and header.parent_digest != parent.digest:
+            verdict.fail("no_fork", f"height {header.height} does not extend height {parent.height}")
+        elif wire.compute_merkle_root(digests) != header.entries_root:
+            verdict.fail("no_invention", f"the entries of height {header.height} are not the header's")
+        else:
+            self.blocks[header.height] = Block(header, result.batches, entries, digests)
+
+    def _follow_solves(self, header):
+        if header.solve_end:
+            number, round_count, cause = header.solve_end
+            solve = self.solves[number]
+            solve.last_height, solve.round_count, solve.failure_cause = header.height, round_count, cause
+        if header.open_solve and header.open_solve[0] not in self.solves:
+            self.solves[header.open_solve[0]] = Solve(*header.open_solve, header.height)

@@ -1,0 +1,89 @@
+"""With an honest quorum solves finish and entries are saved; without any quorum the ledger halts."""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from itertools import accumulate, pairwise
+
+from tests.promises.checker import wire
+from tests.promises.checker.timeline import FAULT_DELAY_MS
+
+SOLVE_LIMIT_MS = 60_000
+RECOVERY_LIMIT_MS = 10_000
+# Finalize votes that were sent before a quorum was lost can complete this many blocks.
+IN_FLIGHT_BLOCK_COUNT = 2
+MIN_LISTED_STALL_MS = 1000
+
+
+def check_solves(district, history, ledger, timeline, verdict):
+    rows_by_site = defaultdict(list)
+    for row in history["RowAccepted"]:
+        rows_by_site[row.site].append(row)
+    for solve in ledger.solves.values():
+        start_ms = timeline.first_seen_ms.get(solve.first_height, timeline.end_ms)
+        end_ms = timeline.first_seen_ms.get(solve.last_height, timeline.end_ms)
+        faults = timeline.list_faults(start_ms, (start_ms + end_ms) / 2)
+        if solve.is_published:
+            for site in set(range(len(district.sites))) - timeline.find_excused_sites(start_ms, end_ms):
+                times_ms = (row.time_ms for row in rows_by_site[site] if row.height >= solve.last_height)
+                end_ms = max(end_ms, next(times_ms, timeline.end_ms))
+        healthy_ms = timeline.get_healthy_since_ms(start_ms, end_ms)
+        verdict.count("solve_time")
+        verdict.solves.append((solve, start_ms, end_ms, faults))
+        if end_ms - healthy_ms > SOLVE_LIMIT_MS:
+            verdict.fail("solve_time", f"solve {solve.number} took {(end_ms - healthy_ms) / 1000:.1f} s")
+        elif solve.failure_cause in (wire.TIMEOUT, wire.INTERRUPTED) and healthy_ms == start_ms:
+            verdict.fail("solve_time", f"solve {solve.number} timed out although an honest quorum was up")
+
+
+def check_halts(history, timeline, verdict):
+    for start_ms, end_ms in timeline.halts:
+        start_ms += FAULT_DELAY_MS
+        if start_ms >= min(end_ms, timeline.end_ms):
+            continue
+        verdict.count("halt")
+        heights = [
+            height for height, time_ms in timeline.first_seen_ms.items() if start_ms < time_ms < end_ms
+        ]
+        if len(heights) > IN_FLIGHT_BLOCK_COUNT:
+            verdict.fail("halt", f"heights {heights[0]} to {heights[-1]} were finalized without a quorum")
+        sent = {
+            record.entry_digest
+            for name in ("EntrySent", "BidSigned")
+            for record in history[name]
+            if record.time_ms > start_ms
+        }
+        if any(item.time_ms < end_ms and item.entry_digest in sent for item in history["ReceiptAccepted"]):
+            verdict.fail("halt", "an entry was sent and got its receipt while there was no quorum")
+
+
+def check_recovery(history, ledger, timeline, verdict):
+    """While a solve is open or an entry unsaved, a healed district finalizes a block within the limit."""
+    receipt_times_ms = {item.entry_digest: item.time_ms for item in reversed(history["ReceiptAccepted"])}
+    waits_ms = sorted(
+        (receipt_times_ms.get(entry.entry_digest, math.inf), entry.time_ms) for entry in history["EntrySent"]
+    )
+    # For each wait, the earliest start of those that end no sooner.
+    sent_times_ms = (sent_ms for _, sent_ms in reversed(waits_ms))
+    earliest_sent_ms = list(accumulate(sent_times_ms, min, initial=math.inf))[::-1]
+    sightings = [*timeline.first_seen_ms.items(), (None, timeline.end_ms)]
+    for (height, seen_ms), (_, next_ms) in pairwise(sightings):
+        header = ledger.get_header(height)
+        if not (header and header.open_solve):
+            seen_ms = max(seen_ms, earliest_sent_ms[bisect_right(waits_ms, (next_ms, -math.inf))])
+        if seen_ms >= next_ms:
+            continue
+        verdict.count("recovery")
+        healthy_ms = timeline.get_healthy_since_ms(seen_ms, next_ms)
+        if next_ms - seen_ms >= MIN_LISTED_STALL_MS:
+            verdict.stalls.append((height, seen_ms, healthy_ms, next_ms))
+        if next_ms - healthy_ms > RECOVERY_LIMIT_MS:
+            duration_s = (next_ms - healthy_ms) / 1000
+            verdict.fail("recovery", f"no block after height {height} for {duration_s:.1f} s with a quorum")
+    for saved_ms, sent_ms in waits_ms:
+        if saved_ms == math.inf:
+            wait_ms = timeline.end_ms - timeline.get_healthy_since_ms(sent_ms, timeline.end_ms)
+            if wait_ms > SOLVE_LIMIT_MS:
+                verdict.fail(
+                    "recovery", f"an entry had no receipt after {wait_ms / 1000:.0f} s with a quorum"
+                )

@@ -1,0 +1,76 @@
+"""Runs every check on a history."""
+
+from collections import Counter, defaultdict
+
+from tests.promises.checker import entries, progress, reads, schedules, wire
+from tests.promises.checker.ledger import Ledger
+from tests.promises.checker.timeline import Timeline
+
+PROMISES = {
+    "saved": "an entry with a receipt is at that position of the final ledger",
+    "identical": "honest replicas serve the same bytes for a height",
+    "no_invention": "clients accept only what the ledger holds",
+    "balanced": "a published schedule balances within the tolerance",
+    "bounded": "each row is within its site's signed bounds",
+    "signed": "each row is its site's signed bid, or its last row and signed fallback",
+    "in_force": "only a successful solve replaces the schedule",
+    "solve_time": "with an honest quorum, every honest site has its row within 60 s",
+    "included": "no honest site is held, or left at an old bid",
+    "no_fork": "no height has two finalized blocks",
+    "halt": "nothing is finalized without a quorum",
+    "recovery": "with an honest quorum, the next block comes within 10 s",
+}
+MAX_PRINTED_VIOLATION_COUNT = 5
+MAX_PRINTED_VIOLATION_LENGTH = 300
+_OUTCOMES = {wire.INFEASIBLE: "infeasible", wire.TIMEOUT: "timed out", wire.INTERRUPTED: "interrupted"}
+
+
+class Verdict:
+    def __init__(self):
+        self.violations = defaultdict(list)
+        # The cases that were judged for each promise, and some that show what the run exercised.
+        self.counts = Counter()
+        self.solves, self.stalls = [], []
+
+    def count(self, name, amount=1):
+        self.counts[name] += amount
+
+    def fail(self, promise, text):
+        self.violations[promise].append(text)
+
+    def describe(self):
+        for solve, start_ms, end_ms, faults in self.solves:
+            outcome = "published" if solve.is_published else _OUTCOMES.get(solve.failure_cause, "open")
+            modes = ", ".join(f"{len(fault.validators or fault.sites)} {fault.mode}" for fault in faults)
+            size = f"{solve.round_count:4} rounds {(end_ms - start_ms) / 1000:6.2f} s"
+            yield f"solve {solve.number:3} {outcome:11} {size}  {modes}"
+        for height, start_ms, healthy_ms, end_ms in self.stalls:
+            yield (
+                f"stall after height {height} from Unix time {start_ms / 1000:.1f} for "
+                f"{(end_ms - start_ms) / 1000:.1f} s, {(end_ms - healthy_ms) / 1000:.1f} s with a quorum"
+            )
+        yield ", ".join(f"{count:,} {name}" for name, count in self.counts.items() if name not in PROMISES)
+        for promise, meaning in PROMISES.items():
+            violations = self.violations.get(promise, [])
+            result = "FAILED" if violations else "kept" if self.counts[promise] else "not tested"
+            yield f"{promise:12} {result:10} {self.counts[promise]:9,} cases: {meaning}"
+            for text in violations[:MAX_PRINTED_VIOLATION_COUNT]:
+                yield f"    {text[:MAX_PRINTED_VIOLATION_LENGTH]}"
+
+
+def judge_history(history, outages_ms=()):
+    verdict = Verdict()
+    district = wire.District(history["Start"][0].genesis)
+    timeline = Timeline(district, history, outages_ms)
+    ledger = Ledger(district, history["ReadEnded"], verdict)
+    if not ledger.blocks:
+        verdict.fail("saved", "no validator served the ledger after the run")
+    entries.check_receipts(history, ledger, verdict)
+    reads.check_reads(district, history, ledger, timeline, verdict)
+    reads.check_followers(history, ledger, verdict)
+    schedules.check_schedule_in_force(ledger, verdict)
+    schedules.check_schedules(district, ledger, timeline, verdict)
+    progress.check_solves(district, history, ledger, timeline, verdict)
+    progress.check_halts(history, timeline, verdict)
+    progress.check_recovery(history, ledger, timeline, verdict)
+    return verdict

@@ -1,0 +1,121 @@
+"""The wire format, as far as the promises need it. Every record is a MessagePack array in field order."""
+
+from collections import namedtuple
+from functools import cache, cached_property
+from hashlib import sha256
+from itertools import pairwise
+
+import numpy as np
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec.msgpack import decode, encode
+
+HEADER_QUERY, BLOCK_QUERY, SCHEDULE_QUERY = range(3)
+READ_RESULT_TAG, READ_FAILURE_TAG, BLOCK_TAG = 3, 4, 3
+BID_TAG, FALLBACK_TAG, BOUNDS_TAG = 1, 2, 3
+FINALIZE = 1
+INFEASIBLE, TIMEOUT, INTERRUPTED = range(3)
+HORIZON = 96
+MERKLE_FANOUT = 8
+
+ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
+Site = namedtuple("Site", "name key bounds")
+
+
+def hash_leaf(data):
+    return sha256(b"\0" + data).digest()
+
+
+def compute_merkle_root(digests):
+    while len(digests) > 1:
+        groups = (digests[first : first + MERKLE_FANOUT] for first in range(0, len(digests), MERKLE_FANOUT))
+        digests = [sha256(b"\1" + b"".join(group)).digest() for group in groups]
+    return digests[0] if digests else bytes(32)
+
+
+def decode_vector(data):
+    return np.frombuffer(data, "<i4").reshape(2, HORIZON).astype(np.int64)
+
+
+@cache
+def is_signed(key, signature, message):
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
+
+
+class Header:
+    def __init__(self, fields):
+        self.fields = fields
+        self.epoch, self.view, self.height, _, self.parent_digest, self.time_ms = fields[0][:6]
+        self.entries_root = fields[2]
+        self.digest = sha256(encode([b"header", fields])).digest()
+
+    @cached_property
+    def _outcome(self):
+        return decode(self.fields[6])
+
+    @property
+    def open_solve(self):
+        """The solve's number, its first interval and its shift; or None."""
+        solve = self._outcome[1]
+        return solve and (solve[0], solve[2], solve[6])
+
+    @property
+    def solve_end(self):
+        """The solve's number, its round count and the cause of its failure; or None."""
+        end = self._outcome[2]
+        return end and (end[0], end[2], end[5] and end[5][3])
+
+    @property
+    def schedule(self):
+        """The solve, height and root of the schedule in force; or None."""
+        return self._outcome[3] and tuple(self._outcome[3][:3])
+
+    @cached_property
+    def rejections(self):
+        return {entry_index: reason for entry_index, _, reason in self._outcome[4]}
+
+
+def parse_reply(reply):
+    """Return None for a refusal. Raise ValueError for anything that is neither that nor a result."""
+    try:
+        tag, _, *fields = decode(reply)
+        if tag == READ_FAILURE_TAG:
+            return None
+        (headers, certificate), batches, leaves = fields[:3]
+        return ReadResult([Header(header) for header in headers], certificate, batches, leaves)
+    except (TypeError, IndexError) as error:
+        raise ValueError(str(error)) from error
+
+
+class District:
+    def __init__(self, genesis):
+        self.fingerprint = sha256(encode([b"genesis", genesis])).digest()
+        self.validator_keys = [card[2] for card in genesis[2]]
+        self.sites = [Site(card[0], card[2], card[6]) for card in genesis[3]]
+        self.tolerance_w = genesis[6][0]
+        self.validator_count = len(self.validator_keys)
+        self.quorum = self.validator_count - (self.validator_count - 1) // 3
+
+    def is_proof_valid(self, result):
+        """Whether a quorum of different validators voted to finalize the header or a descendant."""
+        last = result.headers[-1]
+        _, statement, signers, signatures = result.certificate
+        message = b"gridquorum/1/vote" + self.fingerprint + encode(statement)
+        valid_signers = {
+            signer
+            for signer, signature in zip(signers, signatures, strict=False)
+            if signer < self.validator_count and is_signed(self.validator_keys[signer], signature, message)
+        }
+        return (
+            all(child.parent_digest == parent.digest for parent, child in pairwise(result.headers))
+            and statement == [FINALIZE, last.epoch, last.view, last.digest]
+            and len(valid_signers) >= self.quorum
+        )
+
+    def is_entry_signed_by(self, entry, site):
+        message = b"gridquorum/1/ntry" + self.fingerprint + entry[96:]
+        return is_signed(self.sites[site].key, entry[32:96], message)
