@@ -41,8 +41,8 @@ class Collection:
                 window_end_ms = now_ms + factor * (now_ms - self.opened_ms) + SLACK_MS
                 self.window_end_ms = min(self.window_end_ms, window_end_ms)
 
-    def is_covered_by(self, batches: Iterable[PooledBatch]) -> bool:
+    def count_missing(self, batches: Iterable[PooledBatch]) -> int:
         missing_sites = set(self.awaited_sites)
         for pooled in batches:
             missing_sites.difference_update(pooled.bidders.get(self.round_id, ()))
-        return not missing_sites
+        return len(missing_sites)

@@ -9,12 +9,13 @@ from dataclasses import dataclass
 from typing import Final
 
 from gridquorum import market
-from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS, Pacemaker
 from gridquorum.consensus.simplex import BlockId, Simplex
 from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.collection import Collection
 from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.limits import BoundedMap, Limits
@@ -28,6 +29,7 @@ MAX_PROPOSALS_PER_LEADER: Final = 4
 IDLE_BLOCK_INTERVAL_MS: Final = 2000
 IDLE_BLOCK_BURST: Final = 8
 MIN_FETCH_DELAY_MS: Final = 5.0
+SLOW_FOLLOWER_DELAY_MS: Final = MIN_TIMEOUT_MS / 2
 
 
 class Proposer:
@@ -93,18 +95,24 @@ class Proposer:
     def _select_due_batches(self, timer: Timer) -> list[PooledBatch] | None:
         batches = self._dissemination.select_batches()
         if collection := self._dissemination.collection:
-            is_due = collection.is_covered_by(batches) or (
-                timer.has_passed(collection.window_end_ms)
-                and (
-                    len(batches) == len(self._dissemination.pool.batches)
-                    or timer.has_passed(collection.proposal_deadline_ms)
-                )
-            )
+            is_due = self._is_round_complete(collection, batches, timer)
         else:
             is_due = self._is_market_due(timer) or (
                 bool(batches) and self.get_idle_since_ms(timer) is not None
             )
         return batches if is_due else None
+
+    def _is_round_complete(self, collection: Collection, batches: list[PooledBatch], timer: Timer) -> bool:
+        missing_count = collection.count_missing(batches)
+        if missing_count == 0:
+            return True
+        if len(batches) == len(self._dissemination.pool.batches):
+            return timer.has_passed(collection.window_end_ms)
+        # With most bids unacknowledged it is the followers that are slow, and the round would be wasted.
+        has_majority = 2 * missing_count < len(collection.awaited_sites)
+        return timer.has_passed(
+            collection.proposal_deadline_ms + (0 if has_majority else SLOW_FOLLOWER_DELAY_MS)
+        )
 
     def _is_market_due(self, timer: Timer) -> bool:
         return timer.has_time_passed(market.get_due_time_ms(self._chain.tip.state))
@@ -258,7 +266,7 @@ class Voter:
     def _may_close_round(self, batches: list[PooledBatch], timer: Timer) -> bool:
         collection = self._dissemination.collection
         return collection is not None and (
-            collection.is_covered_by(batches) or timer.has_passed(collection.window_end_ms)
+            collection.count_missing(batches) == 0 or timer.has_passed(collection.window_end_ms)
         )
 
     def _reject(self, view: int) -> None:
