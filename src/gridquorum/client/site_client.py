@@ -8,6 +8,7 @@ from gridquorum.client.outbox import SubmitResult, verify_receipt
 from gridquorum.client.relay_monitor import RelayMonitor, RoundId, Verdict
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier, verify_site_leaf
 from gridquorum.network import SystemClock
+from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Submit, Subscribe, Update
 from gridquorum.protocol.encoding import Digest, encode
@@ -53,6 +54,8 @@ class SiteClient(Client):
         # Set this to get the receipts of bids. A bid is not retried once a newer round is open.
         self.on_bid_result: Callable[[Entry, SubmitResult], None] | None = None
         self._on_change = on_change
+        committee = verifier.committee
+        self._mac_keys = [MacKey(key, card.signing_key, committee.district) for card in committee.cards]
         self._monitor = RelayMonitor()
         self._clock = SystemClock()
         self._open_round_id: RoundId | None = None
@@ -67,7 +70,7 @@ class SiteClient(Client):
         bid = entry.payload
         if not isinstance(bid, Bid):
             raise TypeError(f"`entry` holds a {type(bid).__name__}, expected a Bid")
-        frame = encode(Submit(entry.data))
+        frame = encode(Submit(entry.data, create_authenticator(self._mac_keys, entry.digest)))
         if self._is_broadcast_due:
             self._is_broadcast_due = False
             for connection in self.links.get_connections():

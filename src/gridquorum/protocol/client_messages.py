@@ -6,6 +6,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
+from gridquorum.protocol.authenticators import Authenticator
 from gridquorum.protocol.blocks import Batches
 from gridquorum.protocol.encoding import Counter, Digest, Index, PublicKey, Record
 from gridquorum.protocol.entries import EntryBytes
@@ -30,6 +31,7 @@ class Subscribe(Record, frozen=True, tag=1):
 
 class Submit(Record, frozen=True, tag=2):
     entry: EntryBytes
+    authenticator: Authenticator = b""
 
 
 class Query(IntEnum):

@@ -7,10 +7,18 @@ libsodium is the only verifier.
 import os
 from enum import Enum
 
-from nacl.bindings import crypto_sign, crypto_sign_open, crypto_sign_seed_keypair
-from nacl.exceptions import BadSignatureError
+from nacl.bindings import (
+    crypto_scalarmult,
+    crypto_sign,
+    crypto_sign_ed25519_pk_to_curve25519,
+    crypto_sign_ed25519_sk_to_curve25519,
+    crypto_sign_open,
+    crypto_sign_seed_keypair,
+)
+from nacl.exceptions import BadSignatureError, CryptoError
 
 from gridquorum.protocol.encoding import Digest, PublicKey, Signature
+from gridquorum.protocol.errors import VerificationError
 
 SEED_SIZE = 32
 SIGNATURE_SIZE = 64
@@ -36,6 +44,14 @@ class SigningKey:
 
     def sign(self, district: Digest, purpose: Purpose, message: bytes) -> Signature:
         return crypto_sign(purpose + district + message, self._secret_key)[:SIGNATURE_SIZE]
+
+    def derive_shared_secret(self, remote_key: PublicKey) -> bytes:
+        """X25519 on the two keys' Montgomery forms. Hash the result before using it as a key."""
+        try:
+            remote_point = crypto_sign_ed25519_pk_to_curve25519(remote_key)
+            return crypto_scalarmult(crypto_sign_ed25519_sk_to_curve25519(self._secret_key), remote_point)
+        except CryptoError as error:
+            raise VerificationError(f"{remote_key.hex()} is not a valid public key") from error
 
 
 def is_signature_valid(

@@ -77,7 +77,7 @@ class ClientService:
         match message:
             case Submit():
                 entry = parse_entry(message.entry)
-                if self._relay.submit(entry, client.remote_key, state, now_ms, tick):
+                if self._relay.submit(entry, client.remote_key, state, now_ms, tick, message.authenticator):
                     session.awaited_digests.put(entry.digest, None)
                 else:
                     self._send(

@@ -11,13 +11,17 @@ from collections.abc import Iterable, Sequence
 from typing import Final
 
 from gridquorum import market
+from gridquorum.protocol.authenticators import get_tag
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.votes import Committee
+from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.collection import Collection
 from gridquorum.validator.limits import BoundedMap, Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
+from gridquorum.validator.peers import list_peers
 from gridquorum.validator.pool import BatchPool, PooledBatch, find_bidders, get_batch_size
+from gridquorum.validator.relay import RelayedBatch
 from gridquorum.validator.timer import Timer
 
 # Finalized blocks without a batch, after which it is reported; then the leader is; or else it is dropped.
@@ -29,12 +33,20 @@ ACKNOWLEDGEMENT_DELAY_MS: Final = 2.0
 
 
 class Dissemination:
-    def __init__(self, committee: Committee, index: int, limits: Limits, transport: PeerTransport) -> None:
+    def __init__(
+        self,
+        committee: Committee,
+        index: int,
+        limits: Limits,
+        authenticator: BatchAuthenticator,
+        transport: PeerTransport,
+    ) -> None:
         self.pool = BatchPool(committee, limits.max_pool_bytes_per_relay)
         self.collection: Collection | None = None
         self._committee = committee
         self._index = index
         self._limits = limits
+        self._authenticator = authenticator
         self._transport = transport
         # Twice a relay's own burst, since its clock of ticks differs from this validator's.
         self._budgets = [limits.create_relay_budget(burst_factor=2) for _ in range(committee.size)]
@@ -52,9 +64,11 @@ class Dissemination:
     def is_leader_censoring(self) -> bool:
         return any(count >= CENSORSHIP_BLOCK_COUNT for count in self._obligations.values())
 
-    def publish(self, batch: Batch, state: market.State, now_ms: float) -> None:
-        self._transport.broadcast(BatchMessage(batch))
-        self._add(batch, self._index, True, state, now_ms)
+    def publish(self, relayed: RelayedBatch, state: market.State, now_ms: float) -> None:
+        for peer in list_peers(self._index, self._committee.size):
+            tags = b"".join([get_tag(authenticator, peer) for authenticator in relayed.authenticators])
+            self._transport.send(peer, BatchMessage(relayed.batch, tags))
+        self._add(relayed.batch, self._index, True, state, now_ms)
 
     def receive(
         self, sender: int, message: BatchMessage, state: market.State, now_ms: float, tick: float
@@ -67,7 +81,7 @@ class Dissemination:
         if batch.digest in self.pool.batches or not (is_requested or is_pushed):
             return
         if is_requested or not self.pool.is_known(batch.digest):
-            is_authentic = self._are_signatures_as_declared(batch)
+            is_authentic = self._authenticator.is_authentic(batch, message.tags)
             if is_authentic or is_requested:
                 self._add(batch, sender, is_authentic, state, now_ms)
 
@@ -149,14 +163,17 @@ class Dissemination:
             if self._is_reported(digest):
                 if len(self.pool.omissions.get_validators(digest)) >= self._committee.quorum:
                     self._obligations.setdefault(digest, 0)
-            elif pooled.is_authentic and (
+            elif pooled.has_valid_signatures is not False and (
                 pooled.omission_count >= REPORT_BLOCK_COUNT
                 or (
                     idle_since_ms is not None
                     and timer.has_passed(max(idle_since_ms, pooled.arrival_ms) + timeout_ms)
                 )
             ):
-                overdue.append(digest)
+                if pooled.has_valid_signatures is None:
+                    pooled.has_valid_signatures = self._authenticator.is_authentic(pooled.batch)
+                if pooled.has_valid_signatures:
+                    overdue.append(digest)
         if overdue := overdue[:MAX_BLOCK_BATCH_COUNT]:
             self.pool.omissions.add(self._index, overdue)
             self._transport.broadcast(Omission(tuple(overdue)))
@@ -192,13 +209,6 @@ class Dissemination:
             # A validator that is rejoining acknowledges nothing, while batches leave the pool.
             if len(self._unacknowledged) > len(self.pool.batches):
                 self._repeat_acknowledgements()
-
-    def _are_signatures_as_declared(self, batch: Batch) -> bool:
-        district = self._committee.district
-        forged = tuple(
-            index for index, entry in enumerate(batch.entries) if not entry.is_signature_valid(district)
-        )
-        return forged == batch.forged_indexes
 
     def _repeat_acknowledgements(self) -> None:
         self._unacknowledged = [digest for digest, pooled in self.pool.batches.items() if pooled.is_authentic]

@@ -4,7 +4,15 @@ from typing import Annotated, Final, Protocol
 
 from msgspec import Meta
 
-from gridquorum.protocol.blocks import Batch, BatchDigests, Block, Context, FinalizedBlock
+from gridquorum.protocol.authenticators import TAG_SIZE
+from gridquorum.protocol.blocks import (
+    MAX_BATCH_ENTRY_COUNT,
+    Batch,
+    BatchDigests,
+    Block,
+    Context,
+    FinalizedBlock,
+)
 from gridquorum.protocol.encoding import Counter, Digest, Record
 from gridquorum.protocol.votes import Certificate, Vote
 
@@ -39,6 +47,8 @@ class BatchMessage(Record, frozen=True, tag=12):
     """A relay's own batch, or the answer to a BatchRequest."""
 
     batch: Batch
+    # The receiver's tag from each entry's authenticator; or empty.
+    tags: Annotated[bytes, Meta(max_length=TAG_SIZE * MAX_BATCH_ENTRY_COUNT)] = b""
 
 
 class BatchRequest(Record, frozen=True, tag=13):

@@ -21,6 +21,7 @@ from gridquorum.protocol.payloads import VoteEvidence
 from gridquorum.protocol.votes import Certificate, Committee, Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
+from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import Client, ClientService
 from gridquorum.validator.dissemination import Dissemination
@@ -76,7 +77,8 @@ class Node:
         self.peers = peers = Peers(committee, index)
         self.recovery = Recovery(simplex, index, key, store, nonce)
         self.relay = Relay(index, committee.district, limits)
-        self.dissemination = dissemination = Dissemination(committee, index, limits, transport)
+        authenticator = BatchAuthenticator(key, committee.district, chain.tip.state.roster.sites)
+        self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, transport)
         self.proposer = Proposer(simplex, chain, dissemination)
         self.voter = Voter(simplex, chain, dissemination, pacemaker, store, limits)
         self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)

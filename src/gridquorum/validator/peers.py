@@ -10,6 +10,11 @@ STATUS_INTERVAL_MS: Final = 200.0
 _ROUND_TRIP_WEIGHT: Final = 0.25
 
 
+def list_peers(index: int, size: int) -> list[int]:
+    """The order in which to send. It starts at the successor, so that no peer is everyone's last."""
+    return [(index + offset) % size for offset in range(1, size)]
+
+
 @dataclass(slots=True)
 class Peer:
     is_connected: bool = False

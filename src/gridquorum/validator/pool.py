@@ -32,6 +32,8 @@ class PooledBatch:
     arrival_ms: float
     # Blocks finalized without it since it arrived.
     omission_count: int = 0
+    # None while some entries have passed by their MAC alone.
+    has_valid_signatures: bool | None = None
 
 
 def find_bidders(batch: Batch, state: market.State) -> dict[RoundId, set[int]]:

@@ -20,6 +20,7 @@ from gridquorum.storage.store import Store
 from gridquorum.validator.clients import Client
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.node import Node, NodeStatus
+from gridquorum.validator.peers import list_peers
 
 PEER_BYTES_PER_SECOND: Final = 128 << 20
 PEER_FRAMES_PER_SECOND: Final = 1000
@@ -133,10 +134,9 @@ class ValidatorProcess:
         self.send_to_peer(peer, encode(message))
 
     def broadcast(self, message: PeerMessage) -> None:
-        frame, size, index = encode(message), self.node.committee.size, self.node.index
-        # Each validator starts at its successor, so that no peer is everyone's last.
-        for offset in range(1, size):
-            self.send_to_peer((index + offset) % size, frame)
+        frame = encode(message)
+        for peer in list_peers(self.node.index, self.node.committee.size):
+            self.send_to_peer(peer, frame)
 
     def send_to_peer(self, peer: int, frame: bytes) -> None:
         if connection := self._peer_connections.get(peer):

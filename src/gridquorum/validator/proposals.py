@@ -12,7 +12,8 @@ from gridquorum import market
 from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS, Pacemaker
 from gridquorum.consensus.simplex import BlockId, Simplex
 from gridquorum.protocol.blocks import Context
-from gridquorum.protocol.votes import VoteKind
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.collection import Collection
@@ -200,7 +201,7 @@ class Voter:
             simplex.can_extend(parent)
             and timer.has_time_passed(context.time_ms - MAX_CLOCK_SKEW_MS)
             and timer.time_ms <= context.time_ms + MAX_CLOCK_SKEW_MS
-            and all(pooled.is_authentic for pooled in candidate.batches or ())
+            and self._is_authentic(candidate.batches or [], context, digest)
             and (not context.closes_round or self._may_close_round(candidate.batches or [], timer))
             and self._chain.resolve(digest)
         ):
@@ -262,6 +263,12 @@ class Voter:
             retry_ms = self._pacemaker.timeout_ms / 2
             self._dissemination.request(missing_digests, [self._simplex.leader], retry_ms, timer)
         return None
+
+    def _is_authentic(self, batches: list[PooledBatch], context: Context, digest: Digest) -> bool:
+        if all(pooled.is_authentic for pooled in batches):
+            return True
+        statement = Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest)
+        return self._simplex.tally.count(statement) > self._committee.max_faulty
 
     def _may_close_round(self, batches: list[PooledBatch], timer: Timer) -> bool:
         collection = self._dissemination.collection

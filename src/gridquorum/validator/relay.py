@@ -23,6 +23,13 @@ class _QueuedEntry(NamedTuple):
     entry: Entry
     is_forged: bool
     charged_key: PublicKey
+    authenticator: bytes
+
+
+class RelayedBatch(NamedTuple):
+    batch: Batch
+    # One per entry.
+    authenticators: list[bytes]
 
 
 class Relay:
@@ -42,7 +49,13 @@ class Relay:
         self._sequence = 0
 
     def submit(
-        self, entry: Entry, sender_key: PublicKey, state: market.State, now_ms: float, tick: float
+        self,
+        entry: Entry,
+        sender_key: PublicKey,
+        state: market.State,
+        now_ms: float,
+        tick: float,
+        authenticator: bytes = b"",
     ) -> bool:
         """Queue an entry, unless its key is over its rate. Invalid entries are rejected at commit."""
         if entry.digest in self._queue:
@@ -57,14 +70,14 @@ class Relay:
             return False
         if not self._queue:
             self._deadline_ms = now_ms + BATCH_DELAY_MS
-        self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key)
+        self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key, authenticator)
         self._queued_counts[key] += 1
         bid = entry.payload
         if isinstance(bid, Bid) and bid.site in self.sites and state.roster.get_site(key) == bid.site:
             self._latest_rounds[bid.site] = (bid.solve, bid.round)
         return True
 
-    def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> Batch | None:
+    def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
         if not self._queue or not (self._has_all_bids(collection) or timer.has_passed(self._deadline_ms)):
             return None
         count = min(len(self._queue), MAX_BATCH_ENTRY_COUNT, int(self._budget.get_level(tick)))
@@ -81,7 +94,8 @@ class Relay:
         # Starting from the clock keeps a restarted relay from repeating a sequence number.
         self._sequence = max(self._sequence + 1, timer.time_ms)
         forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
-        return Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
+        batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
+        return RelayedBatch(batch, [item.authenticator for item in queued])
 
     def _has_all_bids(self, collection: Collection | None) -> bool:
         if collection is None or not (sites := self.sites & collection.awaited_sites):
