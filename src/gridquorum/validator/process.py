@@ -21,6 +21,7 @@ from gridquorum.validator.clients import Client
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.node import Node, NodeStatus
 from gridquorum.validator.peers import list_peers
+from gridquorum.validator.runtime import tune_runtime
 
 PEER_BYTES_PER_SECOND: Final = 128 << 20
 PEER_FRAMES_PER_SECOND: Final = 1000
@@ -105,6 +106,7 @@ class ValidatorProcess:
             )
             for peer in range(node.index)
         ]
+        tune_runtime()
         self._queue_step()
         try:
             while not (await asyncio.wait([self._failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
