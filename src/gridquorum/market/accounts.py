@@ -35,6 +35,8 @@ class Accounts(Record, frozen=True):
     cases: Cases
     funds: Funds
     history: History
+    # By site: what the next bills charge for violations.
+    penalties_micros: dict[int, int]
     unsettled_interval: int
     # When that interval is settled even if readings are missing; None until a block has seen its end.
     settlement_deadline_ms: int | None = None
@@ -54,6 +56,7 @@ def create_accounts(topology: Topology) -> Accounts:
         cases=Cases({}, {}),
         funds=create_funds(topology),
         history=create_history(topology.site_count),
+        penalties_micros={},
         unsettled_interval=topology.genesis.first_interval,
     )
 

@@ -14,6 +14,7 @@ from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT
 from gridquorum.market.block import Findings
 from gridquorum.market.convexity import Answers, History, derive_answers
 from gridquorum.market.exchange import Requests
+from gridquorum.market.trading_limits import TradingLimits
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Reason
@@ -44,6 +45,7 @@ class Register(Struct, frozen=True):
     lower_w: Int64Array
     upper_w: Int64Array
     held_w: Int64Array
+    limits: TradingLimits
     # The last accepted vector and its entry, or else the held vector and None.
     power_w: Int64Array
     entries: tuple[Entry | None, ...]
@@ -55,11 +57,23 @@ class Register(Struct, frozen=True):
     rounds: dict[int, RoundRecord]
 
     @classmethod
-    def create(cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array) -> "Register":
+    def create(
+        cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: TradingLimits
+    ) -> "Register":
         zeros = np.zeros(len(held_w), np.int64)
         entries = (None,) * len(held_w)
         return cls(
-            lower_w, upper_w, held_w, held_w, entries, zeros, zeros, zeros, History.create(held_w.shape), {}
+            lower_w,
+            upper_w,
+            held_w,
+            limits,
+            held_w,
+            entries,
+            zeros,
+            zeros,
+            zeros,
+            History.create(held_w.shape),
+            {},
         )
 
     @property
@@ -124,6 +138,7 @@ class Admission:
             register.lower_w,
             register.upper_w,
             register.held_w,
+            register.limits,
             self._power_w,
             tuple(self._entries),
             self._answered_rounds,
@@ -171,12 +186,18 @@ class Admission:
         is_out_of_bounds = find_out_of_bounds(power_w, register.lower_w[sites], register.upper_w[sites])
         is_non_convex = self._history.find_violations(sites, answers)
         is_too_late = (register.accepted_rounds[sites] == 0) & self._is_closing
-        is_valid = ~(is_out_of_bounds | is_non_convex | is_too_late)
+        has_notice = np.array([candidate.bid.has_notice for candidate in candidates])
+        is_beyond_limit, is_unannounced = register.limits.find_violations(sites, power_w, has_notice)
+        is_valid = ~(is_out_of_bounds | is_beyond_limit | is_unannounced | is_non_convex | is_too_late)
         for row, candidate in enumerate(candidates):
             if is_valid[row]:
                 self._entries[candidate.bid.site] = candidate.entry
             elif is_out_of_bounds[row]:
                 self._count_violation(candidate, Reason.OUT_OF_BOUNDS, 1)
+            elif is_beyond_limit[row]:
+                self._count_violation(candidate, Reason.BEYOND_LIMIT, 1)
+            elif is_unannounced[row]:
+                self._count_violation(candidate, Reason.MISSING_NOTICE, 1)
             elif is_non_convex[row]:
                 self._count_violation(candidate, Reason.NON_CONVEX, 1)
             else:

@@ -6,7 +6,7 @@ from typing import Final
 from msgspec import structs
 
 from gridquorum.market.block import Findings, IndexedEntry
-from gridquorum.market.standing import Declaration, apply_declaration, is_fresh
+from gridquorum.market.standing import Declaration, apply_declaration, is_fresh, limit_request_rate
 from gridquorum.market.state import State
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Flag, Reason
@@ -16,7 +16,9 @@ from gridquorum.protocol.payloads import Rejoin, SolveRequest, VoteEvidence
 MAX_REJOIN_COUNT: Final = 256
 
 
-def apply_declarations(state: State, entries: Sequence[IndexedEntry], findings: Findings) -> State:
+def apply_declarations(
+    state: State, entries: Sequence[IndexedEntry], findings: Findings, time_ms: int
+) -> State:
     if not entries:
         return state
     standings = list(state.standings)
@@ -31,7 +33,8 @@ def apply_declarations(state: State, entries: Sequence[IndexedEntry], findings: 
             if reason == Reason.OUT_OF_BOUNDS:
                 findings.flag(site, reason)
             elif reason is None and isinstance(payload, SolveRequest):
-                state = structs.replace(state, is_solve_requested=True)
+                standings[site], reason = limit_request_rate(standings[site], time_ms)
+                state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
             reason = _find_notice_error(state, payload)
             if reason is None:

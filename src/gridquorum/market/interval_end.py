@@ -84,6 +84,7 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
         undecided_feeders,
         accounts.cases,
         previous_height,
+        accounts.penalties_micros,
     )
     funds, summary, bills = settle_interval(topology, accounts.funds, inputs)
     document = Document([encode(summary), *map(encode, bills)])
@@ -100,6 +101,7 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
         cases=replace(accounts.cases, resolutions=()),
         funds=funds,
         history=history,
+        penalties_micros={},
         unsettled_interval=interval + 1,
         settlement_deadline_ms=None,
         settled_prices_micros_per_kwh=position.prices_micros_per_kwh,

@@ -11,10 +11,14 @@ from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.attendance import Attendance
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.cases import get_quarantined_sites
+from gridquorum.market.conduct import record_suspects
 from gridquorum.market.exchange import start_exchange
+from gridquorum.market.penalties import reclaim_price_gains
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.solve import Solve, Task, advance_time, close_round, compute_grace_end_ms
 from gridquorum.market.state import State
+from gridquorum.market.suspects import Diagnosis, diagnose_failure
+from gridquorum.market.trading_limits import clip_to_range, compute_limits
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
@@ -63,10 +67,18 @@ def advance_solve(
 def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     parameters = state.roster.parameters
     lower_w, upper_w = stack_bounds([standing.bounds for standing in state.standings])
-    held_w = compute_held_vectors(state.schedule, state.standings, task.first_interval)
-    register = Register.create(lower_w, upper_w, held_w.astype(np.int64).clip(lower_w, upper_w))
+    standing_w, suspects = _compute_standing_vectors(state, task), list(task.suspects)
+    bounds_w = np.concatenate((-lower_w, upper_w), -1)
+    # Unlike a fallback, a published row has been paid for.
+    planned_w = standing_w if state.schedule is None else state.schedule.plan.power_w.astype(np.int64)
+    limits = compute_limits(
+        state.roster.topology, state.accounts, state.conduct, bounds_w, planned_w, task.first_interval - 1
+    )
+    held_w = clip_to_range(standing_w, limits.held_w)
+    held_w[suspects] = clip_to_range(held_w[suspects], limits.plausible_w[suspects])
+    register = Register.create(lower_w, upper_w, held_w, limits)
     violation_counts = register.violation_counts.copy()
-    violation_counts[get_quarantined_sites(state.accounts.cases)] = MAX_VIOLATION_COUNT
+    violation_counts[get_quarantined_sites(state.accounts.cases) + suspects] = MAX_VIOLATION_COUNT
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
@@ -81,8 +93,13 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     return structs.replace(state, solve=solve, solve_count=solve.number)
 
 
+def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
+    return compute_held_vectors(state.schedule, state.standings, task.first_interval).astype(np.int64)
+
+
 def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
     task = solve.task
+    named_sites: tuple[int, ...] = ()
     state = structs.replace(state, solve=None)
     if solve.failure_cause == FailureCause.INTERRUPTED:
         state = _restart_after_halt(state, task, block)
@@ -93,18 +110,37 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         findings.documents.insert(0, document)
         warm_start = solve.exchange.get_warm_start(task.first_interval)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
-    elif solve.failure_cause == FailureCause.INFEASIBLE and task.shift_w.any():
-        # A new number, because a site freezes its inputs for a solve, and the shift is one of them.
-        state = _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))
+        state = reclaim_price_gains(state, solve)
+    elif solve.failure_cause != FailureCause.INTERRUPTED:
+        standing_w, tolerance_w = (
+            _compute_standing_vectors(state, task),
+            state.roster.parameters.balance_tolerance_w,
+        )
+        diagnosis = diagnose_failure(solve, state.conduct, standing_w, tolerance_w)
+        named_sites = diagnosis.named_sites
+        if solve.failure_cause == FailureCause.INFEASIBLE:
+            state = _retry_infeasible(state, solve, diagnosis, block)
     findings.solve_end = SolveEnd(
         solve.number,
         task.trigger,
         solve.round - 1,
         solve.submission_count,
         solve.max_imbalance_w,
-        solve.describe_failure(),
+        solve.describe_failure(named_sites),
         is_retried=state.solve is not None,
     )
+    return state
+
+
+def _retry_infeasible(state: State, solve: Solve, diagnosis: Diagnosis, block: BlockInput) -> State:
+    """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
+    task = solve.task
+    if diagnosis.is_containable:
+        conduct = record_suspects(state.conduct, diagnosis.is_implausible, task.first_interval - 1)
+        task = structs.replace(task, suspects=(*task.suspects, *diagnosis.held_sites))
+        return _open_solve(structs.replace(state, conduct=conduct), block, task)
+    if task.shift_w.any():
+        return _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))
     return state
 
 

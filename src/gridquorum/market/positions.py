@@ -36,12 +36,16 @@ class Position(Record, frozen=True):
         return unpack_array(self.packed_traded_micros, MARKET_COUNT)
 
 
+def convert_prices(prices: Int64Array) -> Int64Array:
+    """Return micros per kWh: at most 2^30, so that a product with a change of 2^32 W fits in 64 bits."""
+    return (prices * MICROS_PER_CURRENCY + (1 << PRICE_BITS - 1)) >> PRICE_BITS
+
+
 def trade_plan(
     topology: Topology, positions: Mapping[int, Position], plan: Plan, first_open_interval: int
 ) -> dict[int, Position]:
     """Return the positions after trading at the plan's prices. Intervals that have begun keep theirs."""
-    # At most 2^30, so that a product with a change of 2^32 W fits in 64 bits.
-    prices = (plan.prices * MICROS_PER_CURRENCY + (1 << PRICE_BITS - 1)) >> PRICE_BITS
+    prices = convert_prices(plan.prices)
     power_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1), np.int64)
     grid_w = power_w[:, topology.grid_sites]
     draw_w = (np.maximum(power_w, 0).sum(axis=1) - np.maximum(grid_w, 0).sum(axis=1)).tolist()

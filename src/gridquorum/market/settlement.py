@@ -4,7 +4,7 @@ Every payment has the balancing account, a feeder's account or the escrow as its
 payments sum to zero. The balancing account pays its balance back to the sites by their energy.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Final, NamedTuple
 
 from gridquorum.market.arithmetic import QWH_PER_WH, divide_in_proportion, pack_zeros
@@ -19,6 +19,8 @@ from gridquorum.protocol.units import MARKET_COUNT
 
 # The account first has to buy back the drift that it was paid for, so it pays out gradually.
 BALANCING_PAYOUT_INTERVAL_COUNT: Final = 16
+# Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
+MIN_PENALTIES_PER_DEPOSIT: Final = 128
 
 
 class Funds(Record, frozen=True):
@@ -43,6 +45,8 @@ class SettlementInput(NamedTuple):
     undecided_feeders: Collection[int]
     cases: Cases
     previous_height: int
+    # By site.
+    penalties_micros: Mapping[int, int]
 
 
 def create_funds(topology: Topology) -> Funds:
@@ -64,6 +68,7 @@ def settle_interval(
 ) -> tuple[Funds, BillsSummary, list[Bill]]:
     draft = _Draft(topology, funds, inputs)
     draft.bill_energy()
+    draft.bill_penalties()
     for feeder in range(len(topology.feeder_sites)):
         draft.bill_feeder(feeder)
     draft.apply_rulings()
@@ -130,6 +135,10 @@ class _Draft:
                 )
                 self._add_line(site, LineKind.CORRECTION, market, _value_correction(delivery, market))
 
+    def bill_penalties(self) -> None:
+        for site, amount in self._inputs.penalties_micros.items():
+            self._add_line(site, LineKind.PENALTY, None, amount)
+
     def apply_rulings(self) -> None:
         for resolution in self._inputs.cases.resolutions:
             ruling, feeder, site = resolution.ruling, resolution.feeder, resolution.ruling.liable_site
@@ -138,7 +147,8 @@ class _Draft:
                     self._add_line(site, LineKind.RESTITUTION, None, self.unexplained[feeder])
                 self.unexplained[feeder] = 0
             if site is not None:
-                penalty = min(ruling.penalty_micros, self.deposits[site])
+                min_penalty = self.deposits[site] // MIN_PENALTIES_PER_DEPOSIT
+                penalty = min(max(ruling.penalty_micros, min_penalty), self.deposits[site])
                 self._add_line(site, LineKind.PENALTY, None, penalty)
                 self._add_line(site, LineKind.DEPOSIT, None, -penalty)
                 self.deposits[site] -= penalty

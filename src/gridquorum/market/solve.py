@@ -11,6 +11,7 @@ from gridquorum.market.admission import Admission, Register, Submission, find_fo
 from gridquorum.market.arrays import Mask
 from gridquorum.market.attendance import Attendance
 from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.convexity import Answers
 from gridquorum.market.exchange import (
     MIN_LEVEL,
     Exchange,
@@ -46,6 +47,8 @@ class Task(Struct, frozen=True):
     first_interval: int
     shift_w: Int64Array
     deadline_ms: int
+    # The sites that a retry holds.
+    suspects: tuple[int, ...] = ()
 
 
 class Solve(Struct, frozen=True, dict=True):
@@ -68,6 +71,8 @@ class Solve(Struct, frozen=True, dict=True):
     is_interrupted: bool = False
     is_balanced: bool = False
     failure_cause: FailureCause | None = None
+    # Each site's first accepted answer, by which a failed solve finds a slow drift from any convex cost.
+    first_answers: Answers | None = None
 
     @cached_property
     def imbalance_w(self) -> Int64Array:
@@ -88,6 +93,7 @@ class Solve(Struct, frozen=True, dict=True):
                     heard_round,
                     encode_vector32(requests.reference_w[site]),
                     encode_vector64(requests.step_w[site]),
+                    self.register.limits.by_site[site],
                 )
             )
             for site, heard_round in enumerate(self.attendance.heard_rounds.tolist())
@@ -121,12 +127,12 @@ class Solve(Struct, frozen=True, dict=True):
             self.request_document.root,
         )
 
-    def describe_failure(self) -> SolveFailure | None:
+    def describe_failure(self, sites: tuple[int, ...] = ()) -> SolveFailure | None:
         if self.failure_cause is None:
             return None
         market, offset = divmod(int(np.abs(self.imbalance_w).argmax()), HORIZON)
         imbalance_w = int(self.imbalance_w[market, offset])
-        return SolveFailure(market, self.task.first_interval + offset, imbalance_w, self.failure_cause)
+        return SolveFailure(market, self.task.first_interval + offset, imbalance_w, self.failure_cause, sites)
 
     def get_plan(self) -> Plan:
         return Plan(
@@ -189,12 +195,25 @@ def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     rejection_count = len(findings.rejections)
     heard_rounds = admission.admit(submissions, solve.exchange.requests, solve.attendance.heard_rounds)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
+    register = admission.build_register()
     return structs.replace(
         solve,
-        register=admission.build_register(),
+        register=register,
+        first_answers=_keep_first_answers(solve, register),
         attendance=solve.attendance.record_bids(heard_rounds, solve.round),
         submission_count=solve.submission_count + accepted_count,
     )
+
+
+def _keep_first_answers(solve: Solve, register: Register) -> Answers:
+    earlier, latest = solve.first_answers, register.history.slots[0]
+    if earlier is None:
+        return latest
+    is_first = ((solve.register.accepted_rounds == 0) & (register.accepted_rounds > 0))[:, None, None]
+    if not is_first.any():
+        return earlier
+    pairs = zip(structs.astuple(latest), structs.astuple(earlier), strict=True)
+    return Answers(*(np.where(is_first, new, old) for new, old in pairs))
 
 
 def _update_exchange(solve: Solve) -> Exchange:

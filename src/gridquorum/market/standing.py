@@ -1,5 +1,7 @@
 """What a site has signed that outlasts a solve: its bounds, its fallback and its requests for a re-solve."""
 
+from typing import Final
+
 from msgspec import structs
 
 from gridquorum.market.arrays import find_out_of_bounds, stack_bounds, stack_vectors
@@ -12,6 +14,9 @@ from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
 Declaration = Fallback | BoundsChange | SolveRequest
 # Each type has its own sequence, so that entries of different types may overtake each other.
 _DECLARATION_TYPES = (Fallback, BoundsChange, SolveRequest)
+# A site may ask for this many solves at once, and then for one per period.
+MAX_REQUEST_BURST_COUNT: Final = 6
+REQUEST_PERIOD_MS: Final = 2 * 60 * 60 * 1000
 
 
 class Standing(Record, frozen=True):
@@ -19,6 +24,8 @@ class Standing(Record, frozen=True):
     fallback: Fallback | None = None
     # The sequence number and digest of the last entry of each of _DECLARATION_TYPES.
     last_entries: tuple[tuple[int, bytes], ...] = ((-1, ZERO_DIGEST),) * len(_DECLARATION_TYPES)
+    # When the site's requests for a solve no longer count against its next one.
+    request_debt_end_ms: int = 0
 
 
 def is_fresh(standing: Standing, declaration: Declaration) -> bool:
@@ -34,7 +41,7 @@ def apply_declaration(
     last_entries = list(standing.last_entries)
     if not is_fresh(standing, declaration):
         return standing, Reason.DUPLICATE if entry.digest == last_entries[type_index][1] else Reason.REPLAY
-    is_valid = _is_within_bounds(standing, card, declaration)
+    is_valid = _is_within_bounds(card, declaration)
     last_entries[type_index] = (declaration.sequence, entry.digest if is_valid else ZERO_DIGEST)
     standing = structs.replace(standing, last_entries=tuple(last_entries))
     if not is_valid:
@@ -46,10 +53,19 @@ def apply_declaration(
     return standing, None
 
 
-def _is_within_bounds(standing: Standing, card: SiteCard, declaration: Declaration) -> bool:
+def limit_request_rate(standing: Standing, time_ms: int) -> tuple[Standing, Reason | None]:
+    """A refused request counts too, so a site that keeps asking gets no solve at all."""
+    end_ms = max(standing.request_debt_end_ms, time_ms) + REQUEST_PERIOD_MS
+    max_end_ms = time_ms + MAX_REQUEST_BURST_COUNT * REQUEST_PERIOD_MS
+    standing = structs.replace(standing, request_debt_end_ms=min(end_ms, max_end_ms))
+    return standing, Reason.RATE_LIMITED if end_ms > max_end_ms else None
+
+
+def _is_within_bounds(card: SiteCard, declaration: Declaration) -> bool:
     if isinstance(declaration, Fallback):
+        # A BoundsChange may overtake an honest fallback, so a solve clips it to the bounds instead.
         power_w = stack_vectors([declaration.power_w])
-        return not find_out_of_bounds(power_w, *stack_bounds([standing.bounds]))[0]
+        return not find_out_of_bounds(power_w, *stack_bounds([card.bounds]))[0]
     if isinstance(declaration, BoundsChange):
         return all(
             bounds.max_draw_w <= limits.max_draw_w and bounds.max_supply_w <= limits.max_supply_w

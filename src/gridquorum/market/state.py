@@ -8,6 +8,7 @@ from msgspec import structs
 
 from gridquorum.market.accounts import Accounts, create_accounts
 from gridquorum.market.arrays import Mask
+from gridquorum.market.conduct import Conduct, create_conduct
 from gridquorum.market.exchange import WarmStart
 from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import Schedule
@@ -27,6 +28,7 @@ class State(Record, frozen=True):
     # The first interval of the latest roll solve's plan.
     rolled_interval: int
     accounts: Accounts
+    conduct: Conduct
     time_ms: int = 0
     checkpoint_height: int = 0
     solve_count: int = 0
@@ -50,6 +52,7 @@ def create_state(genesis: Genesis) -> State:
         np.ones(len(genesis.sites), np.bool_),
         rolled_interval=genesis.first_interval - 1,
         accounts=create_accounts(roster.topology),
+        conduct=create_conduct(len(genesis.sites)),
     )
 
 

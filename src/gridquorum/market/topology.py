@@ -1,5 +1,7 @@
 """Indexes into the genesis for metering and settlement. Meter `i` is site `i`'s; check meters follow."""
 
+import numpy as np
+
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import Genesis
 
@@ -23,6 +25,10 @@ class Topology:
         self.site_by_key = {
             key: index for index, site in enumerate(sites) for key in (site.owner_key, site.bidding_key)
         }
+        # By site and market: the supply limit and the draw limit.
+        self.connections_w = np.array(
+            [[(bounds.max_supply_w, bounds.max_draw_w) for bounds in site.bounds] for site in sites], np.int64
+        )
         self.required_deposits_micros = [
             sum(max(bounds.max_draw_w, bounds.max_supply_w) for bounds in site.bounds)
             * self.parameters.deposit_micros_per_kw

@@ -13,10 +13,12 @@ from gridquorum.market.accounts import Accounts, advance_drift_interval, book_pl
 from gridquorum.market.admission import Submission
 from gridquorum.market.block import BlockInput, Findings, IndexedEntry
 from gridquorum.market.cases import Cases, list_changes, quarantine_equivocators
+from gridquorum.market.conduct import record_deliveries, record_signers
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
 from gridquorum.market.exchange import get_starting_prices
 from gridquorum.market.interval_end import get_settlement_due_ms, settle_due_interval
 from gridquorum.market.lifecycle import advance_solve
+from gridquorum.market.penalties import charge_violations
 from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import confirm_schedule
 from gridquorum.market.state import State, compute_checkpoint_root, encode_state
@@ -46,12 +48,15 @@ class OpenRound(NamedTuple):
 def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings = Findings()
-    parent_cases = state.accounts.cases
+    parent_cases, parent_solve = state.accounts.cases, state.solve
     state = _confirm_schedule(state, block.time_ms)
     submissions, declarations, account_entries = _sort_entries(state.roster, block, findings)
-    state = apply_declarations(state, declarations, findings)
+    state = apply_declarations(state, declarations, findings, block.time_ms)
     state = advance_solve(state, block, submissions, findings)
-    state = structs.replace(state, accounts=_advance_accounts(state, block, account_entries, findings))
+    state = charge_violations(state, parent_solve, findings, block.time_ms)
+    accounts = _advance_accounts(state, block, account_entries, findings)
+    conduct = record_deliveries(state.roster.topology, state.conduct, accounts.history)
+    state = structs.replace(state, accounts=accounts, conduct=conduct)
     if state.solve is None and findings.solve_end is None:
         state = start_due_solve(state, block)
     return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings, parent_cases)
@@ -94,7 +99,10 @@ def _confirm_schedule(state: State, time_ms: int) -> State:
     schedule = confirm_schedule(state.schedule, time_ms)
     binding_interval = schedule.reference.binding_interval or schedule.plan.first_interval
     accounts = book_plan(state.roster.topology, state.accounts, schedule.plan, binding_interval)
-    return structs.replace(state, schedule=schedule, accounts=accounts)
+    conduct = state.conduct
+    if binding_interval == schedule.plan.first_interval:
+        conduct = record_signers(conduct, schedule.plan)
+    return structs.replace(state, schedule=schedule, accounts=accounts, conduct=conduct)
 
 
 def _advance_accounts(

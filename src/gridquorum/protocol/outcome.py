@@ -4,6 +4,7 @@ from enum import IntEnum
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
+from gridquorum.protocol.genesis import Bounds
 
 
 class Trigger(IntEnum):
@@ -37,6 +38,12 @@ class Reason(IntEnum):
     # The reading's time is ahead of the block's. It may be sent again.
     FUTURE_READING = 15
     UNKNOWN_CASE = 16
+    # The vector exceeds the `allowed` bounds of its request.
+    BEYOND_LIMIT = 17
+    # The vector exceeds the `unannounced` bounds of its request, and has no notice.
+    MISSING_NOTICE = 18
+    # The site has asked for too many solves. Its changed inputs apply from the next one.
+    RATE_LIMITED = 19
 
 
 class FailureCause(IntEnum):
@@ -99,6 +106,8 @@ class SolveFailure(Record, frozen=True):
     interval: Counter
     imbalance_w: int
     cause: FailureCause = FailureCause.INFEASIBLE
+    # The contained and the suspected sites, and then those that moved towards the imbalance. Not a flag.
+    sites: tuple[Index, ...] = ()
 
 
 class SolveEnd(Record, frozen=True):
@@ -138,6 +147,14 @@ class Outcome(Record, frozen=True):
     document_kinds: tuple[DocumentKind, ...] = ()
 
 
+class SiteLimits(Record, frozen=True):
+    """What a site's meter history allows it to bid in one solve, by market."""
+
+    allowed: tuple[Bounds, Bounds]
+    # A bid beyond these needs a notice.
+    unannounced: tuple[Bounds, Bounds]
+
+
 class Request(Record, frozen=True):
     """A site's private part of a round: its reference vector z, and its step d in W per currency/kWh."""
 
@@ -146,6 +163,8 @@ class Request(Record, frozen=True):
     last_heard_round: Counter
     reference_w: Vector32
     step_w: Vector64
+    # None if only the connection limits apply.
+    limits: SiteLimits | None = None
 
 
 class ScheduleSummary(Record, frozen=True):

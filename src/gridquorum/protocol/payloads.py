@@ -20,6 +20,8 @@ class Bid(Record, frozen=True, tag=1):
     solve: Counter
     round: Counter
     power_w: Vector32
+    # The site announces that it exceeds its metered history, and pledges its deposit for the excess.
+    has_notice: bool = False
 
 
 class Fallback(Record, frozen=True, tag=2):

@@ -5,13 +5,14 @@ from typing import Final
 
 import numpy as np
 
+from gridquorum.market.arrays import find_out_of_bounds, stack_bounds
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode_vector32
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
+from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow, SiteLimits
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, SolveRequest
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, Int32Array
 from gridquorum.site.agent_history import SolveHistory
@@ -53,6 +54,8 @@ class AgentCore:
         self._schedule_solve = -1
         self._history: SolveHistory | None = None
         self._unsigned_plan: tuple[tuple[int, int], LocalPlan] | None = None
+        # Of the solve in `_history`.
+        self._limits: SiteLimits | None = None
         self._sequence = 0
         self._fallback: Fallback | None = None
         self._fallback_review_interval = 0
@@ -81,6 +84,7 @@ class AgentCore:
             return None
         self._min_round_id = round_id
         if self._history is None or self._history.solve != solve.solve:
+            self._limits = request.limits
             self._history = SolveHistory(solve.solve, self._create_problem(solve))
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
             reference_w, step_w = decode_vector32(request.reference_w), decode_vector64(request.step_w)
@@ -98,7 +102,13 @@ class AgentCore:
         self._recorded_solve = solve
 
     def sign_bid(self, solve: OpenSolve, power_w: Int32Array) -> list[Entry]:
-        return [self.sign_payload(Bid(self.site, solve.solve, solve.round, encode_vector32(power_w)))]
+        """The notice is part of the bid, so it cannot come too late."""
+        has_notice = self._limits is not None and bool(
+            find_out_of_bounds(power_w[None], *stack_bounds([self._limits.unannounced]))[0]
+        )
+        return [
+            self.sign_payload(Bid(self.site, solve.solve, solve.round, encode_vector32(power_w), has_notice))
+        ]
 
     def sign_payload(self, payload: Payload) -> Entry:
         return sign_entry(payload, self.key, self.genesis.fingerprint)
@@ -140,24 +150,27 @@ class AgentCore:
             widths_w = [limits.upper_w - limits.lower_w for limits in self.planner.specification.limits]
             if (change_w <= FALLBACK_CHANGE_PER_WIDTH * np.array(widths_w)).all():
                 return None
-        self._fallback = Fallback(self.site, self._take_sequence(), first_interval, encode_vector32(power_w))
+        self._fallback = Fallback(self.site, self.take_sequence(), first_interval, encode_vector32(power_w))
         return self.sign_payload(self._fallback)
 
     def sign_solve_request(self) -> Entry:
         """The changed inputs apply from the next solve, and to the next fallback."""
         self._fallback_review_interval = 0
-        return self.sign_payload(SolveRequest(self.site, self._take_sequence()))
+        return self.sign_payload(SolveRequest(self.site, self.take_sequence()))
 
     def _create_problem(self, solve: OpenSolve) -> LocalProblem:
+        limits_w = (
+            None if self._limits is None else np.concatenate(stack_bounds([self._limits.allowed]), -1)[0]
+        )
         if self.row is None:
-            return self.planner.create_problem(solve.first_interval)
+            return self.planner.create_problem(solve.first_interval, trading_limits_w=limits_w)
         offset = solve.first_interval - self.row.first_interval
         is_scheduled = np.arange(HORIZON) + offset < HORIZON
         shifted_mask = (decode_vector32(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
         scheduled_w = _rotate(decode_vector32(self.row.power_w), offset)
-        return self.planner.create_problem(solve.first_interval, shifted_mask, scheduled_w)
+        return self.planner.create_problem(solve.first_interval, shifted_mask, scheduled_w, limits_w)
 
-    def _take_sequence(self) -> int:
+    def take_sequence(self) -> int:
         # Starting from the clock keeps the numbers increasing across restarts, without a disk write.
         self._sequence = max(self._sequence + 1, self._clock.get_time_ms())
         return self._sequence

@@ -46,6 +46,7 @@ class SitePlanner:
         first_interval: int,
         shifted_mask: NDArray[np.bool_] | None = None,
         scheduled_w: IntegerArray | None = None,
+        trading_limits_w: IntegerArray | None = None,
     ) -> LocalProblem:
         """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
 
@@ -61,7 +62,7 @@ class SitePlanner:
         if shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
         context = PlanContext(self.forecast, first_interval)
-        problem = LocalProblem(self.specification, context, devices, rescheduling)
+        problem = LocalProblem(self.specification, context, devices, rescheduling, trading_limits_w)
         if self._last_plan is not None:
             problem.start_from(self._last_plan)
         return problem

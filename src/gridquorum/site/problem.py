@@ -65,13 +65,17 @@ class LocalProblem:
         context: PlanContext,
         devices: Sequence[DeviceInput],
         rescheduling: Rescheduling | None = None,
+        trading_limits_w: IntegerArray | None = None,
     ) -> None:
+        """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
         self.first_interval = context.first_interval
         self.warnings = context.warnings
         self.controls: list[Sequence[int | FloatArray]] = []
         self._site_id = specification.id
         limits_w = np.array([(limits.lower_w, limits.upper_w) for limits in specification.limits])
         self.width_w = np.diff(limits_w).astype(np.float64)
+        if trading_limits_w is not None:
+            limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
 
         fixed_kw, terms = self._add_devices(context, devices)
         self._fixed_power_w = (

@@ -53,6 +53,7 @@ def recompute_bills(genesis: Genesis, site: int, records: Records) -> Iterator[B
             undecided_feeders=(),
             cases=Cases({}, {}),
             previous_height=0,
+            penalties_micros={},
         )
         recomputed = settle_interval(topology, funds, inputs)[2][0]
         lines = tuple(line for line in recomputed.lines if line.kind in RECOMPUTED_KINDS)

@@ -1,0 +1,76 @@
+"""Which sites the retry of an infeasible solve limits or holds, and which sites a failure names.
+
+A failed solve tests no promise, so being a suspect is no flag and costs no money. An honest site can be one,
+so a retry never restores supply that a site withdraws in consistent bids: that may be an outage.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.conduct import Conduct, measure_range
+from gridquorum.market.convexity import find_non_convex
+from gridquorum.market.solve import MAX_STALE_ROUND_COUNT, Solve
+from gridquorum.market.trading_limits import clip_to_range
+from gridquorum.protocol.units import Int64Array
+
+# Bounds the size of the block's header.
+MAX_NAMED_SITE_COUNT: Final = 64
+
+
+class Diagnosis(NamedTuple):
+    # By site, market and direction: where a vector adds to the imbalance beyond the site's plausible range.
+    is_implausible: Mask
+    # The sites that add to the imbalance and are violators, unreliable or already limited.
+    held_sites: tuple[int, ...]
+    # Whether these measures could restore the balance, and dropping the demand-response shift could not.
+    is_containable: bool
+    # The suspects and violators, then the sites that moved towards the imbalance, then the silent ones.
+    named_sites: tuple[int, ...]
+
+
+def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tolerance_w: int) -> Diagnosis:
+    """`standing_w` has the sites' last rows extended by their fallbacks, before any limit."""
+    register, imbalance_w = solve.register, solve.imbalance_w
+    power_w, plausible_w = register.power_w, register.limits.plausible_w
+    sign = np.sign(imbalance_w) * (np.abs(imbalance_w) > tolerance_w)
+    contained_w = clip_to_range(register.held_w, plausible_w)
+    relief_w = ((power_w - contained_w) * sign).clip(0)
+    pushing_w = measure_range(np.where(power_w * sign > 0, power_w, 0))
+    is_implausible = pushing_w > plausible_w
+
+    is_violator = register.violation_counts > 0
+    is_limited = ((conduct.suspect_end_intervals >= solve.task.first_interval) & (pushing_w > 0)).any((1, 2))
+    has_withdrawn = ((relief_w > 0) & (contained_w * sign < 0)).any((1, 2))
+    is_held = relief_w.any((1, 2)) & (is_violator | _find_unreliable(solve) | (is_limited & ~has_withdrawn))
+    is_suspect = is_held | is_implausible.any((1, 2))
+    # Otherwise the shortage is real or the shift's, and containing sites would only cost time.
+    can_balance = relief_w[is_suspect].sum() >= (np.abs(imbalance_w) - tolerance_w).clip(0).sum()
+    exceeds_shift = ((imbalance_w + solve.task.shift_w) * sign > tolerance_w).any()
+
+    movement_w = ((power_w - standing_w) * sign).clip(0).sum((1, 2))
+    is_implicated = is_suspect | is_violator | is_limited
+    is_silent = register.accepted_rounds == 0
+    order = np.lexsort((-movement_w, ~is_implicated))
+    named_sites = order[(is_implicated | is_silent | (movement_w > tolerance_w))[order]][
+        :MAX_NAMED_SITE_COUNT
+    ]
+    return Diagnosis(
+        is_implausible,
+        tuple(np.flatnonzero(is_held).tolist()),
+        bool(is_suspect.any() and can_balance and exceeds_shift),
+        tuple(named_sites.tolist()),
+    )
+
+
+def _find_unreliable(solve: Solve) -> Mask:
+    """Return the sites that stopped answering, and those whose last answer contradicts their first.
+
+    Admission compares only recent answers. An agent does not make this comparison, so it proves no violation.
+    """
+    register = solve.register
+    is_unreliable = solve.round - register.accepted_rounds > MAX_STALE_ROUND_COUNT
+    if solve.first_answers is not None:
+        is_unreliable |= find_non_convex(register.history.slots[0], solve.first_answers)
+    return is_unreliable & (register.accepted_rounds > 0)
