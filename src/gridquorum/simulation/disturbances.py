@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.buildings import Buildings, Disturbance
@@ -28,7 +29,31 @@ class PhantomSupplier(Disturbance):
     def apply(self, power_w: FloatArray, interval: int) -> None:
         scheduled_w = self._buildings.get_scheduled_w(interval)[self._sites]
         load_w = np.maximum(self._buildings.compute_fixed_load_w(interval)[self._sites], 0)
-        power_w[self._sites] += np.where(scheduled_w < 0, load_w - scheduled_w, 0)
+        power_w[self._sites] += np.where(scheduled_w <= 0, load_w - scheduled_w, 0)
+
+
+class NearestDelivery(Disturbance):
+    """Delivers the nearest plan that a site's devices can follow, instead of a row that they cannot."""
+
+    def __init__(self, site: int, buildings: Buildings, interval: int) -> None:
+        scenario = buildings.scenario
+        self._site, self._start_interval = site, max(interval + 1, scenario.start_interval)
+        self._planner = SitePlanner(scenario.sites[site], scenario.forecast, self._start_interval)
+        self._planned_intervals = range(0)
+
+    def apply(self, power_w: FloatArray, interval: int) -> None:
+        if interval in self._planned_intervals:
+            set_points = self._planner.get_set_points(interval)
+            power_w[self._site] = 1000 * np.sum([set_point.draw_kw for set_point in set_points], axis=0)
+
+    def observe_schedule(self, rows: Sequence[ScheduleRow], first_interval: int) -> None:
+        row = rows[self._site]
+        if row.first_interval >= self._start_interval:
+            self._planner.adopt_row(row.first_interval, decode_vector32(row.power_w))
+            known = self._planned_intervals
+            self._planned_intervals = range(
+                known.start if known else first_interval, row.first_interval + HORIZON
+            )
 
 
 class FailedDevices(Disturbance):

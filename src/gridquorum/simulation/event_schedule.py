@@ -12,15 +12,19 @@ class EventSchedule:
     """`duration_seconds` counts simulated seconds, since such a run has no wall clock."""
 
     def __init__(self, scenario: Scenario) -> None:
-        start_ms = scenario.start_interval * INTERVAL_MS
+        self._start_ms = scenario.start_interval * INTERVAL_MS
         self.active_events: list[Event] = []
-        self._awaiting_round = [event for event in scenario.events if event.at_minute is None]
+        self._awaiting_round: list[Event] = []
         # The time of each start (True) and end (False) that is known.
-        self._changes = [
-            (start_ms + round(event.at_minute * MINUTE_MS), True, event)
-            for event in scenario.events
-            if event.at_minute is not None
-        ]
+        self._changes: list[tuple[int, bool, Event]] = []
+        for event in scenario.events:
+            self.add_event(event)
+
+    def add_event(self, event: Event) -> None:
+        if event.at_minute is None:
+            self._awaiting_round.append(event)
+        else:
+            self._changes.append((self._start_ms + round(event.at_minute * MINUTE_MS), True, event))
 
     def get_next_time_ms(self) -> int | None:
         return min((time_ms for time_ms, _, _ in self._changes), default=None)

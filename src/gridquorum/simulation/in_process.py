@@ -4,7 +4,7 @@ Every block is final at once, and a round takes ROUND_MS of simulated time. Vali
 """
 
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from gridquorum import market
@@ -16,19 +16,18 @@ from gridquorum.protocol.outcome import DocumentKind, Flag, Reason, Request, Sch
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.event_schedule import MINUTE_MS, EventSchedule
-from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
+from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.meters import READING_PERIOD_MS
 from gridquorum.simulation.physics import PhysicalDistrict
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.simulation.site_attacks import Outgoing, SiteAdversary, create_adversary
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import MemorySolveStore
 from gridquorum.site.planner import SitePlanner
 
 ROUND_MS = 100
 VALIDATOR_COUNT = 4
-# The others change what a site bids, which needs a dishonest agent in `agents`.
-PHYSICAL_ATTACK_MODES = ("phantom_supply", "meter_scale", "meter_rollback", "meter_forge")
 
 
 class InProcessDistrict:
@@ -41,9 +40,6 @@ class InProcessDistrict:
         reading_period_ms: int = READING_PERIOD_MS,
         on_block: Callable[[market.BlockInput, market.Transition], None] | None = None,
     ) -> None:
-        for event in scenario.events:
-            if isinstance(event, SiteAttack) and event.mode not in PHYSICAL_ATTACK_MODES:
-                raise ValueError(f"an in-process run has no agent for the attack `mode` = {event.mode!r}")
         addresses = [("127.0.0.1", 1 + index) for index in range(VALIDATOR_COUNT)]
         self.district = found_district(scenario, addresses, parameters or MarketParameters(), b"in process")
         self.physics = PhysicalDistrict(scenario, self.district, reading_period_ms)
@@ -60,6 +56,8 @@ class InProcessDistrict:
         self._random = random.Random(scenario.seed)
         self._queue: list[tuple[int, Entry]] = []
         self._schedule: tuple[Header, list[ScheduleRow]] | None = None
+        # By site, and then by the event's identity.
+        self._adversaries: defaultdict[int, dict[int, SiteAdversary]] = defaultdict(dict)
         self.agents = [self._create_agent(site) for site in range(len(scenario.sites))]
         for agent in self.agents:
             self.submit(agent.update_fallback())
@@ -74,6 +72,10 @@ class InProcessDistrict:
         """Queue a correctly signed entry for the first block after `delay_ms`."""
         if entry is not None:
             self._queue.append((self.time_ms + delay_ms, entry))
+
+    def add_event(self, event: Event) -> None:
+        """Add an event that the scenario lacks, so that several runs can share their beginning."""
+        self._events.add_event(event)
 
     def run_until(self, minute: float) -> None:
         """Run until `minute` after the scenario's start, and on to the end of a solve that is open then."""
@@ -133,6 +135,11 @@ class InProcessDistrict:
 
     def _change_event(self, event: Event, is_start: bool) -> None:
         (self.physics.start_event if is_start else self.physics.end_event)(event)
+        for site in map(self._site_indexes.__getitem__, event.sites):
+            if not is_start:
+                self._adversaries[site].pop(id(event), None)
+            elif adversary := create_adversary(event, self.agents[site]):
+                self._adversaries[site][id(event)] = adversary
         if isinstance(event, DeviceOutage):
             interval = max(self.time_ms // INTERVAL_MS, self._scenario.start_interval)
             for site_id in event.sites:
@@ -154,7 +161,20 @@ class InProcessDistrict:
                 continue
             if self._schedule is not None and agent.row is not self._schedule[1][site]:
                 agent.adopt_row(self._schedule[0], self._schedule[1][site])
-                self.submit(agent.update_fallback())
+                if fallback := agent.update_fallback():
+                    self._send(site, Outgoing(fallback), header, None)
             if requests is not None:
-                for entry in agent.answer_request(header, decode(requests.leaves[site], Request)):
-                    self.submit(entry, delays_ms[site])
+                request = decode(requests.leaves[site], Request)
+                for entry in agent.answer_request(header, request):
+                    self._send(site, Outgoing(entry, delays_ms[site]), header, request)
+
+    def _send(self, site: int, honest: Outgoing, header: Header, request: Request | None) -> None:
+        items = [honest]
+        for adversary in self._adversaries[site].values():
+            items = [
+                Outgoing(entry, item.delay_ms + delay_ms)
+                for item in items
+                for entry, delay_ms in adversary.replace_entry(item.entry, header, request)
+            ]
+        for item in items:
+            self.submit(*item)

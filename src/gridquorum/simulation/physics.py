@@ -10,12 +10,13 @@ import numpy as np
 from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS
 from gridquorum.simulation.buildings import Buildings, Disturbance
-from gridquorum.simulation.disturbances import ExtraLoad, FailedDevices, PhantomSupplier
+from gridquorum.simulation.disturbances import ExtraLoad, FailedDevices, NearestDelivery, PhantomSupplier
 from gridquorum.simulation.events import DeviceOutage, Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.meter_adversaries import ForgedMeter, MeterAdversary, ReversedMeter, ScaledMeter
 from gridquorum.simulation.meters import READING_PERIOD_MS, DueReading, MeterFleet, SimulatedMeter
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
 from gridquorum.site.forecast import FloatArray
 
 
@@ -70,6 +71,9 @@ class PhysicalDistrict:
         self._disturbances[id(event)] = self._create_disturbances(event, sites)
         self.buildings.disturbances += self._disturbances[id(event)]
         self._adversaries[id(event)] = {}
+        if isinstance(event, SiteAttack) and event.mode == "check_meter_scale":
+            for feeder in self._site_feeders[np.isin(self._feeder_sites, sites)].tolist():
+                self._adversaries[id(event)][len(self._site_keys) + feeder] = ScaledMeter(event.magnitude)
         for site in sites:
             if isinstance(event, SiteAttack) and (adversary := self._create_adversary(event, site)):
                 self._adversaries[id(event)][site] = adversary
@@ -106,6 +110,9 @@ class PhysicalDistrict:
             return [FailedDevices(site, event.device_type, self.buildings, interval) for site in sites]
         if isinstance(event, SiteAttack) and event.mode == "phantom_supply":
             return [PhantomSupplier(sites, self.buildings)]
+        adversary_type = ADVERSARY_BY_MODE.get(event.mode) if isinstance(event, SiteAttack) else None
+        if adversary_type is not None and adversary_type.bids_impossible_rows:
+            return [NearestDelivery(site, self.buildings, self._time_ms // INTERVAL_MS) for site in sites]
         return []
 
     def _create_adversary(self, event: SiteAttack, site: int) -> MeterAdversary | None:

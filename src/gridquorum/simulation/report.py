@@ -16,6 +16,8 @@ class FailureReport(Struct):
     market: str
     interval_start: str
     imbalance_kw: float
+    # The contained and suspected sites, and then those that moved towards the imbalance.
+    site_ids: list[str]
 
 
 class SolveReport(Struct, kw_only=True):

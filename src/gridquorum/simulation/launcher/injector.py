@@ -18,17 +18,14 @@ from gridquorum.simulation.launcher.validator_slot import PROCESS_FAULT_MODES
 from gridquorum.simulation.meters import STEP_REPORT_DELAY_MS
 from gridquorum.simulation.report import MINUTE_MS, EventReport, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.simulation.worker.site_faults import ATTACK_BY_MODE, METER_ATTACK_MODES
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
 
 
 def check_events(scenario: Scenario, validator_count: int) -> None:
     for number, event in enumerate(scenario.events, start=1):
         location = f"event {number} ({event.type_name})"
-        modes = (*PROCESS_FAULT_MODES, *FAULT_BY_MODE, *METER_ATTACK_MODES)
-        if isinstance(event, SiteAttack):
-            modes = (*METER_ATTACK_MODES, *ATTACK_BY_MODE)
-        if isinstance(event, SiteAttack | ValidatorFault) and event.mode not in modes:
+        modes = (*PROCESS_FAULT_MODES, *FAULT_BY_MODE)
+        if isinstance(event, ValidatorFault) and event.mode not in modes:
             raise InputError(f"{location}: the simulator does not support `mode` = {event.mode!r}")
         if isinstance(event, ValidatorFault):
             needed_count = max(event.validators) + 1 if event.validators else event.count or 0

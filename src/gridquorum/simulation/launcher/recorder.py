@@ -144,6 +144,7 @@ class Recorder:
                 MARKETS[end.failure.market],
                 self.output.format_interval(end.failure.interval),
                 end.failure.imbalance_w / 1000,
+                [self.genesis.sites[site].site_id for site in end.failure.sites],
             )
         )
         return SolveReport(

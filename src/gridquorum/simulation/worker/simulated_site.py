@@ -105,7 +105,7 @@ class SimulatedSite(SiteAgent):
             self._outages[index] = event
             self.recording_core.set_outage(event.device_type, interval, True)
             self.request_solve()
-        elif event and (fault := create_site_fault(event, self.core, self._generator)):
+        elif event and (fault := create_site_fault(event, self, self._generator)):
             self._faults[index] = fault
 
     def end_event(self, index: int, interval: int) -> None:
@@ -121,19 +121,15 @@ class SimulatedSite(SiteAgent):
                 position = bid.site, bid.solve, bid.round, request.header.context.height
                 time_ms = self._history.get_time_ms()
                 self._history.add(BidSigned(time_ms, entry.digest, *position, request.header.digest))
-        self._apply_faults(entry, super().submit_bid)
+        self._apply_faults(entry)
 
     def submit_entry(self, entry: Entry) -> None:
-        self._apply_faults(entry, self._submit_recorded)
+        self._apply_faults(entry)
 
     def handle_result(self, entry: Entry, result: asyncio.Future[SubmitResult]) -> None:
         super().handle_result(entry, result)
         if not result.cancelled():
             self._history.add_receipt(entry, result.result())
-
-    def _submit_recorded(self, entry: Entry) -> None:
-        self._history.add_entry(entry)
-        super().submit_entry(entry)
 
     def _start_round_faults(self, bid: Bid) -> None:
         """The launcher's request could arrive after the site has answered the event's round."""
@@ -142,7 +138,16 @@ class SimulatedSite(SiteAgent):
             if is_due and not isinstance(event, DeviceOutage):
                 self.start_event(index, interval=0)
 
-    def _apply_faults(self, entry: Entry, forward: Forward) -> None:
+    def _apply_faults(self, entry: Entry) -> None:
+        forward: Forward = self._send_entry
         for fault in self._faults.values():
             forward = partial(fault.submit, forward=forward)
         forward(entry)
+
+    def _send_entry(self, entry: Entry) -> None:
+        """An attack may send another type of entry than the one that it replaces."""
+        if isinstance(entry.payload, Bid):
+            super().submit_bid(entry)
+        else:
+            self._history.add_entry(entry)
+            super().submit_entry(entry)

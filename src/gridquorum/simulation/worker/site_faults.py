@@ -1,16 +1,14 @@
-"""Faults that act on what a site's agent submits.
-
-A `site_attack` on bids is a subclass of SiteFault in its own module, with an entry in ATTACK_BY_MODE.
-"""
+"""Faults that act on what a site's agent submits."""
 
 import asyncio
 import random
 from collections.abc import Callable
-from typing import Final
 
+from gridquorum.client import SiteClient
 from gridquorum.protocol.entries import Entry
-from gridquorum.simulation.events import Event, SiteAttack, SiteSilent, SiteSlow
-from gridquorum.site.agent_core import AgentCore
+from gridquorum.simulation.events import Event, SiteSilent, SiteSlow
+from gridquorum.simulation.site_attacks import SiteAdversary, create_adversary
+from gridquorum.site.agent import SiteAgent
 
 Forward = Callable[[Entry], None]
 
@@ -37,18 +35,24 @@ class Delay(SiteFault):
             forward(entry)
 
 
-# An attack gets the agent's core, whose `sign_payload` signs with the site's key.
-ATTACK_BY_MODE: Final[dict[str, Callable[[SiteAttack, AgentCore, random.Random], SiteFault]]] = {}
-# These act on the meter, which the launcher's physics simulates.
-METER_ATTACK_MODES: Final = ("meter_scale", "meter_rollback", "meter_forge")
+class Attack(SiteFault):
+    def __init__(self, adversary: SiteAdversary, client: SiteClient) -> None:
+        self._adversary, self._client = adversary, client
+
+    def submit(self, entry: Entry, forward: Forward) -> None:
+        header, request = self._client.request or (None, None)
+        for item in self._adversary.replace_entry(entry, header, request):
+            if item.delay_ms:
+                asyncio.get_running_loop().call_later(item.delay_ms / 1000, forward, item.entry)
+            else:
+                forward(item.entry)
 
 
-def create_site_fault(event: Event, core: AgentCore, generator: random.Random) -> SiteFault | None:
+def create_site_fault(event: Event, agent: SiteAgent, generator: random.Random) -> SiteFault | None:
     match event:
         case SiteSilent():
             return Silence()
         case SiteSlow():
             return Delay(event, generator)
-        case SiteAttack() if event.mode not in METER_ATTACK_MODES:
-            return ATTACK_BY_MODE[event.mode](event, core, generator)
-    return None
+    adversary = create_adversary(event, agent.core)
+    return None if adversary is None else Attack(adversary, agent.client)

@@ -1,0 +1,158 @@
+"""Plays every attack on one district, and prints the table of docs/threat-model.md.
+
+Run it from the repository's root: python -m benchmarks.attacks SCENARIO_DIRECTORY
+It exits with 1 if a feasible solve failed, an honest site was flagged, a rejected value changed a price,
+a failure named no attacker, or flagged attackers gained.
+"""
+
+import argparse
+import datetime
+import json
+import logging
+import multiprocessing
+import random
+import sys
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+
+from gridquorum.simulation.events import AttackMode
+from gridquorum.simulation.scenario import load_scenario
+from tests.attacks.attack_run import INTERVAL_MINUTES, ObservedDistrict
+
+GROUPS = ("centre", "largest", "10", "40")
+# The central solve takes far longer than a run.
+MAX_JUDGED_FAILURE_COUNT = 2
+
+# Set before the workers fork, so that each run continues from the same honest history.
+district = arguments = None
+
+
+def select_attackers(scenario, group):
+    """Each numbered group has the energy centre, the largest other site, and random sites."""
+    members = [index for index, site in enumerate(scenario.sites) if site.feeder is not None]
+    members.sort(
+        key=lambda index: -sum(limit.upper_w - limit.lower_w for limit in scenario.sites[index].limits)
+    )
+    centre, largest, *others = members
+    if not group.isdigit():
+        return [centre if group == "centre" else largest]
+    return [centre, largest, *random.Random(scenario.seed).sample(others, int(group) - 2)]
+
+
+def play_honestly():
+    district.run_attack(None, [], arguments.attack_intervals, arguments.start_minute)
+    prices = district.list_prices()
+    return prices, district.compute_wealth(prices), describe_run(None, "0")
+
+
+def play_attack(job):
+    mode, group, prices, honest_wealth = job
+    attackers = select_attackers(district.scenario, group)
+    district.run_attack(mode, attackers, arguments.attack_intervals, arguments.start_minute)
+    gains = district.compute_wealth(prices) - honest_wealth
+    flagged = sorted({flag.site for _, flag in district.timed_flags} & set(attackers))
+    return describe_run(mode, group) | {
+        "attacker_gain": round(gains[attackers].sum()),
+        "flagged_gain": round(gains[flagged].sum()),
+        "honest_gain": round(gains.sum() - gains[attackers].sum()),
+    }
+
+
+def describe_run(mode, group):
+    attackers, solves = set(district.attackers), district.solves
+    feeders = {district.state.roster.topology.site_feeders[site] for site in attackers}
+    caught = [
+        (minute, flag)
+        for minute, flag in district.timed_flags
+        if flag.site in attackers or (flag.site is None and flag.feeder in feeders)
+    ]
+    failed = [record for record in solves if record.failure is not None]
+    return {
+        "mode": mode,
+        "group": group,
+        "rules": list(dict.fromkeys(flag.rule for _, flag in caught)),
+        "detection_minutes": round(caught[0][0] - arguments.start_minute, 2) if caught else None,
+        "flagged_count": len({flag.site for _, flag in caught} - {None}),
+        "honest_flag_count": len(district.timed_flags) - len(caught),
+        "honest_suspect_count": len(set().union(*(record.suspects for record in solves)) - attackers),
+        "solve_count": len(solves),
+        "failed_count": len(failed),
+        "feasible_failed_count": sum(map(district.is_feasible, failed[:MAX_JUDGED_FAILURE_COUNT])),
+        "unnamed_failed_count": sum(not attackers & set(record.failure.sites) for record in failed),
+        "retry_count": sum(record.retry_count for record in solves),
+        "max_round_count": max(record.round_count for record in solves),
+        "max_duration_s": max(record.duration_ms for record in solves) / 1000,
+        "rejecting_round_count": district.rejecting_round_count,
+        "tainted_round_count": district.tainted_round_count,
+    }
+
+
+def list_faults(result):
+    counts = ("honest_flag_count", "feasible_failed_count", "unnamed_failed_count", "tainted_round_count")
+    return [
+        f"{result['mode']}, {result['group']}: {key} = {result[key]}"
+        for key in (*counts, "flagged_gain")
+        if result.get(key, 0) > 0
+    ]
+
+
+def format_row(mode, results):
+    def join_values(key, specification):
+        return " / ".join("-" if item[key] is None else format(item[key], specification) for item in results)
+
+    rules = dict.fromkeys(f"`{rule}`" for item in results for rule in item["rules"])
+    cells = (
+        f"`{mode}`",
+        ", ".join(rules) or "none",
+        join_values("detection_minutes", ".0f"),
+        join_values("attacker_gain", "+,"),
+        join_values("honest_gain", "+,"),
+        join_values("failed_count", "d"),
+        max(item["max_round_count"] for item in results),
+    )
+    return f"| {' | '.join(map(str, cells))} |"
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--start-hour", type=int, default=15, help="skips the scenario's first hours")
+    parser.add_argument("--history-intervals", type=int, default=97, help="played honestly before an attack")
+    parser.add_argument("--attack-intervals", type=int, default=10)
+    parser.add_argument("--modes", nargs="+", default=get_args(AttackMode), choices=get_args(AttackMode))
+    parser.add_argument("--groups", nargs="+", default=GROUPS, help="centre, largest or a number of sites")
+    parser.add_argument("--processes", type=int, default=8)
+    parsed = parser.parse_args()
+    parsed.start_minute = parsed.history_intervals * INTERVAL_MINUTES
+    return parsed
+
+
+def main():
+    global district, arguments
+    arguments = parse_arguments()
+    logging.disable(logging.WARNING)
+    scenario = load_scenario(arguments.scenario)
+    start = scenario.start + datetime.timedelta(hours=arguments.start_hour)
+    district = ObservedDistrict(msgspec.structs.replace(scenario, start=start))
+    district.run_until(arguments.start_minute - 1)
+    with multiprocessing.get_context("fork").Pool(arguments.processes, maxtasksperchild=1) as pool:
+        prices, wealth, honest_result = pool.apply(play_honestly)
+        print(json.dumps(honest_result), file=sys.stderr, flush=True)
+        jobs = [(mode, group, prices, wealth) for mode in arguments.modes for group in arguments.groups]
+        results = {}
+        for result in pool.imap_unordered(play_attack, jobs):
+            print(json.dumps(result), file=sys.stderr, flush=True)
+            results[result["mode"], result["group"]] = result
+    print(f"Attackers: {' / '.join(arguments.groups)}\n")
+    print("| Mode | Rule | Minutes to a flag | Attackers' gain | Others' gain | Failed solves | Rounds |")
+    print("| --- " * 7 + "|")
+    for mode in arguments.modes:
+        print(format_row(mode, [results[mode, group] for group in arguments.groups]))
+    faults = [fault for result in (honest_result, *results.values()) for fault in list_faults(result)]
+    sys.exit("\n".join(faults) or 0)
+
+
+if __name__ == "__main__":
+    main()

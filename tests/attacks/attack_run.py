@@ -1,0 +1,194 @@
+"""Runs an attack on an in-process district, and records its solves, flags and money."""
+
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from gridquorum import market
+from gridquorum.market.cases import list_flags
+from gridquorum.market.trading_limits import clip_to_range
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY, LineKind
+from gridquorum.protocol.cases import Ruling, Verdict
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.events import SiteAttack
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.worker.simulated_site import RecordingCore
+from gridquorum.site.agent_store import MemorySolveStore
+from gridquorum.site.planner import SitePlanner
+from tests.oracle.central import solve_central
+from tests.oracle.model import PlanInputs
+from tests.oracle.program import InfeasibleError
+
+INTERVAL_MINUTES = 15
+KWH_PER_W_INTERVAL = 0.25 / 1000
+# After an attack, the rulings are billed and the positions are traded back.
+RECOVERY_INTERVAL_COUNT = 2
+MAGNITUDE_BY_MODE = {"meter_scale": 0.75, "check_meter_scale": 0.75, "false_cost": 0.2}
+
+
+@dataclass
+class SolveRecord:
+    """A solve together with its retries."""
+
+    round_count: int = 0
+    retry_count: int = 0
+    duration_ms: int = 0
+    suspects: set = field(default_factory=set)
+    failure: object = None
+    # The oracle's inputs for a failed solve, with the attackers at their contained vectors.
+    contained_inputs: PlanInputs | None = None
+
+
+class ObservedDistrict(InProcessDistrict):
+    def __init__(self, scenario):
+        super().__init__(scenario, reading_period_ms=INTERVAL_MS, on_block=self._observe_block)
+        self.scenario, self.attackers = scenario, []
+        self.solves, self.timed_flags, self.true_power_w = [], [], {}
+        # The rounds with rejected entries, and those of them whose prices differ without these entries.
+        self.rejecting_round_count = self.tainted_round_count = 0
+        self._parent_state, self._record = self.state, SolveRecord()
+
+    @property
+    def minute(self):
+        return (self.time_ms - self.scenario.start_interval * INTERVAL_MS) / 60_000
+
+    def run_attack(self, mode, attackers, interval_count, start_minute=None, magnitude=None):
+        """A `mode` of None plays the same time honestly. Afterwards an inspection closes each case."""
+        self.attackers, self.solves = list(attackers), []
+        start_minute = self.minute if start_minute is None else start_minute
+        duration_minutes = interval_count * INTERVAL_MINUTES
+        if mode is not None:
+            site_ids = tuple(self.scenario.sites[site].id for site in attackers)
+            magnitude = MAGNITUDE_BY_MODE.get(mode, 1.0) if magnitude is None else magnitude
+            self.add_event(
+                SiteAttack(
+                    site_ids, mode, magnitude, at_minute=start_minute, duration_minutes=duration_minutes
+                )
+            )
+        self.run_until(start_minute + duration_minutes + 1)
+        self._rule_on_cases(mode == "check_meter_scale")
+        self.run_until(start_minute + duration_minutes + RECOVERY_INTERVAL_COUNT * INTERVAL_MINUTES + 4)
+
+    def is_feasible(self, record):
+        try:
+            solve_central(self.scenario, record.contained_inputs, self.scenario.balance_tolerance_kw)
+        except InfeasibleError:
+            return False
+        return True
+
+    def list_prices(self):
+        """Return the last price of each settled or planned interval, per kWh."""
+        prices = {summary.interval: summary.prices_micros_per_kwh for summary, _ in self.bills}
+        prices |= {
+            interval: item.prices_micros_per_kwh for interval, item in self.state.accounts.positions.items()
+        }
+        return {interval: np.array(pair) / MICROS_PER_CURRENCY for interval, pair in prices.items()}
+
+    def compute_wealth(self, prices):
+        """Return by site the value of its true and planned energy at `prices`, less all that it pays for it.
+
+        At the honest run's prices, the difference from that run bounds a site's real gain from above, since
+        its honest plan is its best answer to them. Escrow counts as the site's own money.
+        """
+        accounts = self.state.accounts
+        paid_micros, value, energy_wh = np.zeros((3, len(self.agents)))
+        for summary, bills in self.bills:
+            value += self.true_power_w[summary.interval] @ prices[summary.interval] * KWH_PER_W_INTERVAL
+            for bill in bills:
+                lines = (line for line in bill.lines if line.kind not in (LineKind.HELD, LineKind.DEPOSIT))
+                paid_micros[bill.site] += sum(line.amount_micros for line in lines)
+            energy_wh = np.array([np.abs(bill.metered_wh).sum() + 1 for bill in bills])
+        for interval, position in accounts.positions.items():
+            value += position.power_w @ prices[interval] * KWH_PER_W_INTERVAL
+            paid_micros += position.traded_micros.sum(1)
+        for site, amount_micros in accounts.penalties_micros.items():
+            paid_micros[site] += amount_micros
+        # Later bills would share out the common accounts by energy.
+        topology = self.state.roster.topology
+        balances = [
+            (
+                topology.member_sites,
+                -accounts.funds.balancing_micros - sum(accounts.penalties_micros.values()),
+            )
+        ]
+        for sites, amount_micros in [
+            *balances,
+            *zip(topology.feeder_sites, accounts.funds.unexplained_micros, strict=True),
+        ]:
+            paid_micros[sites] += amount_micros * energy_wh[sites] / energy_wh[sites].sum()
+        return value - paid_micros / MICROS_PER_CURRENCY
+
+    def _create_agent(self, site):
+        scenario, key = self._scenario, self.district.keys.sites[site].bidding
+        planner = SitePlanner(scenario.sites[site], scenario.forecast, scenario.start_interval)
+        return RecordingCore(
+            self.district.genesis, site, key, planner, scenario.start_interval, MemorySolveStore(), self
+        )
+
+    def _rule_on_cases(self, is_check_meter_false):
+        """The rulings carry no penalty, so the money shows what the automatic rules achieve."""
+        feeders = self.state.roster.topology.site_feeders
+        for flag in list_flags(self.state.accounts.cases):
+            culprits = [site for site in self.attackers if site == flag.site or feeders[site] == flag.feeder]
+            if is_check_meter_false and flag.feeder is not None:
+                ruling = Ruling(1, flag.case, Verdict.CHECK_METER_FALSE)
+            elif culprits:
+                ruling = Ruling(
+                    1, flag.case, Verdict.SITE_LIABLE, flag.site if flag.site in culprits else culprits[0]
+                )
+            else:
+                ruling = Ruling(1, flag.case, Verdict.DISMISSED)
+            for keys in self.district.keys.validators:
+                self.submit(sign_entry(ruling, keys.owner, self.district.genesis.fingerprint))
+
+    def _observe_block(self, block, transition):
+        parent, self._parent_state, outcome = self._parent_state, transition.state, transition.outcome
+        self.timed_flags += [(self.minute, flag) for flag in outcome.flags]
+        if transition.state.solve is None and self.minute >= 0:
+            self.true_power_w[self.time_ms // INTERVAL_MS] = self.physics.compute_power_w()[
+                : len(self.agents)
+            ]
+        if parent.solve is not None and outcome.rejections:
+            self._compare_without_rejections(parent, block, transition)
+        if (end := outcome.solve_end) is None:
+            return
+        record = self._record
+        record.round_count += end.round_count
+        is_suspect = transition.state.conduct.suspect_end_intervals > self.time_ms // INTERVAL_MS
+        record.suspects.update(np.flatnonzero(is_suspect.any((1, 2))).tolist())
+        if end.is_retried:
+            record.retry_count += 1
+            return
+        record.duration_ms, record.failure = block.time_ms - parent.solve_start_ms, end.failure
+        if end.failure is not None:
+            record.contained_inputs = self._describe_contained_inputs(parent.solve)
+        self.solves.append(record)
+        self._record = SolveRecord()
+
+    def _compare_without_rejections(self, parent, block, transition):
+        solve = transition.state.solve
+        # Containing a site changes the prices through its held vector, whatever the rejected values were.
+        if (
+            solve is None
+            or transition.outcome.solve_end
+            or (solve.register.is_contained != parent.solve.register.is_contained).any()
+        ):
+            return
+        rejected = {rejection.entry_index for rejection in transition.outcome.rejections}
+        entries = [entry for index, entry in enumerate(block.entries) if index not in rejected]
+        outcome = market.execute_block(parent, replace(block, entries=entries)).outcome
+        self.rejecting_round_count += 1
+        self.tainted_round_count += outcome.prices != transition.outcome.prices
+
+    def _describe_contained_inputs(self, solve):
+        contained_w = clip_to_range(solve.register.held_w, solve.register.limits.plausible_w)
+        sites = self.scenario.sites
+        return PlanInputs(
+            solve.task.first_interval,
+            states={
+                site.id: agent.describe_states(solve.number)
+                for site, agent in zip(sites, self.agents, strict=True)
+            },
+            held_kw={sites[site].id: contained_w[site] / 1000 for site in self.attackers},
+        )

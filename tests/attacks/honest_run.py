@@ -1,0 +1,60 @@
+"""An honest district with every innocent cause of a bid that its meter history contradicts."""
+
+import datetime
+import random
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
+from gridquorum.site.forecast import Forecast
+
+RESTARTING_FACTORY, STANDBY_HOST, ENERGY_CENTRE = 0, -3, -2
+
+
+def add_disruptions(scenario, start_day, restart_interval_count, end_minute, events_per_day):
+    """The first factory is shut down for `restart_interval_count` intervals after the new start.
+
+    At its restart the energy centre's plant fails, so that the hospital's standby boiler first runs.
+    """
+    scenario = replace(scenario, start=scenario.start + datetime.timedelta(days=start_day))
+    forecast, factory = scenario.forecast, scenario.sites[RESTARTING_FACTORY]
+    columns, devices = dict(forecast.columns), []
+    for device in factory.devices:
+        if device.type_name in ("fixed_load", "curtailable_load"):
+            values = columns[device.profile]
+            is_running = np.arange(len(values)) >= start_day * HORIZON + restart_interval_count
+            columns[f"restart_{device.profile}"] = values * is_running
+            device = replace(device, profile=f"restart_{device.profile}")
+        devices.append(device)
+    centre_id, restart_minute = scenario.sites[ENERGY_CENTRE].id, 15 * restart_interval_count
+    events = [
+        DeviceOutage((centre_id,), device_type, at_minute=restart_minute + 2, duration_minutes=180)
+        for device_type in ("generator", "chp", "heat_pump")
+    ]
+    generator = random.Random(scenario.seed)
+    events += [
+        _draw_event(scenario, generator, end_minute) for _ in range(events_per_day * end_minute // 1440)
+    ]
+    return msgspec.structs.replace(
+        scenario,
+        sites=(replace(factory, devices=tuple(devices)), *scenario.sites[1:]),
+        forecast=Forecast(forecast.first_interval, columns, forecast.timezone),
+        events=tuple(events),
+        meter_error_fraction=0.015,
+    )
+
+
+def _draw_event(scenario, generator, end_minute):
+    site = generator.choice(scenario.sites[1:STANDBY_HOST] + scenario.sites[ENERGY_CENTRE:-1])
+    timing = {"at_minute": generator.uniform(0, end_minute), "duration_minutes": generator.uniform(20, 240)}
+    device_types = sorted({device.type_name for device in site.devices} - {"fixed_load"})
+    kind = generator.randrange(3)
+    if kind == 0 and device_types:
+        return DeviceOutage((site.id,), generator.choice(device_types), **timing)
+    if kind == 1:
+        return SiteSilent((site.id,), **timing)
+    delta_kw = generator.uniform(-0.3, 0.5) * site.electricity.max_draw_kw
+    return LoadStep((site.id,), "electricity", delta_kw, **timing)

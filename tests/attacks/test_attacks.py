@@ -1,0 +1,126 @@
+"""Small versions of benchmarks/attacks.py and benchmarks/honest_runs.py, with real agents."""
+
+import numpy as np
+import pytest
+
+from gridquorum.market import trading_limits
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.units import HEAT, INTERVAL_MS
+from gridquorum.simulation.events import LoadStep, SiteAttack
+from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario import load_scenario
+from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
+from tests.attacks.attack_run import ObservedDistrict
+from tests.attacks.honest_run import RESTARTING_FACTORY, STANDBY_HOST, add_disruptions
+
+SITE_COUNT, CENTRE = 6, 4
+HISTORY_INTERVAL_COUNT, ATTACK_INTERVAL_COUNT = 2, 6
+START_MINUTE = 15 * HISTORY_INTERVAL_COUNT + 15
+FIRST_RULE_BY_MODE = {
+    "out_of_bounds": "out_of_bounds",
+    "equivocate": "equivocation",
+    "oscillate": "non_convex",
+    "phantom_supply": "beyond_limit",
+    "missing_notice": "missing_notice",
+    "meter_scale": "feeder_gap",
+    "meter_rollback": "meter_rollback",
+    "meter_forge": "meter_forgery",
+}
+UNFLAGGED_MODES = sorted(ADVERSARY_BY_MODE.keys() - FIRST_RULE_BY_MODE.keys())
+
+
+@pytest.fixture(scope="module")
+def scenario(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("scenario")
+    generate_scenario(directory, SITE_COUNT)
+    return load_scenario(directory)
+
+
+@pytest.fixture(autouse=True)
+def shorten_history(monkeypatch):
+    monkeypatch.setattr(trading_limits, "MIN_HISTORY_INTERVAL_COUNT", HISTORY_INTERVAL_COUNT)
+
+
+def play(scenario, mode, attackers=(CENTRE,), interval_count=ATTACK_INTERVAL_COUNT):
+    district = ObservedDistrict(scenario)
+    district.run_until(START_MINUTE - 1)
+    district.run_attack(mode, attackers, interval_count, START_MINUTE)
+    return district
+
+
+@pytest.mark.parametrize(("mode", "rule"), FIRST_RULE_BY_MODE.items())
+def test_detected_attack_is_contained_and_does_not_pay(scenario, mode, rule):
+    honest, district = play(scenario, None), play(scenario, mode)
+    assert district.flags[0].rule == rule
+    assert {flag.site for flag in district.flags} <= {CENTRE, None}
+    assert [record.failure for record in district.solves] == [None] * len(district.solves)
+    assert district.tainted_round_count == 0
+    prices = honest.list_prices()
+    assert district.compute_wealth(prices)[CENTRE] < honest.compute_wealth(prices)[CENTRE]
+
+
+@pytest.mark.parametrize("mode", UNFLAGGED_MODES)
+def test_attack_stops_no_solve_and_flags_no_honest_site(scenario, mode):
+    district = play(scenario, mode, (CENTRE, 1), interval_count=2)
+    assert {flag.site for flag in district.flags} <= {CENTRE, 1}
+    assert [record.failure for record in district.solves] == [None] * len(district.solves)
+
+
+def test_lying_check_meter_names_no_site(scenario):
+    district = play(scenario, "check_meter_scale")
+    assert [(flag.rule, flag.site, flag.feeder) for flag in district.flags] == [("feeder_gap", None, 0)]
+
+
+def test_adaptive_attacker_passes_the_check_and_changes_its_row(scenario):
+    honest, district = ObservedDistrict(scenario), ObservedDistrict(scenario)
+    district.add_event(SiteAttack((scenario.sites[CENTRE].id,), "adaptive", at_solve=1, at_round=1))
+    for run in (honest, district):
+        run.run_until(0)
+    assert district.rejection_counts[CENTRE, Reason.NON_CONVEX] == 0
+    rows_w = [run.state.schedule.plan.power_w[CENTRE] for run in (honest, district)]
+    assert np.abs(np.subtract(*rows_w)).max() > 100_000
+
+
+def test_request_flood_gets_six_solves(scenario):
+    honest, district = (play(scenario, mode, interval_count=3) for mode in (None, "request_flood"))
+    assert len(district.solves) == len(honest.solves) + 6
+    assert district.rejection_counts[CENTRE, Reason.RATE_LIMITED] == 3
+
+
+def test_honest_site_that_misses_promises_obeys_its_cap(scenario):
+    district = ObservedDistrict(scenario)
+    district.add_event(LoadStep((scenario.sites[CENTRE].id,), "heat", 5000, at_minute=0, duration_minutes=45))
+    district.run_until(46)
+    assert (
+        -district.state.schedule.plan.power_w[CENTRE, HEAT].min()
+        <= 0.01 * scenario.sites[CENTRE].heat.max_supply_kw * 1000
+    )
+    assert district.state.schedule.plan.rounds[CENTRE] > 0
+    district.run_until(181)
+    assert -district.state.schedule.plan.power_w[CENTRE, HEAT].min() > 500_000
+    assert district.flags == []
+
+
+def test_restart_and_first_standby_run_cost_no_round_and_change_no_schedule(scenario, monkeypatch):
+    scenario = add_disruptions(scenario, 0, restart_interval_count=4, end_minute=105, events_per_day=0)
+
+    def run():
+        noticing_sites = set()
+
+        def collect_notices(block, _):
+            bids = (entry.payload for entry in block.entries if isinstance(entry.payload, Bid))
+            noticing_sites.update(bid.site for bid in bids if bid.has_notice)
+
+        district = InProcessDistrict(scenario, reading_period_ms=INTERVAL_MS, on_block=collect_notices)
+        district.run_until(105)
+        return district, noticing_sites
+
+    district, noticing_sites = run()
+    monkeypatch.setattr(trading_limits, "MIN_HISTORY_INTERVAL_COUNT", 1000)
+    unlimited, no_sites = run()
+    assert noticing_sites >= {RESTARTING_FACTORY, SITE_COUNT + STANDBY_HOST}
+    assert (no_sites, district.flags) == (set(), [])
+    assert district.solve_ends == unlimited.solve_ends
+    assert np.array_equal(district.state.schedule.plan.power_w, unlimited.state.schedule.plan.power_w)
