@@ -3,9 +3,10 @@
 from gridquorum.client.client import Client
 from gridquorum.client.observer import Observer
 from gridquorum.client.outbox import QueueFullError, SubmitResult
-from gridquorum.client.reader import Reader, ReadError, Schedule, Verified
+from gridquorum.client.reader import Reader
 from gridquorum.client.site_client import SiteClient, VerifiedRequest, VerifiedRow
 from gridquorum.client.verifier import Verifier
+from gridquorum.client.verifying_reader import ReadError, Schedule, Verified, VerifyingReader
 
 __all__ = [
     "Client",
@@ -20,4 +21,5 @@ __all__ = [
     "VerifiedRequest",
     "VerifiedRow",
     "Verifier",
+    "VerifyingReader",
 ]

@@ -5,8 +5,9 @@ from collections.abc import Callable
 from typing import Final
 
 from gridquorum.client.client import Client
-from gridquorum.client.reader import Reader, ReadError
+from gridquorum.client.reader import Reader
 from gridquorum.client.verifier import Verifier
+from gridquorum.client.verifying_reader import ReadError
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Subscribe, Update
 from gridquorum.protocol.encoding import encode

@@ -1,33 +1,26 @@
-"""Verified reads."""
+"""Reads from the validators, over one connection to each that is asked."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable
-from dataclasses import dataclass
-from typing import Final, Generic, NamedTuple, TypeVar
+from functools import partial
+from typing import Final, TypeVar
 
-from gridquorum.client.links import create_validator_order
-from gridquorum.client.verifier import Verifier, verify_site_leaf
+from gridquorum.client.verifier import Verifier
+from gridquorum.client.verifying_reader import ReadError, VerifyingReader
 from gridquorum.network import Connection, HandshakeError, Limits, connect
-from gridquorum.protocol.bills import Bill, BillsSummary
-from gridquorum.protocol.blocks import Block, Header
 from gridquorum.protocol.client_messages import (
     Query,
     Read,
     ReadFailure,
     ReadResult,
     ServerMessage,
-    find_own_site,
-    get_own_keys,
+    StatusReport,
+    StatusRequest,
 )
-from gridquorum.protocol.encoding import decode, decode_union, decode_vector64, encode
-from gridquorum.protocol.entries import Entry, parse_entry
-from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.encoding import decode_union, encode
+from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.merkle import Document, Inclusion
-from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
-from gridquorum.protocol.proofs import Proof
-from gridquorum.protocol.units import Int64Array
 
 READ_LIMITS: Final = Limits(
     max_frame_size=64 << 20,
@@ -37,181 +30,45 @@ READ_LIMITS: Final = Limits(
 )
 READ_TIMEOUT_S: Final = 5.0
 
-T = TypeVar("T")
+AnswerT = TypeVar("AnswerT", ReadResult, StatusReport)
 
 
-class ReadError(Exception):
-    """No validator that was asked gave a valid answer. The message has each one's cause."""
-
-
-@dataclass(frozen=True)
-class Verified(Generic[T]):
-    value: T
-    height: int
-    proof: Proof
-    validator: int
-
-
-class Schedule(NamedTuple):
-    summary: ScheduleSummary
-    rows: tuple[ScheduleRow, ...]
-
-    @classmethod
-    def decode(cls, leaves: tuple[bytes, ...]) -> "Schedule":
-        return cls(
-            decode(leaves[0], ScheduleSummary), tuple(decode(leaf, ScheduleRow) for leaf in leaves[1:])
-        )
-
-
-class Reader:
-    """Each read is at `height` or the latest, from `validator` or the first with a valid answer.
-
-    The latest height never decreases: overall with failover, and per validator when one is chosen.
-    """
-
+class Reader(VerifyingReader):
     def __init__(self, verifier: Verifier, key: SigningKey, timeout_s: float = READ_TIMEOUT_S) -> None:
-        # Per validator, the answers that were malformed or failed verification.
-        self.invalid_counts: Counter[int] = Counter()
-        self._verifier, self._key, self._timeout_s = verifier, key, timeout_s
-        self._order = create_validator_order(verifier.committee.size, key.public_key, None)
+        super().__init__(verifier, key.public_key)
+        self._key, self._timeout_s = key, timeout_s
         self._sessions: defaultdict[int, ReadSession] = defaultdict(ReadSession)
-        self._heights = [0] * verifier.committee.size
 
-    async def read_header(self, height: int | None = None, validator: int | None = None) -> Verified[Header]:
-        return await self._read(Query.HEADER, height, validator, lambda header, _: header)
-
-    async def read_prices(
-        self, height: int | None = None, validator: int | None = None
-    ) -> Verified[Int64Array]:
-        """Read the prices of the open solve, or else of the schedule in force."""
-        return await self._read(
-            Query.HEADER, height, validator, lambda header, _: decode_vector64(header.outcome.prices)
-        )
-
-    async def read_schedule(
-        self, height: int | None = None, validator: int | None = None
-    ) -> Verified[Schedule | None]:
-        """Read the schedule in force; None before the first."""
-        return await self._read(Query.SCHEDULE, height, validator, _verify_schedule)
-
-    async def read_block(self, height: int | None = None, validator: int | None = None) -> Verified[Block]:
-        """Only validators and auditors may read blocks."""
-        return await self._read(Query.BLOCK, height, validator, _verify_block)
-
-    async def read_own_entries(
-        self, height: int | None = None, validator: int | None = None
-    ) -> Verified[dict[int, Entry]]:
-        """Read entries by their index in the block. A validator can omit some, but cannot invent any."""
-        return await self._read(Query.OWN_ENTRIES, height, validator, self._verify_own_entries)
-
-    async def read_own_bill(
-        self, height: int | None = None, validator: int | None = None
-    ) -> Verified[tuple[BillsSummary, Bill] | None]:
-        """Read the latest bill of the key's site; None before the first."""
-        return await self._read(Query.OWN_BILL, height, validator, self._verify_own_bill)
-
-    async def read_own_row(
-        self, height: int | None = None, validator: int | None = None
-    ) -> Verified[tuple[ScheduleSummary, ScheduleRow] | None]:
-        """Read the row of the key's site in the schedule in force; None before the first."""
-        return await self._read(Query.OWN_ROW, height, validator, self._verify_own_row)
-
-    async def read_headers(self, height: int, validator: int | None = None) -> Verified[tuple[Header, ...]]:
-        """Read one or more consecutive headers from `height` on, under one certificate."""
-        return await self._read(Query.HEADERS, height, validator, lambda _, result: result.proof.headers)
+    async def read_status(self, validator: int) -> StatusReport:
+        """Read what a validator claims about itself. One that is catching up admits no clients."""
+        try:
+            return await self._ask(validator, StatusRequest, StatusReport)
+        except (DecodeError, HandshakeError, OSError) as error:
+            raise ReadError(str(error) or "timed out") from error
 
     def close(self) -> None:
         for session in self._sessions.values():
             session.close()
 
-    async def _read(
-        self, query: Query, height: int | None, chosen: int | None, verify: Callable[[Header, ReadResult], T]
-    ) -> Verified[T]:
-        if chosen is not None and chosen not in self._order:
-            raise ValueError(f"`validator` = {chosen}, expected 0 to {len(self._order) - 1}")
-        min_height = max(self._heights) if chosen is None else self._heights[chosen]
-        causes = []
-        for validator in list(self._order) if chosen is None else [chosen]:
-            try:
-                result = await self._request(validator, query, height)
-                header = self._verifier.verify_proof(result.proof)
-                result_height = header.context.height
-                if height is None and result_height < min_height:
-                    raise ReadError(
-                        f"its height {result_height} is below {min_height}, which was read before"
-                    )
-                if height is not None and result_height != height:
-                    raise VerificationError(f"it answered for height {result_height}, expected {height}")
-                value = verify(header, result)
-            except (DecodeError, VerificationError, ReadError, HandshakeError, OSError) as error:
-                if isinstance(error, DecodeError | VerificationError):
-                    self.invalid_counts[validator] += 1
-                causes.append(f"validator {validator}: {str(error) or 'timed out'}")
-                self._order.remove(validator)
-                self._order.append(validator)
-            else:
-                self._heights[validator] = max(self._heights[validator], result_height)
-                return Verified(value, result_height, result.proof, validator)
-        raise ReadError("; ".join(causes))
-
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult:
+        return await self._ask(validator, partial(Read, query=query, height=height), ReadResult)
+
+    async def _ask(
+        self,
+        validator: int,
+        create_request: Callable[[int], Read | StatusRequest],
+        answer_type: type[AnswerT],
+    ) -> AnswerT:
         genesis, session = self._verifier.genesis, self._sessions[validator]
         async with asyncio.timeout(self._timeout_s):
             async with session.connect_lock:
                 if session.connection is None:
                     card = genesis.validators[validator]
                     await connect(card, self._key, genesis.fingerprint, READ_LIMITS, session)
-            return await session.request(query, height)
-
-    def _verify_own_bill(self, header: Header, result: ReadResult) -> tuple[BillsSummary, Bill] | None:
-        if (reference := header.outcome.bills) is None:
-            return None
-        summary, bill, index = self._get_own_leaves(result)
-        root = reference.root
-        return verify_site_leaf(summary, root, 0, BillsSummary), verify_site_leaf(bill, root, index, Bill)
-
-    def _verify_own_row(
-        self, header: Header, result: ReadResult
-    ) -> tuple[ScheduleSummary, ScheduleRow] | None:
-        if (reference := header.outcome.schedule) is None:
-            return None
-        summary, row, index = self._get_own_leaves(result)
-        root = reference.root
-        return verify_site_leaf(summary, root, 0, ScheduleSummary), verify_site_leaf(
-            row, root, index, ScheduleRow
-        )
-
-    def _get_own_leaves(self, result: ReadResult) -> tuple[Inclusion, Inclusion, int]:
-        """Also return the index that the site's leaf must have."""
-        site = find_own_site(self._key.public_key, self._verifier.genesis.sites)
-        if site is None or len(result.own_leaves) != 2:
-            raise VerificationError("the answer lacks a summary and a leaf of the reader's site")
-        return result.own_leaves[0], result.own_leaves[1], 1 + site
-
-    def _verify_own_entries(self, header: Header, result: ReadResult) -> dict[int, Entry]:
-        own_keys = get_own_keys(self._key.public_key, self._verifier.genesis.sites)
-        entries = {inclusion.path.index: parse_entry(inclusion.leaf) for inclusion in result.entries}
-        if not all(inclusion.proves(header.entries_root) for inclusion in result.entries):
-            raise VerificationError("an entry is not under the header's `entries_root`")
-        if not all(entry.public_key in own_keys for entry in entries.values()):
-            raise VerificationError("an entry is not the reader's")
-        return entries
-
-
-def _verify_schedule(header: Header, result: ReadResult) -> Schedule | None:
-    if (reference := header.outcome.schedule) is None:
-        return None
-    leaves = result.schedule_leaves
-    if Document(leaves).root != reference.root:
-        raise VerificationError("the schedule does not match the header's root")
-    return Schedule.decode(leaves)
-
-
-def _verify_block(header: Header, result: ReadResult) -> Block:
-    block = Block(header, result.batches)
-    if not block.matches_header():
-        raise VerificationError("the batches do not match the header")
-    return block
+            answer = await session.request(create_request)
+        if not isinstance(answer, answer_type):
+            raise DecodeError(f"it answered with a {type(answer).__name__}, expected {answer_type.__name__}")
+        return answer
 
 
 class ReadSession:
@@ -221,15 +78,17 @@ class ReadSession:
         self.connection: Connection | None = None
         self.connect_lock = asyncio.Lock()
         self._request_count = 0
-        self._answers: dict[int, asyncio.Future[ReadResult]] = {}
+        self._answers: dict[int, asyncio.Future[ReadResult | StatusReport]] = {}
 
-    async def request(self, query: Query, height: int | None) -> ReadResult:
+    async def request(
+        self, create_request: Callable[[int], Read | StatusRequest]
+    ) -> ReadResult | StatusReport:
         if self.connection is None:
             raise ConnectionError("the connection closed")
         request_id = self._request_count = self._request_count + 1
-        answer: asyncio.Future[ReadResult] = asyncio.get_running_loop().create_future()
+        answer: asyncio.Future[ReadResult | StatusReport] = asyncio.get_running_loop().create_future()
         self._answers[request_id] = answer
-        self.connection.send(encode(Read(request_id, query, height)))
+        self.connection.send(encode(create_request(request_id)))
         try:
             return await answer
         finally:
@@ -248,11 +107,11 @@ class ReadSession:
         except DecodeError as error:
             self._fail_requests(error)
             raise
-        if not isinstance(message, ReadResult | ReadFailure):
+        if not isinstance(message, ReadResult | StatusReport | ReadFailure):
             return
         if (answer := self._answers.get(message.request_id)) is None or answer.done():
             return
-        if isinstance(message, ReadResult):
+        if not isinstance(message, ReadFailure):
             answer.set_result(message)
         else:
             answer.set_exception(ReadError(f"{message.cause!r} (its height is {message.latest_height})"))

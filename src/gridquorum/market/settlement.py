@@ -92,6 +92,12 @@ def settle_interval(
         feeder_payments,
         escrow_payment,
         -surplus_micros,
+        inputs.position.draw_w,
+        tuple(
+            sum([max(inputs.deliveries[site].net_wh[market], 0) for site in topology.member_sites])
+            for market in range(MARKET_COUNT)
+        ),
+        inputs.position.shift_w,
     )
     balancing_micros = funds.balancing_micros + surplus_micros
     return (

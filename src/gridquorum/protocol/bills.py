@@ -65,6 +65,11 @@ class BillsSummary(Record, frozen=True):
     feeder_payments_micros: tuple[int, ...]
     escrow_payment_micros: int
     balancing_payment_micros: int
+    # By market: the sum over the sites that draw, without the grid connection, as scheduled and as metered.
+    scheduled_draw_w: tuple[int, ...]
+    metered_draw_wh: tuple[int, ...]
+    # By market: the demand response, as the shift of the interval's balance target.
+    shift_w: tuple[int, ...]
 
 
 class BillsReference(Record, frozen=True):

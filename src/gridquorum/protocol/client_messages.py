@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from gridquorum.protocol.authenticators import Authenticator
 from gridquorum.protocol.blocks import Batches
-from gridquorum.protocol.encoding import Counter, Digest, Index, PublicKey, Record
+from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PublicKey, Record
 from gridquorum.protocol.entries import EntryBytes
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.merkle import Inclusion, Path
@@ -16,6 +16,7 @@ from gridquorum.protocol.proofs import Proof
 
 MAX_CLIENT_MESSAGE_SIZE: Final = 16 * 1024
 HEADER_PAGE_SIZE: Final = 64
+MAX_STAGE_COUNT: Final = 16
 
 
 class Subscribe(Record, frozen=True, tag=1):
@@ -44,6 +45,8 @@ class Query(IntEnum):
     OWN_ROW = 5
     # The proof of the height, with at least HEADER_PAGE_SIZE headers if that many are finalized.
     HEADERS = 6
+    # The summary of the latest bills, which has the district's totals.
+    BILLS_SUMMARY = 7
 
 
 class Read(Record, frozen=True, tag=3):
@@ -53,7 +56,11 @@ class Read(Record, frozen=True, tag=3):
     height: Counter | None
 
 
-ClientMessage = Subscribe | Submit | Read
+class StatusRequest(Record, frozen=True, tag=4):
+    request_id: Counter
+
+
+ClientMessage = Subscribe | Submit | Read | StatusRequest
 
 
 class Receipt(Record, frozen=True):
@@ -95,7 +102,25 @@ class ReadFailure(Record, frozen=True, tag=4):
     cause: Annotated[str, Meta(max_length=512)]
 
 
-ServerMessage = Update | Refusal | ReadResult | ReadFailure
+class StatusReport(Record, frozen=True, tag=5):
+    """A validator's claims about itself, which nothing proves. Totals count from its process's start."""
+
+    request_id: Counter
+    height: Counter
+    view: Counter
+    leader: Index
+    is_voting: bool
+    connected_peer_count: Index
+    round_count: Counter
+    stage_totals_ms: Annotated[dict[Name, float], Meta(max_length=MAX_STAGE_COUNT)]
+    sent_bytes: Counter
+    received_bytes: Counter
+    # Of the file system that holds the data directory.
+    disk_used_bytes: Counter
+    disk_free_bytes: Counter
+
+
+ServerMessage = Update | Refusal | ReadResult | ReadFailure | StatusReport
 
 
 def find_own_site(reader_key: PublicKey, sites: Iterable[SiteCard]) -> int | None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import shutil
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,7 +11,13 @@ from typing import Any, Final, cast
 
 from gridquorum import network
 from gridquorum.network import Clock, Connection
-from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ClientMessage, ServerMessage
+from gridquorum.protocol.client_messages import (
+    MAX_CLIENT_MESSAGE_SIZE,
+    ClientMessage,
+    ServerMessage,
+    StatusReport,
+    StatusRequest,
+)
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, decode_union, encode
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import Genesis
@@ -67,6 +74,7 @@ class ValidatorProcess:
         clock: Clock,
         listen_host: str,
     ) -> None:
+        self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
         store = Store.open(self._disk, genesis.fingerprint)
         self.node = self.create_node(genesis, index, signing_key, store, clock)
@@ -157,7 +165,25 @@ class ValidatorProcess:
             logger.warning("validator %d sent invalid data: %s", peer, error)
 
     def receive_from_client(self, connection: Connection, frame: bytes) -> None:
-        self.node.receive_from_client(connection, decode_union(frame, ClientMessage))
+        message = decode_union(frame, ClientMessage)
+        if isinstance(message, StatusRequest):
+            self.send_to_client(connection, self._create_status_report(message.request_id))
+        else:
+            self.node.receive_from_client(connection, message)
+
+    def _create_status_report(self, request_id: int) -> StatusReport:
+        status, disk_usage = self.get_status(), shutil.disk_usage(self._data_directory)
+        return StatusReport(
+            request_id,
+            status.height,
+            status.view,
+            status.leader,
+            status.is_voting,
+            status.connected_peer_count,
+            **vars(self.get_statistics()),
+            disk_used_bytes=disk_usage.used,
+            disk_free_bytes=disk_usage.free,
+        )
 
     def _send_to_client(self, client: Client, message: ServerMessage) -> None:
         self.send_to_client(cast(Connection, client), message)

@@ -1,5 +1,6 @@
 """Answers an authenticated member's reads from the finalized ledger."""
 
+from collections.abc import Iterable
 from typing import Protocol
 
 from gridquorum.market import Roster
@@ -14,7 +15,7 @@ from gridquorum.protocol.client_messages import (
     get_own_keys,
 )
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.genesis import Genesis, SiteCard
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.archive import Documents
@@ -39,10 +40,8 @@ def answer_read(
     read: Read, reader_key: PublicKey, store: Ledger, roster: Roster, genesis: Genesis
 ) -> ReadResult | ReadFailure:
     height = store.height if read.height is None else read.height
-    if read.query is Query.BLOCK and not _may_read_blocks(reader_key, genesis):
-        cause = "only validators and auditors may read blocks"
-    elif read.query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, roster.sites) is None:
-        cause = "only a site's owner or bidding key may read its bill or its own row"
+    if denial := find_denial_cause(read.query, reader_key, roster.sites, genesis):
+        cause = denial
     elif height == 0:
         cause = "height 0 is the genesis, which has no block"
     elif height > store.height:
@@ -52,6 +51,17 @@ def answer_read(
     else:
         cause = f"this validator does not hold the data of height {height}"
     return ReadFailure(read.request_id, store.height, cause)
+
+
+def find_denial_cause(
+    query: Query, reader_key: PublicKey, sites: Iterable[SiteCard], genesis: Genesis
+) -> str | None:
+    """Return None if the member may make this query."""
+    if query is Query.BLOCK and not _may_read_blocks(reader_key, genesis):
+        return "only validators and auditors may read blocks"
+    if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, sites) is None:
+        return "only a site's owner or bidding key may read its bill or its own row"
+    return None
 
 
 def _may_read_blocks(key: PublicKey, genesis: Genesis) -> bool:
@@ -71,7 +81,9 @@ def _read(
         return _read_header_page(read, proof, store)
     if read.query in (Query.OWN_BILL, Query.OWN_ROW):
         site = find_own_site(reader_key, roster.sites)
-        return None if site is None else _read_own_leaves(read, proof, site, store)
+        return None if site is None else _read_leaves(read, proof, (0, 1 + site), store)
+    if read.query is Query.BILLS_SUMMARY:
+        return _read_leaves(read, proof, (0,), store)
     if read.query is Query.SCHEDULE:
         if (schedule := proof.header.outcome.schedule) is None:
             return ReadResult(read.request_id, proof)
@@ -103,13 +115,12 @@ def _read_header_page(read: Read, proof: Proof, store: Ledger) -> ReadResult | N
     return ReadResult(read.request_id, Proof((*headers, *last.headers), last.certificate))
 
 
-def _read_own_leaves(read: Read, proof: Proof, site: int, store: Ledger) -> ReadResult | None:
-    outcome, is_bill = proof.header.outcome, read.query is Query.OWN_BILL
+def _read_leaves(read: Read, proof: Proof, indexes: tuple[int, ...], store: Ledger) -> ReadResult | None:
+    outcome, is_bill = proof.header.outcome, read.query is not Query.OWN_ROW
     if (reference := outcome.bills if is_bill else outcome.schedule) is None:
         return ReadResult(read.request_id, proof)
     header, documents = store.read_header(reference.height), store.read_documents(reference.height)
     if header is None or not documents:
         return None
     document = Document(documents[header.document_roots.index(reference.root)])
-    inclusions = (document.get_inclusion(0), document.get_inclusion(1 + site))
-    return ReadResult(read.request_id, proof, own_leaves=inclusions)
+    return ReadResult(read.request_id, proof, own_leaves=tuple(map(document.get_inclusion, indexes)))

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from gridquorum.client import Reader
+from gridquorum.client import VerifyingReader
 from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
@@ -54,7 +54,7 @@ class Collector:
     """`reader` has the site's owner or bidding key. `on_progress` gets the share that is done."""
 
     def __init__(
-        self, reader: Reader, genesis: Genesis, site: int, on_progress: Callable[[float], None]
+        self, reader: VerifyingReader, genesis: Genesis, site: int, on_progress: Callable[[float], None]
     ) -> None:
         self._reader, self._site, self._on_progress = reader, site, on_progress
         self._card = genesis.sites[site]
