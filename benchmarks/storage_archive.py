@@ -1,6 +1,6 @@
 """Measures the archive's size and speed on the bids of real solves, with synthetic readings between them.
 
-OPENBLAS_NUM_THREADS=1 python benchmarks/storage_archive.py SCENARIO_DIRECTORY [--solves 5]
+OPENBLAS_NUM_THREADS=1 python -m benchmarks.storage_archive SCENARIO_DIRECTORY [--solves 5]
 
 Keys, signatures and digests are random bytes, which compress as badly as real ones.
 """
@@ -12,17 +12,11 @@ import tempfile
 import time
 from pathlib import Path
 
-import numpy as np
-from local_solver import MIN_COLD_ROUND_COUNT, run_solve
-
-from gridquorum.market import exchange
+from benchmarks.rounds import Driver, load_district
 from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
 from gridquorum.protocol.encoding import encode, encode_vector32, encode_vector64
-from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.votes import Certificate, Statement, VoteKind
-from gridquorum.simulation.scenario import load_scenario
-from gridquorum.site.planner import SitePlanner
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.inspection import measure_disk_usage
 from gridquorum.storage.store import Store, StoreLimits
@@ -34,32 +28,23 @@ IDLE_BLOCKS_PER_SOLVE = 450
 READINGS_PER_IDLE_BLOCK = 15
 
 
-class RecordingProblem:
-    def __init__(self, problem):
-        self._problem = problem
-        self.rounds = []
+class RecordingDriver(Driver):
+    def run_step(self, step):
+        self.answers = [[] for _ in self.planners]
+        return super().run_step(step)
 
-    def solve_step(self, reference_w, step_w, prices):
-        plan = self._problem.solve_step(reference_w, step_w, prices)
-        self.rounds.append((encode_vector32(np.asarray(plan.power_w)), encode_vector64(prices)))
+    def solve_step(self, site, reference_w, step_w, prices):
+        plan = super().solve_step(site, reference_w, step_w, prices)
+        self.answers[site].append((encode_vector32(plan.power_w), encode_vector64(prices)))
         return plan
 
 
 def record_solves(scenario_directory, solve_count):
     """For each warm solve and site, the vector and the prices of each round."""
-    scenario = load_scenario(scenario_directory)
-    planners = [SitePlanner(site, scenario.forecast, scenario.start_interval) for site in scenario.sites]
-    width_w = np.array([[[item.upper_w - item.lower_w] for item in site.limits] for site in scenario.sites])
-    solves, warm_start = [], None
-    for interval in range(scenario.start_interval, scenario.start_interval + solve_count + 1):
-        problems = [RecordingProblem(planner.create_problem(interval)) for planner in planners]
-        state = exchange.start_exchange(MarketParameters(), width_w, warm_start, interval)
-        min_round_count = 0 if warm_start else MIN_COLD_ROUND_COUNT
-        plans, state, _ = run_solve(problems, state, min_round_count, 1000 * scenario.balance_tolerance_kw)
-        for planner, plan in zip(planners, plans, strict=True):
-            planner.adopt_plan(interval, plan)
-        warm_start = state.get_warm_start(interval)
-        solves.append([problem.rounds for problem in problems])
+    driver, solves = RecordingDriver(*load_district(scenario_directory)), []
+    for step in "c" + "r" * solve_count:
+        driver.run_step(step)
+        solves.append(driver.answers)
     return solves[1:]
 
 

@@ -65,6 +65,21 @@ def test_warm_solve_takes_fewer_rounds():
     assert compute_max_price_error(district) < 0.005
 
 
+def test_scarcity_prices_are_not_mistaken_for_infeasibility():
+    district = District()
+    district.run_solve()
+    district.slope_w[:, :, 40:44] /= 200
+    assert district.run_solve().failure is None
+    assert compute_clearing_prices(district).max() > 40
+    prices = decode_vector64(district.outcome.prices) / PRICE_SCALE
+    np.testing.assert_allclose(prices, compute_clearing_prices(district), rtol=0.02)
+
+
+def test_imbalance_within_the_tolerance_is_refined_until_its_value_is_negligible():
+    district = District(balance_tolerance_w=10_000_000)
+    assert district.run_solve().max_imbalance_w < 10_000
+
+
 def test_min_round_count_postpones_closing():
     solve_end = District(3, min_round_count=90).run_solve()
     assert (solve_end.round_count, solve_end.failure) == (90, None)
@@ -145,7 +160,7 @@ def test_site_that_is_always_late_counts_and_is_awaited_only_on_probation():
 
 
 def test_first_vector_is_rejected_during_closing():
-    district = District(grace_ms=0, balance_tolerance_w=100)
+    district = District(grace_ms=0, balance_tolerance_w=0)
     district.open_solve()
     while not district.outcome.open_solve.is_closing:
         district.commit(district.create_bids(excluded=[3]))
@@ -163,6 +178,7 @@ def test_infeasible_solve_names_the_shortfall_and_keeps_the_schedule():
     failure = solve_end.failure
     assert (failure.market, failure.interval, failure.imbalance_w) == (HEAT, FIRST_INTERVAL + 18, 150_000)
     assert (failure.cause, solve_end.is_retried) == (FailureCause.INFEASIBLE, False)
+    assert solve_end.round_count < 40
     assert (district.outcome.schedule, district.outcome.prices) == (schedule, prices)
     assert district.transition.documents == ()
 

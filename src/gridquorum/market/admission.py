@@ -3,8 +3,8 @@
 Anyone can replay or garble an entry, so only a fresh, correctly signed violation counts against a site.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Final, NamedTuple
+from collections.abc import Iterable, Sequence
+from typing import Final
 
 import numpy as np
 from msgspec import Struct
@@ -14,17 +14,17 @@ from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT
 from gridquorum.market.block import Findings
 from gridquorum.market.convexity import Answers, History, derive_answers
 from gridquorum.market.exchange import Requests
-from gridquorum.market.trading_limits import TradingLimits
-from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.encoding import Digest, encode_vector32
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
 
 MAX_VIOLATION_COUNT: Final = 3
+_ZERO_VECTOR: Final = encode_vector32(np.zeros(VECTOR_SHAPE, np.int32))
 
 
-class Submission(NamedTuple):
+class Submission(Struct, frozen=True, gc=False):
     """A bid with its site's key."""
 
     entry_index: int
@@ -45,9 +45,7 @@ class Register(Struct, frozen=True):
     lower_w: Int64Array
     upper_w: Int64Array
     held_w: Int64Array
-    limits: TradingLimits
-    # The last accepted vector and its entry, or else the held vector and None.
-    power_w: Int64Array
+    # The entry of the last accepted vector; None while the site is at its held vector.
     entries: tuple[Entry | None, ...]
     # The round that the last accepted vector answers, and the round whose block held it.
     answered_rounds: Int64Array
@@ -57,24 +55,15 @@ class Register(Struct, frozen=True):
     rounds: dict[int, RoundRecord]
 
     @classmethod
-    def create(
-        cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: TradingLimits
-    ) -> "Register":
+    def create(cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array) -> "Register":
         zeros = np.zeros(len(held_w), np.int64)
         entries = (None,) * len(held_w)
-        return cls(
-            lower_w,
-            upper_w,
-            held_w,
-            limits,
-            held_w,
-            entries,
-            zeros,
-            zeros,
-            zeros,
-            History.create(held_w.shape),
-            {},
-        )
+        return cls(lower_w, upper_w, held_w, entries, zeros, zeros, zeros, History.create(held_w), {})
+
+    @property
+    def answers(self) -> Answers:
+        """Each site's last accepted answer, or else its held vector."""
+        return self.history.slots[0]
 
     @property
     def is_contained(self) -> Mask:
@@ -96,7 +85,7 @@ class Admission:
         self._is_closing = is_closing
         self._district = district
         self._findings = findings
-        self._power_w = register.power_w.copy()
+        self._discarded_sites: list[int] = []
         self._entries = list(register.entries)
         self._answered_rounds = register.answered_rounds.copy()
         self._accepted_rounds = register.accepted_rounds.copy()
@@ -115,14 +104,11 @@ class Admission:
         } | {self._round: RoundRecord(requests, {})}
         heard: list[int] = heard_rounds.tolist()
         newest = self._select_newest(submissions, heard)
-        candidates = []
-        for site in sorted(newest):
-            if self._violation_counts[site] >= MAX_VIOLATION_COUNT:
-                self._reject(newest[site], Reason.CONTAINED)
-            else:
-                candidates.append(newest[site])
-        if candidates:
-            self._check_vectors(candidates)
+        for site in np.flatnonzero(np.array(self._violation_counts) >= MAX_VIOLATION_COUNT).tolist():
+            if site in newest:
+                self._reject(newest.pop(site), Reason.CONTAINED)
+        if newest:
+            self._check_vectors(newest)
         return np.array(heard, np.int64)
 
     def contain_forgers(self, sites: Iterable[int]) -> None:
@@ -133,22 +119,24 @@ class Admission:
             self._discard_vector(site)
 
     def build_register(self) -> Register:
-        register = self._register
+        register, history = self._register, self._history
+        if self._discarded_sites:
+            history = history.discard(
+                np.isin(np.arange(len(self._entries)), self._discarded_sites), register.held_w
+            )
         return Register(
             register.lower_w,
             register.upper_w,
             register.held_w,
-            register.limits,
-            self._power_w,
             tuple(self._entries),
             self._answered_rounds,
             self._accepted_rounds,
             np.array(self._violation_counts, np.int64),
-            self._history,
+            history,
             self._rounds,
         )
 
-    def _select_newest(self, submissions: Sequence[Submission], heard: list[int]) -> Mapping[int, Submission]:
+    def _select_newest(self, submissions: Sequence[Submission], heard: list[int]) -> dict[int, Submission]:
         newest: dict[int, Submission] = {}
         copied_rounds = {self._round}
         for submission in submissions:
@@ -177,45 +165,47 @@ class Admission:
         else:
             self._count_violation(submission, Reason.EQUIVOCATION, MAX_VIOLATION_COUNT, first.entry)
 
-    def _check_vectors(self, candidates: Sequence[Submission]) -> None:
-        register = self._register
-        sites = np.array([candidate.bid.site for candidate in candidates], np.int64)
-        rounds = np.array([candidate.bid.round for candidate in candidates], np.int64)
-        power_w = stack_vectors(candidate.bid.power_w for candidate in candidates)
-        answers = self._derive_answers(sites, rounds, power_w.astype(np.int64))
-        is_out_of_bounds = find_out_of_bounds(power_w, register.lower_w[sites], register.upper_w[sites])
-        is_non_convex = self._history.find_violations(sites, answers)
-        is_too_late = (register.accepted_rounds[sites] == 0) & self._is_closing
-        has_notice = np.array([candidate.bid.has_notice for candidate in candidates])
-        is_beyond_limit, is_unannounced = register.limits.find_violations(sites, power_w, has_notice)
-        is_valid = ~(is_out_of_bounds | is_beyond_limit | is_unannounced | is_non_convex | is_too_late)
-        for row, candidate in enumerate(candidates):
-            if is_valid[row]:
-                self._entries[candidate.bid.site] = candidate.entry
-            elif is_out_of_bounds[row]:
-                self._count_violation(candidate, Reason.OUT_OF_BOUNDS, 1)
-            elif is_beyond_limit[row]:
-                self._count_violation(candidate, Reason.BEYOND_LIMIT, 1)
-            elif is_unannounced[row]:
-                self._count_violation(candidate, Reason.MISSING_NOTICE, 1)
-            elif is_non_convex[row]:
-                self._count_violation(candidate, Reason.NON_CONVEX, 1)
+    def _check_vectors(self, candidates: dict[int, Submission]) -> None:
+        """Works on arrays of all sites, because gathering and scattering rows would cost more."""
+        register, site_count = self._register, len(self._entries)
+        vectors, round_numbers = [_ZERO_VECTOR] * site_count, [0] * site_count
+        for site, candidate in candidates.items():
+            vectors[site], round_numbers[site] = candidate.bid.power_w, candidate.bid.round
+        power_w, rounds = stack_vectors(vectors), np.array(round_numbers, np.int64)
+        answers = self._derive_answers(power_w.astype(np.int64), rounds)
+        is_candidate = rounds > 0
+        is_out_of_bounds = find_out_of_bounds(power_w, register.lower_w, register.upper_w)
+        is_valid = is_candidate & ~is_out_of_bounds
+        width_w = (register.upper_w - register.lower_w).max((1, 2))
+        is_non_convex = self._history.find_violations(answers, is_valid, width_w)
+        is_valid &= ~is_non_convex & ((register.accepted_rounds > 0) | (not self._is_closing))
+        for site in np.flatnonzero(is_valid).tolist():
+            self._entries[site] = candidates[site].entry
+        self._answered_rounds[is_valid] = rounds[is_valid]
+        self._accepted_rounds[is_valid] = self._round
+        self._history = self._history.append(answers, is_valid)
+        for site in np.flatnonzero(is_candidate & ~is_valid).tolist():
+            if is_out_of_bounds[site]:
+                self._count_violation(candidates[site], Reason.OUT_OF_BOUNDS, 1)
+            elif is_non_convex[site]:
+                self._count_violation(candidates[site], Reason.NON_CONVEX, 1)
             else:
-                self._reject(candidate, Reason.CLOSING)
-        sites, answers = sites[is_valid], answers.select(is_valid)
-        self._power_w[sites] = answers.power_w
-        self._answered_rounds[sites] = rounds[is_valid]
-        self._accepted_rounds[sites] = self._round
-        self._history = self._history.append(sites, answers)
+                self._reject(candidates[site], Reason.CLOSING)
 
-    def _derive_answers(self, sites: Int64Array, rounds: Int64Array, power_w: Int64Array) -> Answers:
-        reference_w, step_w, prices = (np.empty_like(power_w) for _ in range(3))
-        for number in set(rounds.tolist()):
-            rows, requests = rounds == number, self._rounds[number].requests
-            reference_w[rows] = requests.reference_w[sites[rows]]
-            step_w[rows] = requests.step_w[sites[rows]]
-            prices[rows] = requests.prices
-        return derive_answers(power_w, reference_w, step_w, prices)
+    def _derive_answers(self, power_w: Int64Array, rounds: Int64Array) -> Answers:
+        """A late vector is read against the requests of the round that it answers."""
+        requests = self._rounds[self._round].requests
+        answers = derive_answers(power_w, requests.reference_w, requests.step_w, requests.prices)
+        late_rounds = set(rounds.tolist()) - {0, self._round}
+        if late_rounds:
+            answers = Answers(power_w, answers.gradient, answers.step_w.copy())
+        for number in late_rounds:
+            sites, requests = rounds == number, self._rounds[number].requests
+            late = derive_answers(
+                power_w[sites], requests.reference_w[sites], requests.step_w[sites], requests.prices
+            )
+            answers.gradient[sites], answers.step_w[sites] = late.gradient, late.step_w
+        return answers
 
     def _count_violation(self, submission: Submission, reason: Reason, count: int, *evidence: Entry) -> None:
         site = submission.bid.site
@@ -233,7 +223,7 @@ class Admission:
                 self._discard_vector(site)
 
     def _discard_vector(self, site: int) -> None:
-        self._power_w[site] = self._register.held_w[site]
+        self._discarded_sites.append(site)
         self._entries[site] = None
         self._answered_rounds[site] = self._accepted_rounds[site] = 0
 

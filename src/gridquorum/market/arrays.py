@@ -15,6 +15,13 @@ def stack_vectors(vectors: Iterable[bytes]) -> Int32Array:
     return np.frombuffer(b"".join(vectors), "<i4").reshape(-1, *VECTOR_SHAPE)
 
 
+def split_rows(array: Int32Array | Int64Array) -> list[bytes]:
+    """Return the bytes of each site's vector."""
+    rows = np.ascontiguousarray(array).reshape(len(array), -1)
+    row_bytes: list[bytes] = rows.view(f"V{rows.shape[1] * rows.itemsize}").ravel().tolist()
+    return row_bytes
+
+
 def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, Int64Array]:
     """Return the lower and upper limits in W, in a shape that broadcasts against stacked vectors."""
     limits_w = np.array(
@@ -26,3 +33,21 @@ def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, I
 def find_out_of_bounds(power_w: Int32Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:
     is_outside = (power_w.min(2, keepdims=True) < lower_w) | (power_w.max(2, keepdims=True) > upper_w)
     return np.asarray(is_outside.any((1, 2)))
+
+
+def clip_values(values: Int64Array, limit: int) -> Int64Array:
+    """Clipping is rarely needed, and three times slower than finding the extremes."""
+    if values.size and (values.max() > limit or values.min() < -limit):
+        return values.clip(-limit, limit)
+    return values
+
+
+def divide_magnitudes(dividend: Int64Array, divisor: Int64Array) -> Int64Array:
+    """Divide non-negative values. Unsigned division is up to three times faster than signed."""
+    return (dividend.view(np.uint64) // divisor.view(np.uint64)).view(np.int64)
+
+
+def sum_products(first: Int64Array, second: Int64Array) -> Int64Array:
+    """Return each site's inner product."""
+    products: Int64Array = np.einsum("smi,smi->s", first, second)
+    return products

@@ -1,32 +1,49 @@
-"""The exchange ADMM update in integers, with a weight for each site, market and interval.
+"""The exchange update in integers: relaxed ADMM with a step for each site, market and interval.
 
-docs/exchange.md gives the formulas. The limits below keep every intermediate value within int64.
+docs/exchange.md gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
+The limits below keep every intermediate value within int64.
 """
 
+from math import isqrt
+from operator import mul
 from typing import Final
 
 import numpy as np
-from msgspec import structs
+from msgspec import Struct
 
-from gridquorum.market.arrays import Mask
+from gridquorum.market.arrays import Mask, clip_values, divide_magnitudes, sum_products
 from gridquorum.market.convexity import Answers
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import HORIZON, PRICE_BITS, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import HORIZON, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 MAX_WIDTH_W: Final = 1 << 31
 MAX_REFERENCE_W: Final = (1 << 31) - 1
-MAX_STEP_W: Final = 1 << 35
+MAX_STEP_W: Final = 1 << 31
 MAX_IMBALANCE_W: Final = 1 << 37
 MAX_PRICE: Final = 1 << 34
-MAX_PRICE_CHANGE: Final = 1 << 26
+MAX_PRICE_DIFFERENCE: Final = 1 << 30
+# A round may change a price by this much, or by half of that price if that is more.
+BASE_PRICE_CHANGE: Final = 4 * PRICE_SCALE
+
 WEIGHT_BITS: Final = 12
 MIN_WEIGHT: Final = 128
-MAX_WEIGHT: Final = 16384
+MAX_WEIGHT: Final = 24_576
+# What the last solve learned holds only in part, so a warm start limits the weights to this range.
+WARM_WEIGHT_RANGE: Final = (320, 16_384)
+# The largest factor by which a round changes a weight.
+WEIGHT_GAIN: Final = 4
+# Movements of a few W are rounding, and leave a weight unchanged.
+WEIGHT_DAMPING_W: Final = 32
 LEVEL_BITS: Final = 16
-MIN_LEVEL: Final = 16
-# Closing may begin when marginal costs are this close to the prices, relative to the traded value.
-CONVERGENCE_RATIO: Final = 256
+MIN_LEVEL: Final = 4
+# Above infeasible_price / this, steps shrink as a price grows, so that a shortage raises it geometrically.
+SCARCITY_PRICE_DIVISOR: Final = 256
+# Closing may begin when another round would save less than the traded value divided by this.
+CONVERGENCE_RATIO: Final = 80_000
+_CONVERGENCE_BITS: Final = 16
+# The same, for the value of the remaining imbalance.
+IMBALANCE_VALUE_RATIO: Final = 16_000
 
 
 class WarmStart(Record, frozen=True):
@@ -36,7 +53,7 @@ class WarmStart(Record, frozen=True):
     weights: Int64Array
 
 
-class Requests(Record, frozen=True):
+class Requests(Struct, frozen=True):
     """What one round asks of the sites."""
 
     prices: Int64Array
@@ -44,17 +61,47 @@ class Requests(Record, frozen=True):
     step_w: Int64Array
 
 
-class Exchange(Record, frozen=True):
+class Exchange(Struct, frozen=True):
     requests: Requests
     width_w: Int64Array
+    scarcity_price: int
     weights: Int64Array
     level: int
-    # Decaying sums of each reference's movement, and of the share of the imbalance that it was assigned.
+    # Decaying sums of how far each value moved, and of how far its marginal cost did, times its step.
     movement_w: Int64Array
-    share_w: Int64Array
+    resistance_w: Int64Array
 
-    def get_warm_start(self, first_interval: int) -> WarmStart:
-        return WarmStart(first_interval, self.requests.prices, self.requests.reference_w, self.weights)
+
+class Observation(Struct, frozen=True):
+    """What a round has shown. A site that is neither accepted nor held is assumed to follow its request."""
+
+    # Each site's last accepted answer, after this round and before it.
+    answers: Answers
+    previous: Answers
+    is_accepted: Mask
+    # The sites that had an accepted answer before this round.
+    has_previous: Mask
+    is_held: Mask
+    assumed_w: Int64Array
+    imbalance_w: Int64Array
+    # The price change that would remove the imbalance if every site moved by its whole step.
+    imbalance_price: Int64Array
+
+
+class Closing(Struct, frozen=True):
+    """The rounds of closing so far. Smaller steps make prices swing more, so later rounds count for less."""
+
+    round_count: int = 0
+    price_sum: Int64Array = np.zeros(VECTOR_SHAPE, np.int64)
+    weight_sum: int = 0
+
+    def add_round(self, exchange: Exchange, observation: Observation) -> "Closing":
+        prices = clip_values(exchange.requests.prices + observation.imbalance_price, MAX_PRICE)
+        weight = isqrt(exchange.level)
+        return Closing(self.round_count + 1, self.price_sum + weight * prices, self.weight_sum + weight)
+
+    def get_prices(self) -> Int64Array:
+        return self.price_sum // self.weight_sum
 
 
 def get_starting_prices(parameters: MarketParameters) -> Int64Array:
@@ -70,75 +117,183 @@ def start_exchange(
         prices = get_starting_prices(parameters)
         reference_w, weights, level = zeros, zeros + (1 << WEIGHT_BITS), parameters.cold_level
     else:
+        columns = np.arange(HORIZON) + first_interval - warm_start.first_interval
+        # A plan's end is shaped by its terminal conditions, so the old last interval predicts the new one
+        # better than the same time of the day before.
+        columns[-1] = HORIZON - 1
         prices, reference_w, weights = (
-            np.roll(array, (warm_start.first_interval - first_interval) % HORIZON, axis=-1)
+            array.take(columns % HORIZON, axis=-1)
             for array in (warm_start.prices, warm_start.reference_w, warm_start.weights)
         )
-        reference_w, level = reference_w * (width_w > 0), parameters.warm_level
-    requests = Requests(prices, reference_w, _compute_steps(width_w, weights, level))
-    return Exchange(requests, width_w, weights, level, zeros, zeros)
+        reference_w, weights = reference_w * (width_w > 0), weights.clip(*WARM_WEIGHT_RANGE)
+        level = parameters.warm_level
+    scarcity_price = parameters.infeasible_price // SCARCITY_PRICE_DIVISOR
+    requests = Requests(prices, reference_w, _compute_steps(width_w, weights, level, prices, scarcity_price))
+    return Exchange(requests, width_w, scarcity_price, weights, level, zeros, zeros)
 
 
-def update_exchange(
-    exchange: Exchange,
-    power_w: Int64Array,
+def observe_round(
+    requests: Requests,
     target_w: Int64Array,
+    answers: Answers,
+    previous: Answers,
     is_accepted: Mask,
+    has_previous: Mask,
     is_held: Mask,
-    adapts_weights: bool,
-) -> Exchange:
-    """Advance one round. power_w has each site's last accepted vector. set_level completes the requests.
-
-    A site that is neither accepted nor held is assumed to have answered with its reference.
-    """
-    requests = exchange.requests
-    accepted, held = is_accepted[:, None, None], is_held[:, None, None]
-    assumed_w = np.where(accepted | held, power_w, requests.reference_w)
-    step_w = np.where(held, 0, requests.step_w)
-    total_step_w = step_w.sum(0)
-    imbalance_w = _clip(assumed_w.sum(0) - target_w, MAX_IMBALANCE_W)
-    price_change = _clip((imbalance_w << PRICE_BITS) // np.maximum(total_step_w, 1), MAX_PRICE_CHANGE)
-    price_change[total_step_w == 0] = 0
-    share_w = (step_w * price_change + (1 << (PRICE_BITS - 1))) >> PRICE_BITS
-    reference_w = assumed_w - share_w
-    if adapts_weights:
-        movement = (exchange.movement_w >> 1) + np.abs(reference_w - requests.reference_w)
-        share = (exchange.share_w >> 1) + np.abs(share_w)
-        weights = exchange.weights * (3 * movement + share + 4) // (movement + 3 * share + 4)
-        exchange = structs.replace(
-            exchange,
-            weights=np.where(accepted, weights.clip(MIN_WEIGHT, MAX_WEIGHT), exchange.weights),
-            movement_w=np.where(accepted, movement, exchange.movement_w),
-            share_w=np.where(accepted, share, exchange.share_w),
-        )
-    prices = _clip(requests.prices + price_change, MAX_PRICE)
-    requests = Requests(prices, _clip(reference_w, MAX_REFERENCE_W), requests.step_w)
-    return structs.replace(exchange, requests=requests)
+) -> Observation:
+    assumed_w, is_missing = answers.power_w, ~(is_accepted | is_held)
+    if is_missing.any():
+        assumed_w = assumed_w.copy()
+        assumed_w[is_missing] = requests.reference_w[is_missing]
+    imbalance_w = assumed_w.sum(0) - target_w
+    imbalance_price = _divide_by_steps(imbalance_w, _sum_steps(requests.step_w, is_held), requests.prices)
+    return Observation(
+        answers, previous, is_accepted, has_previous, is_held, assumed_w, imbalance_w, imbalance_price
+    )
 
 
-def set_level(exchange: Exchange, level: int) -> Exchange:
-    step_w = _compute_steps(exchange.width_w, exchange.weights, level)
-    return structs.replace(exchange, requests=structs.replace(exchange.requests, step_w=step_w), level=level)
+def has_converged(requests: Requests, observation: Observation) -> bool:
+    """Whether moving each site by its step times its cost difference would save next to nothing."""
+    answers, shift = observation.answers, PRICE_BITS - _CONVERGENCE_BITS
+    prices = requests.prices + observation.imbalance_price
+    difference = clip_values(answers.gradient + prices, BASE_PRICE_CHANGE) >> shift
+    savings = sum_products(_multiply_scaled(requests.step_w, difference, _CONVERGENCE_BITS), difference)
+    is_counted = ~observation.is_held & (observation.is_accepted | observation.has_previous)
+    # Each site's sum fits int64; the district's needs Python integers.
+    saving: int = sum(savings[is_counted].tolist())
+    # Sites can agree on a price at which they are far from balance.
+    imbalance_cost = _multiply_exactly(observation.imbalance_w, observation.imbalance_price) // 2
+    return CONVERGENCE_RATIO * ((saving << shift) + imbalance_cost) <= _compute_traded_value(prices, answers)
+
+
+def is_imbalance_negligible(prices: Int64Array, imbalance_w: Int64Array, answers: Answers) -> bool:
+    """In a small district, the energy within the balance tolerance is worth more than the cost target."""
+    return IMBALANCE_VALUE_RATIO * abs(_multiply_exactly(prices, imbalance_w)) <= _compute_traded_value(
+        prices, answers
+    )
 
 
 def reduce_level(level: int) -> int:
-    return max(level * 7 // 8, MIN_LEVEL)
+    return max(level * 5 // 8, MIN_LEVEL)
 
 
-def has_converged(answers: Answers, prices: Int64Array) -> bool:
-    """Whether the sites' marginal costs agree with the prices, weighted by their power."""
-    power_kw = np.abs(answers.power_w) >> 10
-    error = np.minimum(np.abs(answers.gradient + prices), MAX_PRICE_CHANGE)
-    # Each site's sum fits int64; the district's needs Python integers.
-    total_error: int = sum((error * power_kw).sum((1, 2)).tolist())
-    total_value: int = sum((np.abs(prices) * power_kw).sum((1, 2)).tolist())
-    return CONVERGENCE_RATIO * total_error <= total_value
+def update_exchange(
+    exchange: Exchange, observation: Observation, level: int, is_relaxed: bool, adapts_weights: bool
+) -> Exchange:
+    """Return the next round's exchange.
+
+    The new price is the mean of the sites' marginal costs, weighted by their new steps. With unchanged steps
+    that is ADMM's multiplier update; with changed ones, it keeps the change itself from causing imbalance.
+    """
+    weights, movement_w, resistance_w = exchange.weights, exchange.movement_w, exchange.resistance_w
+    if adapts_weights:
+        weights, movement_w, resistance_w = _adapt_weights(exchange, observation)
+    prices, is_held = exchange.requests.prices, observation.is_held
+    step_w = _compute_steps(exchange.width_w, weights, level, prices, exchange.scarcity_price)
+    total_step_w = _sum_steps(step_w, is_held)
+    difference = observation.answers.gradient + prices
+    difference[is_held | ~observation.is_accepted] = 0
+    # How much less each site would draw at the old price.
+    pull_w = _multiply_scaled(step_w, clip_values(difference, MAX_PRICE_DIFFERENCE), PRICE_BITS)
+    # A late answer revealed its cost under a smaller step, which must not multiply its say in the price.
+    max_pull_w = WEIGHT_GAIN * exchange.width_w
+    np.maximum(np.minimum(pull_w, max_pull_w, out=pull_w), -max_pull_w, out=pull_w)
+    price_change = _divide_by_steps(-pull_w.sum(0), total_step_w, prices)
+    # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
+    correction = _divide_by_steps(observation.imbalance_w, total_step_w, prices) * 5 // 4
+    if is_relaxed:
+        correction += price_change >> 1
+    share_w = _multiply_scaled(step_w, correction, PRICE_BITS)
+    if is_relaxed:
+        pull_w >>= 1
+        share_w += pull_w
+    share_w[is_held] = 0
+    reference_w = clip_values(np.subtract(observation.assumed_w, share_w, out=share_w), MAX_REFERENCE_W)
+    requests = Requests(clip_values(prices + price_change, MAX_PRICE), reference_w, step_w)
+    return Exchange(
+        requests, exchange.width_w, exchange.scarcity_price, weights, level, movement_w, resistance_w
+    )
 
 
-def _compute_steps(width_w: Int64Array, weights: Int64Array, level: int) -> Int64Array:
-    step_w = (((width_w * weights) >> WEIGHT_BITS) * level) >> LEVEL_BITS
-    return step_w.clip(np.minimum(width_w, 1), MAX_STEP_W)
+def _adapt_weights(exchange: Exchange, observation: Observation) -> tuple[Int64Array, Int64Array, Int64Array]:
+    """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case."""
+    requests, answers, previous = exchange.requests, observation.answers, observation.previous
+    share_w = _multiply_scaled(requests.step_w, observation.imbalance_price, PRICE_BITS)
+    surprise_w = answers.power_w - requests.reference_w
+    surprise_w -= share_w
+    cost_change = clip_values(answers.gradient - previous.gradient, MAX_PRICE_DIFFERENCE)
+    movement_w = _accumulate(
+        exchange.movement_w, surprise_w, answers.power_w - previous.power_w, observation.has_previous
+    )
+    resistance_w = _accumulate(
+        exchange.resistance_w,
+        share_w,
+        _multiply_scaled(requests.step_w, cost_change, PRICE_BITS),
+        observation.has_previous,
+    )
+    base_w = movement_w + resistance_w
+    base_w += WEIGHT_DAMPING_W
+    numerator, denominator = movement_w * (WEIGHT_GAIN - 1), resistance_w * (WEIGHT_GAIN - 1)
+    numerator += base_w
+    numerator *= exchange.weights
+    denominator += base_w
+    weights = divide_magnitudes(numerator, denominator).clip(MIN_WEIGHT, MAX_WEIGHT)
+    is_missing = ~observation.is_accepted
+    weights[is_missing] = exchange.weights[is_missing]
+    movement_w[is_missing] = exchange.movement_w[is_missing]
+    resistance_w[is_missing] = exchange.resistance_w[is_missing]
+    return weights, movement_w, resistance_w
 
 
-def _clip(values: Int64Array, limit: int) -> Int64Array:
-    return values.clip(-limit, limit)
+def _accumulate(
+    total_w: Int64Array, residual_w: Int64Array, change_w: Int64Array, has_change: Mask
+) -> Int64Array:
+    """Return total_w / 4 + |residual_w| / 2 + |change_w|. Overwrites residual_w and change_w."""
+    change_w[~has_change] = 0
+    np.abs(residual_w, out=residual_w)
+    residual_w += total_w >> 1
+    residual_w >>= 1
+    residual_w += np.abs(change_w, out=change_w)
+    return residual_w
+
+
+def _compute_steps(
+    width_w: Int64Array, weights: Int64Array, level: int, prices: Int64Array, scarcity_price: int
+) -> Int64Array:
+    if np.abs(prices).max() <= scarcity_price:
+        step_w = weights * ((width_w * level) >> WEIGHT_BITS)
+    else:
+        levels = np.maximum(level * scarcity_price // np.maximum(np.abs(prices), scarcity_price), MIN_LEVEL)
+        step_w = weights * ((width_w * levels) >> WEIGHT_BITS)
+    step_w >>= LEVEL_BITS
+    step_w += np.sign(width_w)
+    return clip_values(step_w, MAX_STEP_W)
+
+
+def _sum_steps(step_w: Int64Array, is_held: Mask) -> Int64Array:
+    total_step_w: Int64Array = step_w.sum(0) - step_w[is_held].sum(0)
+    return total_step_w
+
+
+def _divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:
+    """Return the limited price change that moves sites with these steps by power_w in total."""
+    change = (clip_values(power_w, MAX_IMBALANCE_W) << PRICE_BITS) // np.maximum(total_step_w, 1)
+    limit = (np.abs(prices) >> 1).clip(BASE_PRICE_CHANGE, MAX_PRICE_DIFFERENCE)
+    return np.where(total_step_w > 0, change.clip(-limit, limit), 0)
+
+
+def _compute_traded_value(prices: Int64Array, answers: Answers) -> int:
+    return _multiply_exactly(np.abs(prices), np.abs(answers.power_w).sum(0))
+
+
+def _multiply_exactly(first: Int64Array, second: Int64Array) -> int:
+    product: int = sum(map(mul, first.ravel().tolist(), second.ravel().tolist()))
+    return product
+
+
+def _multiply_scaled(step_w: Int64Array, prices: Int64Array, bits: int) -> Int64Array:
+    """Return step_w * prices / 2^bits, rounded to nearest so that a sum over sites has no bias."""
+    power_w = step_w * prices
+    power_w += 1 << (bits - 1)
+    power_w >>= bits
+    return power_w

@@ -59,7 +59,7 @@ def advance_solve(
         return state
     if block.closes_round and solve.failure_cause is None:
         solve = close_round(solve, current, state.roster, findings)
-    if solve.is_balanced or solve.failure_cause is not None:
+    if solve.final_prices is not None or solve.failure_cause is not None:
         return _end_solve(state, solve, block, findings)
     return structs.replace(state, solve=solve)
 
@@ -105,10 +105,10 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = _restart_after_halt(state, task, block)
     else:
         state = structs.replace(state, is_site_expected=solve.find_responsive_sites())
-    if solve.is_balanced:
-        schedule, document = publish_plan(solve.get_plan(), block.height)
+    if result := solve.get_result():
+        plan, warm_start = result
+        schedule, document = publish_plan(plan, block.height)
         findings.documents.insert(0, document)
-        warm_start = solve.exchange.get_warm_start(task.first_interval)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
         state = reclaim_price_gains(state, solve)
     elif solve.failure_cause != FailureCause.INTERRUPTED:

@@ -8,21 +8,23 @@ import numpy as np
 from msgspec import Struct, structs
 
 from gridquorum.market.admission import Admission, Register, Submission, find_forgers, is_round_answerable
-from gridquorum.market.arrays import Mask
-from gridquorum.market.attendance import Attendance
+from gridquorum.market.arrays import Mask, split_rows
+from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT, Attendance
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.convexity import Answers
 from gridquorum.market.exchange import (
-    MIN_LEVEL,
+    Closing,
     Exchange,
+    Observation,
+    WarmStart,
     has_converged,
+    is_imbalance_negligible,
+    observe_round,
     reduce_level,
-    set_level,
     update_exchange,
 )
 from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import Plan
-from gridquorum.protocol.encoding import encode, encode_vector32, encode_vector64
+from gridquorum.protocol.encoding import encode, encode_vector32
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, SolveFailure, Trigger
 from gridquorum.protocol.parameters import MarketParameters
@@ -31,11 +33,16 @@ from gridquorum.protocol.units import HORIZON, Int64Array
 
 # A site without an accepted vector for more rounds than this is held, and takes no share of the imbalance.
 MAX_STALE_ROUND_COUNT: Final = 6
-# The convergence test covers the sites accepted in this many rounds.
-CONVERGENCE_ROUND_COUNT: Final = 8
-MIN_COLD_CLOSING_ROUND: Final = 24
+MIN_COLD_CLOSING_ROUND: Final = 16
+# Applies while a site has not answered, so that one which returns from silence can still join.
 MIN_WARM_CLOSING_ROUND: Final = 8
 FORCED_CLOSING_ROUND: Final = 60
+MAX_CLOSING_ROUND_COUNT: Final = 64
+# From this round of closing on, any imbalance within the tolerance ends the solve.
+MAX_REFINING_ROUND_COUNT: Final = 10
+# The level stays while sites with this share of all steps have missed this many rounds, and may yet return.
+PAUSE_STEP_DIVISOR: Final = 8
+PAUSE_STALE_ROUND_COUNT: Final = 4
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
 
@@ -47,8 +54,6 @@ class Task(Struct, frozen=True):
     first_interval: int
     shift_w: Int64Array
     deadline_ms: int
-    # The sites that a retry holds.
-    suspects: tuple[int, ...] = ()
 
 
 class Solve(Struct, frozen=True, dict=True):
@@ -67,16 +72,19 @@ class Solve(Struct, frozen=True, dict=True):
     # Rounds that waited for an unheard site; they do not count towards forced closing.
     grace_round_count: int = 0
     submission_count: int = 0
-    is_closing: bool = False
+    closing: Closing = Closing()
     is_interrupted: bool = False
-    is_balanced: bool = False
+    # Set when the vectors balance and the solve ends.
+    final_prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
-    # Each site's first accepted answer, by which a failed solve finds a slow drift from any convex cost.
-    first_answers: Answers | None = None
+
+    @property
+    def is_closing(self) -> bool:
+        return self.closing.round_count > 0
 
     @cached_property
     def imbalance_w(self) -> Int64Array:
-        imbalance_w: Int64Array = self.register.power_w.sum(0) - self.task.shift_w
+        imbalance_w: Int64Array = self.register.answers.power_w.sum(0) - self.task.shift_w
         return imbalance_w
 
     @property
@@ -86,18 +94,10 @@ class Solve(Struct, frozen=True, dict=True):
     @cached_property
     def request_document(self) -> Document:
         requests = self.exchange.requests
-        return Document(
-            encode(
-                Request(
-                    site,
-                    heard_round,
-                    encode_vector32(requests.reference_w[site]),
-                    encode_vector64(requests.step_w[site]),
-                    self.register.limits.by_site[site],
-                )
-            )
-            for site, heard_round in enumerate(self.attendance.heard_rounds.tolist())
-        )
+        references = split_rows(requests.reference_w.astype("<i4"))
+        steps = split_rows(requests.step_w.astype("<i8", copy=False))
+        heard_rounds = self.attendance.heard_rounds.tolist()
+        return Document(map(encode, map(Request, range(len(steps)), heard_rounds, references, steps)))
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
@@ -127,21 +127,22 @@ class Solve(Struct, frozen=True, dict=True):
             self.request_document.root,
         )
 
-    def describe_failure(self, sites: tuple[int, ...] = ()) -> SolveFailure | None:
+    def describe_failure(self) -> SolveFailure | None:
         if self.failure_cause is None:
             return None
         market, offset = divmod(int(np.abs(self.imbalance_w).argmax()), HORIZON)
         imbalance_w = int(self.imbalance_w[market, offset])
-        return SolveFailure(market, self.task.first_interval + offset, imbalance_w, self.failure_cause, sites)
+        return SolveFailure(market, self.task.first_interval + offset, imbalance_w, self.failure_cause)
 
-    def get_plan(self) -> Plan:
-        return Plan(
-            self.number,
-            self.task.first_interval,
-            self.exchange.requests.prices,
-            self.task.shift_w,
-            self.register.power_w.astype(np.int32),
-            self.register.answered_rounds,
+    def get_result(self) -> tuple[Plan, WarmStart] | None:
+        """Return None unless the solve has ended in balance."""
+        task, prices, power_w = self.task, self.final_prices, self.register.answers.power_w
+        if prices is None:
+            return None
+        rounds = self.register.answered_rounds
+        return (
+            Plan(self.number, task.first_interval, prices, task.shift_w, power_w.astype(np.int32), rounds),
+            WarmStart(task.first_interval, prices, power_w, self.exchange.weights),
         )
 
 
@@ -170,24 +171,34 @@ def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) 
 
 
 def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster, findings: Findings) -> Solve:
-    """Advance by one round. The solve has ended if the result is balanced or has a failure_cause."""
+    """Advance by one round. The solve has ended if the result has final_prices or a failure_cause."""
+    parameters, previous = roster.parameters, solve.register
     solve = _admit_bids(solve, submissions, roster, findings)
-    solve = structs.replace(solve, exchange=_update_exchange(solve))
-    level = solve.exchange.level
+    observation, level = _observe_round(solve, previous), solve.exchange.level
     if _is_waiting(solve):
         solve = structs.replace(solve, grace_round_count=solve.grace_round_count + 1)
-    elif solve.is_closing or _may_begin_closing(solve, roster.parameters):
-        level = reduce_level(level)
-        solve = structs.replace(solve, is_closing=True)
-        if solve.max_imbalance_w > roster.parameters.balance_tolerance_w:
-            if level == MIN_LEVEL:
-                solve = structs.replace(solve, failure_cause=FailureCause.INFEASIBLE)
-        # The publication check: bids may have been authenticated by MAC only, but a schedule is signed.
-        elif forgers := find_forgers(solve.register, roster.district):
-            solve, level = _reopen_without(solve, forgers, roster, findings), roster.parameters.warm_level
-        else:
-            solve = structs.replace(solve, is_balanced=True)
-    return structs.replace(solve, exchange=set_level(solve.exchange, level), round=solve.round + 1)
+    elif solve.is_closing or _may_begin_closing(solve, observation, parameters):
+        closing = solve.closing.add_round(solve.exchange, observation)
+        if _is_balanced(solve, parameters):
+            # The publication check: bids may have been authenticated by MAC only, but a schedule is signed.
+            forgers = find_forgers(solve.register, roster.district)
+            if not forgers:
+                return structs.replace(solve, final_prices=closing.get_prices(), round=solve.round + 1)
+            solve, level = _reopen_without(solve, forgers, roster, findings), parameters.warm_level
+            observation = _observe_round(solve, previous)
+        elif not _is_paused(solve):
+            if closing.round_count > MAX_CLOSING_ROUND_COUNT or _is_price_exhausted(solve, parameters):
+                return structs.replace(solve, failure_cause=FailureCause.INFEASIBLE, round=solve.round + 1)
+            level = reduce_level(level)
+            solve = structs.replace(solve, closing=closing)
+    exchange = update_exchange(
+        solve.exchange,
+        observation,
+        level,
+        is_relaxed=solve.round > 1 and not solve.is_closing,
+        adapts_weights=solve.round > 1 or not solve.is_cold,
+    )
+    return structs.replace(solve, exchange=exchange, round=solve.round + 1)
 
 
 def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster, findings: Findings) -> Solve:
@@ -195,37 +206,26 @@ def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     rejection_count = len(findings.rejections)
     heard_rounds = admission.admit(submissions, solve.exchange.requests, solve.attendance.heard_rounds)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
-    register = admission.build_register()
     return structs.replace(
         solve,
-        register=register,
-        first_answers=_keep_first_answers(solve, register),
+        register=admission.build_register(),
         attendance=solve.attendance.record_bids(heard_rounds, solve.round),
         submission_count=solve.submission_count + accepted_count,
     )
 
 
-def _keep_first_answers(solve: Solve, register: Register) -> Answers:
-    earlier, latest = solve.first_answers, register.history.slots[0]
-    if earlier is None:
-        return latest
-    is_first = ((solve.register.accepted_rounds == 0) & (register.accepted_rounds > 0))[:, None, None]
-    if not is_first.any():
-        return earlier
-    pairs = zip(structs.astuple(latest), structs.astuple(earlier), strict=True)
-    return Answers(*(np.where(is_first, new, old) for new, old in pairs))
-
-
-def _update_exchange(solve: Solve) -> Exchange:
+def _observe_round(solve: Solve, previous: Register) -> Observation:
     register = solve.register
     stale_round_counts = solve.round - register.accepted_rounds
-    return update_exchange(
-        solve.exchange,
-        register.power_w,
+    is_absent = (register.accepted_rounds == 0) & ~solve.attendance.is_expected
+    return observe_round(
+        solve.exchange.requests,
         solve.task.shift_w,
+        register.answers,
+        previous.answers,
         is_accepted=stale_round_counts == 0,
-        is_held=register.is_contained | (stale_round_counts > MAX_STALE_ROUND_COUNT),
-        adapts_weights=not (solve.is_cold and solve.round == 1),
+        has_previous=previous.accepted_rounds > 0,
+        is_held=register.is_contained | is_absent | (stale_round_counts > MAX_STALE_ROUND_COUNT),
     )
 
 
@@ -236,7 +236,7 @@ def _is_waiting(solve: Solve) -> bool:
     return solve.time_ms < solve.grace_end_ms and bool(is_unheard.any())
 
 
-def _may_begin_closing(solve: Solve, parameters: MarketParameters) -> bool:
+def _may_begin_closing(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
     register = solve.register
     # The minimum counts full rounds, so a late bid that skipped one is made up for.
     min_submission_count = parameters.min_round_count * int(solve.find_responsive_sites().sum())
@@ -245,23 +245,44 @@ def _may_begin_closing(solve: Solve, parameters: MarketParameters) -> bool:
     if (
         solve.round - solve.grace_round_count >= FORCED_CLOSING_ROUND
         or solve.time_ms >= _get_forced_closing_time_ms(parameters, solve.task)
+        or _is_price_exhausted(solve, parameters)
     ):
         return True
-    is_accepted = register.accepted_rounds > 0
     if solve.is_cold:
         is_eligible = solve.round >= MIN_COLD_CLOSING_ROUND
     else:
-        is_eligible = solve.round >= MIN_WARM_CLOSING_ROUND or bool(is_accepted.all())
-    is_recent = is_accepted & (solve.round - register.accepted_rounds < CONVERGENCE_ROUND_COUNT)
-    return is_eligible and has_converged(
-        register.history.slots[0].select(is_recent), solve.exchange.requests.prices
+        has_answered = (register.accepted_rounds > 0) | register.is_contained
+        is_eligible = solve.round >= MIN_WARM_CLOSING_ROUND or bool(has_answered.all())
+    return is_eligible and has_converged(solve.exchange.requests, observation)
+
+
+def _is_balanced(solve: Solve, parameters: MarketParameters) -> bool:
+    return solve.max_imbalance_w <= parameters.balance_tolerance_w and (
+        solve.closing.round_count >= MAX_REFINING_ROUND_COUNT
+        or is_imbalance_negligible(solve.exchange.requests.prices, solve.imbalance_w, solve.register.answers)
     )
+
+
+def _is_paused(solve: Solve) -> bool:
+    """Closing without a large site would fix prices that are far from those with it."""
+    register, step_w = solve.register, solve.exchange.requests.step_w
+    stale_round_counts = solve.round - register.accepted_rounds
+    is_away = (stale_round_counts >= PAUSE_STALE_ROUND_COUNT) & (stale_round_counts <= MAX_LATE_ROUND_COUNT)
+    is_away &= (register.accepted_rounds > 0) & ~register.is_contained
+    return bool(is_away.any() and PAUSE_STEP_DIVISOR * step_w[is_away].sum() > step_w.sum())
+
+
+def _is_price_exhausted(solve: Solve, parameters: MarketParameters) -> bool:
+    """Whether an imbalance has withstood a price beyond any site's marginal cost."""
+    is_unbalanced = np.abs(solve.imbalance_w) > parameters.balance_tolerance_w
+    is_resisted = solve.exchange.requests.prices * np.sign(solve.imbalance_w) >= parameters.infeasible_price
+    return bool((is_unbalanced & is_resisted).any())
 
 
 def _reopen_without(solve: Solve, forgers: Sequence[int], roster: Roster, findings: Findings) -> Solve:
     admission = Admission(solve.register, solve.round, solve.is_closing, roster.district, findings)
     admission.contain_forgers(forgers)
-    return structs.replace(solve, register=admission.build_register(), is_closing=False)
+    return structs.replace(solve, register=admission.build_register(), closing=Closing())
 
 
 def _get_forced_closing_time_ms(parameters: MarketParameters, task: Task) -> int:

@@ -51,4 +51,6 @@ class MarketParameters(Record, frozen=True):
     # The first round's step in 2^-16 widths of a site's bounds per currency/kWh. Inverse to the currency.
     cold_level: Level = 1 << 17
     warm_level: Level = 1 << 16
+    # An imbalance that persists at this price ends the solve. It must exceed every site's marginal cost.
+    infeasible_price: Annotated[int, Meta(ge=1 << 8, le=1 << 34)] = 256 * PRICE_SCALE
     metering: MeteringParameters = MeteringParameters()

@@ -1,0 +1,155 @@
+"""The integer arithmetic of the exchange and of the convexity check."""
+
+import operator
+
+import numpy as np
+import pytest
+from msgspec import Struct, structs
+
+from gridquorum.market import convexity, exchange
+from gridquorum.market.convexity import HISTORY_LENGTH, Answers, History, derive_answers, find_non_convex
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
+
+MAX_POWER_W = 2**31 - 1
+
+
+def convert_to_python_integers(value):
+    if isinstance(value, Struct):
+        return type(value)(*map(convert_to_python_integers, structs.astuple(value)))
+    return value.astype(object) if isinstance(value, np.ndarray) and value.dtype == np.int64 else value
+
+
+def flatten(value):
+    if isinstance(value, Struct):
+        return [flatten(field) for field in structs.astuple(value)]
+    return value.tolist() if isinstance(value, np.ndarray) else value
+
+
+def draw_extremes(random, site_count, lowest, highest):
+    """Each value is an extreme, or of a random magnitude. All sites agree in the first eight intervals."""
+    shape = (site_count, *VECTOR_SHAPE)
+    values = random.choice([lowest, highest], shape) >> random.choice([0, 0, 0, 3, 11, 19, 27], shape)
+    values[:, :, :8] = values[0, :, :8]
+    return values.clip(lowest, highest)
+
+
+def draw_answers(random, site_count):
+    return derive_answers(
+        draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W),
+        draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W),
+        draw_extremes(random, site_count, 1, exchange.MAX_STEP_W),
+        draw_extremes(random, 1, -exchange.MAX_PRICE, exchange.MAX_PRICE)[0],
+    )
+
+
+def run_round(state, power_w, previous, target_w, masks, level):
+    requests = state.requests
+    answers = derive_answers(power_w, requests.reference_w, requests.step_w, requests.prices)
+    observation = exchange.observe_round(requests, target_w, answers, previous, *masks)
+    return (
+        exchange.update_exchange(state, observation, level, is_relaxed=True, adapts_weights=True),
+        answers,
+        exchange.Closing().add_round(state, observation),
+        exchange.has_converged(requests, observation),
+    )
+
+
+@pytest.mark.parametrize(("site_count", "levels"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1000, [2**28])])
+def test_int64_matches_python_integers_at_extreme_inputs(monkeypatch, site_count, levels):
+    random = np.random.default_rng(site_count)
+    width_w = draw_extremes(random, site_count, 1, 2 * MAX_POWER_W)[:, :, -1:]
+    warm_start = exchange.WarmStart(
+        0,
+        draw_extremes(random, 1, -exchange.MAX_PRICE, exchange.MAX_PRICE)[0],
+        draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W),
+        draw_extremes(random, site_count, exchange.MIN_WEIGHT, exchange.MAX_WEIGHT),
+    )
+    state = exchange.start_exchange(MarketParameters(warm_level=2**28), width_w, warm_start, 0)
+    previous = draw_answers(random, site_count)
+    for level in levels:
+        power_w = draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W)
+        target_w = draw_extremes(random, 1, -MAX_POWER_W, MAX_POWER_W)[0]
+        masks = random.random((3, site_count)) < [[0.9], [0.9], [0.1]]
+        inputs = (state, power_w, previous, target_w, masks, level)
+        results = run_round(*inputs)
+        with monkeypatch.context() as patch:
+            for module in (convexity, exchange):
+                patch.setattr(module, "divide_magnitudes", operator.floordiv)
+            expected = run_round(*map(convert_to_python_integers, inputs))
+        assert expected[0].requests.reference_w.dtype == object
+        assert list(map(flatten, results)) == list(map(flatten, expected))
+        state, previous = results[:2]
+        assert np.abs(state.requests.reference_w).max() <= MAX_POWER_W
+
+
+def is_non_convex(answers, earlier, site):
+    total = 0
+    columns = (array[site].ravel().tolist() for item in (answers, earlier) for array in structs.astuple(item))
+    for power_w, gradient, step_w, old_power_w, old_gradient, old_step_w in zip(*columns, strict=True):
+        if step_w:
+            rounding = PRICE_SCALE // step_w + PRICE_SCALE // old_step_w + 2
+            gradient_change, power_change_w = gradient - old_gradient, power_w - old_power_w
+            total += gradient_change * power_change_w + 4 * abs(gradient_change)
+            total += 2 * rounding * (abs(power_change_w) + 4)
+    return total < 0
+
+
+@pytest.mark.parametrize("bits", [0, 12, 20, 27])
+def test_convexity_check_matches_python_integers(bits):
+    random = np.random.default_rng(bits)
+    answers, earlier = draw_answers(random, 60), draw_answers(random, 60)
+    answers, earlier = (
+        Answers(item.power_w >> min(bits, 26), random.permuted(item.gradient, axis=2) >> bits, item.step_w)
+        for item in (answers, earlier)
+    )
+    expected = [is_non_convex(answers, earlier, site) for site in range(60)]
+    assert 0 < sum(expected) < 60
+    assert find_non_convex(answers, earlier).tolist() == expected
+    is_checked = np.ones(60, bool)
+    history = History.create(earlier.power_w).append(earlier, is_checked)
+    width_w = np.abs(answers.power_w - earlier.power_w).max((1, 2))
+    assert history.find_violations(answers, is_checked, width_w).tolist() == expected
+
+
+def test_history_keeps_each_sites_last_accepted_answers():
+    random = np.random.default_rng(3)
+    zeros = np.zeros((20, *VECTOR_SHAPE), np.int64)
+    history, accepted_rounds = History.create(zeros), [[] for _ in zeros]
+    for round_number in range(1, 15):
+        is_accepted = random.random(20) < np.linspace(0, 1, 20)
+        history = history.append(Answers(*[zeros + round_number] * 3), is_accepted)
+        for site, rounds in enumerate(accepted_rounds):
+            rounds[:0] = [round_number] * int(is_accepted[site])
+            stored = [slot.gradient[site, 0, 0] for slot in history.slots[: history.counts[site]]]
+            assert stored == rounds[:HISTORY_LENGTH]
+
+
+def test_with_unchanged_steps_the_price_update_is_admms():
+    state = exchange.start_exchange(MarketParameters(), np.full((4, 2, 1), 2**20), None, 0)
+    requests, is_accepted = state.requests, np.ones(4, bool)
+    power_w = np.random.default_rng(4).integers(0, 2**19, (4, *VECTOR_SHAPE))
+    answers = derive_answers(power_w, requests.reference_w, requests.step_w, requests.prices)
+    observation = exchange.observe_round(
+        requests, 0, answers, answers, is_accepted, is_accepted, ~is_accepted
+    )
+    updated = exchange.update_exchange(
+        state, observation, state.level, is_relaxed=False, adapts_weights=False
+    )
+    expected = requests.prices + power_w.sum(0) * PRICE_SCALE / requests.step_w.sum(0)
+    np.testing.assert_allclose(updated.requests.prices, expected, atol=8)
+    np.testing.assert_allclose(updated.requests.reference_w, power_w - power_w.mean(0) * 5 / 4, atol=1)
+
+
+@pytest.mark.parametrize(
+    ("elapsed_count", "expected"),
+    [(0, [*range(96)]), (1, [*range(1, 96), 95]), (99, [*range(3, 96), 0, 1, 95])],
+)
+def test_warm_start_aligns_the_intervals_and_keeps_the_last_one_last(elapsed_count, expected):
+    values = np.broadcast_to(np.arange(HORIZON), (1, *VECTOR_SHAPE))
+    warm_start = exchange.WarmStart(10, values[0], values, values)
+    width_w = np.array([[[100], [0]]])
+    requests = exchange.start_exchange(MarketParameters(), width_w, warm_start, 10 + elapsed_count).requests
+    assert requests.prices.tolist() == [expected, expected]
+    assert requests.reference_w.tolist() == [[expected, [0] * HORIZON]]
+    assert (requests.step_w[0, 0].min(), requests.step_w[0, 1].max()) == (8, 0)
