@@ -50,9 +50,10 @@ def test_site_on_schedule_pays_its_plan_and_one_deposit():
 def test_summary_has_the_scheduled_and_metered_draw_without_the_grid():
     district = MeteredDistrict(create_scenario([400, 100]))
     district.publish(create_power_w(300, -50))
+    district.physics.start_event(LoadStep(sites=("site-0",), market="electricity", delta_kw=40, at_minute=0))
     district.run(1)
     summary = district.summaries[0]
-    assert (summary.scheduled_draw_w, summary.metered_draw_wh) == ((300_000, 0), (125_000, 0))
+    assert (summary.scheduled_draw_w, summary.metered_draw_wh) == ((300_000, 0), (85_000, 0))
 
 
 def test_withdrawn_bid_pays_the_price_difference():
