@@ -14,6 +14,7 @@ from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT
 from gridquorum.market.block import Findings
 from gridquorum.market.convexity import Answers, History, derive_answers
 from gridquorum.market.exchange import Requests
+from gridquorum.market.trading_limits import TradingLimits
 from gridquorum.protocol.encoding import Digest, encode_vector32
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Reason
@@ -45,6 +46,7 @@ class Register(Struct, frozen=True):
     lower_w: Int64Array
     upper_w: Int64Array
     held_w: Int64Array
+    limits: TradingLimits
     # The entry of the last accepted vector; None while the site is at its held vector.
     entries: tuple[Entry | None, ...]
     # The round that the last accepted vector answers, and the round whose block held it.
@@ -55,10 +57,12 @@ class Register(Struct, frozen=True):
     rounds: dict[int, RoundRecord]
 
     @classmethod
-    def create(cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array) -> "Register":
+    def create(
+        cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: TradingLimits
+    ) -> "Register":
         zeros = np.zeros(len(held_w), np.int64)
         entries = (None,) * len(held_w)
-        return cls(lower_w, upper_w, held_w, entries, zeros, zeros, zeros, History.create(held_w), {})
+        return cls(lower_w, upper_w, held_w, limits, entries, zeros, zeros, zeros, History.create(held_w), {})
 
     @property
     def answers(self) -> Answers:
@@ -128,6 +132,7 @@ class Admission:
             register.lower_w,
             register.upper_w,
             register.held_w,
+            register.limits,
             tuple(self._entries),
             self._answered_rounds,
             self._accepted_rounds,
@@ -169,13 +174,19 @@ class Admission:
         """Works on arrays of all sites, because gathering and scattering rows would cost more."""
         register, site_count = self._register, len(self._entries)
         vectors, round_numbers = [_ZERO_VECTOR] * site_count, [0] * site_count
+        has_notice = np.zeros(site_count, np.bool_)
         for site, candidate in candidates.items():
             vectors[site], round_numbers[site] = candidate.bid.power_w, candidate.bid.round
+            if candidate.bid.has_notice:
+                has_notice[site] = True
         power_w, rounds = stack_vectors(vectors), np.array(round_numbers, np.int64)
         answers = self._derive_answers(power_w.astype(np.int64), rounds)
         is_candidate = rounds > 0
         is_out_of_bounds = find_out_of_bounds(power_w, register.lower_w, register.upper_w)
-        is_valid = is_candidate & ~is_out_of_bounds
+        is_beyond_limit, is_unannounced = register.limits.find_violations(
+            np.arange(site_count), power_w, has_notice
+        )
+        is_valid = is_candidate & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
         width_w = (register.upper_w - register.lower_w).max((1, 2))
         is_non_convex = self._history.find_violations(answers, is_valid, width_w)
         is_valid &= ~is_non_convex & ((register.accepted_rounds > 0) | (not self._is_closing))
@@ -187,6 +198,10 @@ class Admission:
         for site in np.flatnonzero(is_candidate & ~is_valid).tolist():
             if is_out_of_bounds[site]:
                 self._count_violation(candidates[site], Reason.OUT_OF_BOUNDS, 1)
+            elif is_beyond_limit[site]:
+                self._count_violation(candidates[site], Reason.BEYOND_LIMIT, 1)
+            elif is_unannounced[site]:
+                self._count_violation(candidates[site], Reason.MISSING_NOTICE, 1)
             elif is_non_convex[site]:
                 self._count_violation(candidates[site], Reason.NON_CONVEX, 1)
             else:

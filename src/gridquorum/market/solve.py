@@ -11,6 +11,7 @@ from gridquorum.market.admission import Admission, Register, Submission, find_fo
 from gridquorum.market.arrays import Mask, split_rows
 from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT, Attendance
 from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.convexity import Answers
 from gridquorum.market.exchange import (
     Closing,
     Exchange,
@@ -54,6 +55,8 @@ class Task(Struct, frozen=True):
     first_interval: int
     shift_w: Int64Array
     deadline_ms: int
+    # The sites that a retry holds.
+    suspects: tuple[int, ...] = ()
 
 
 class Solve(Struct, frozen=True, dict=True):
@@ -77,6 +80,8 @@ class Solve(Struct, frozen=True, dict=True):
     # Set when the vectors balance and the solve ends.
     final_prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
+    # Each site's first accepted answer, by which a failed solve finds a slow drift from any convex cost.
+    first_answers: Answers | None = None
 
     @property
     def is_closing(self) -> bool:
@@ -97,7 +102,8 @@ class Solve(Struct, frozen=True, dict=True):
         references = split_rows(requests.reference_w.astype("<i4"))
         steps = split_rows(requests.step_w.astype("<i8", copy=False))
         heard_rounds = self.attendance.heard_rounds.tolist()
-        return Document(map(encode, map(Request, range(len(steps)), heard_rounds, references, steps)))
+        columns = (range(len(steps)), heard_rounds, references, steps, self.register.limits.by_site)
+        return Document(map(encode, map(Request, *columns)))
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
@@ -127,12 +133,12 @@ class Solve(Struct, frozen=True, dict=True):
             self.request_document.root,
         )
 
-    def describe_failure(self) -> SolveFailure | None:
+    def describe_failure(self, sites: tuple[int, ...] = ()) -> SolveFailure | None:
         if self.failure_cause is None:
             return None
         market, offset = divmod(int(np.abs(self.imbalance_w).argmax()), HORIZON)
         imbalance_w = int(self.imbalance_w[market, offset])
-        return SolveFailure(market, self.task.first_interval + offset, imbalance_w, self.failure_cause)
+        return SolveFailure(market, self.task.first_interval + offset, imbalance_w, self.failure_cause, sites)
 
     def get_result(self) -> tuple[Plan, WarmStart] | None:
         """Return None unless the solve has ended in balance."""
@@ -206,12 +212,21 @@ def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     rejection_count = len(findings.rejections)
     heard_rounds = admission.admit(submissions, solve.exchange.requests, solve.attendance.heard_rounds)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
+    register = admission.build_register()
     return structs.replace(
         solve,
-        register=admission.build_register(),
+        register=register,
+        first_answers=_keep_first_answers(solve, register),
         attendance=solve.attendance.record_bids(heard_rounds, solve.round),
         submission_count=solve.submission_count + accepted_count,
     )
+
+
+def _keep_first_answers(solve: Solve, register: Register) -> Answers:
+    if solve.first_answers is None:
+        return register.answers
+    is_first = (solve.register.accepted_rounds == 0) & (register.accepted_rounds > 0)
+    return solve.first_answers.replace_sites(is_first, register.answers)
 
 
 def _observe_round(solve: Solve, previous: Register) -> Observation:

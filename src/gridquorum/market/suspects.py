@@ -33,7 +33,7 @@ class Diagnosis(NamedTuple):
 def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tolerance_w: int) -> Diagnosis:
     """`standing_w` has the sites' last rows extended by their fallbacks, before any limit."""
     register, imbalance_w = solve.register, solve.imbalance_w
-    power_w, plausible_w = register.power_w, register.limits.plausible_w
+    power_w, plausible_w = register.answers.power_w, register.limits.plausible_w
     sign = np.sign(imbalance_w) * (np.abs(imbalance_w) > tolerance_w)
     contained_w = clip_to_range(register.held_w, plausible_w)
     relief_w = ((power_w - contained_w) * sign).clip(0)
