@@ -110,7 +110,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         schedule, document = publish_plan(plan, block.height)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
-        state = reclaim_price_gains(state, solve)
+        state = reclaim_price_gains(state, solve, plan.prices)
     elif solve.failure_cause != FailureCause.INTERRUPTED:
         standing_w, tolerance_w = (
             _compute_standing_vectors(state, task),

@@ -16,7 +16,7 @@ from gridquorum.market.solve import Solve
 from gridquorum.market.state import State
 from gridquorum.market.trading_limits import TradingLimits
 from gridquorum.protocol.outcome import Flag, Reason
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, Int64Array
 
 # A violation's fee is this fraction of the site's deposit. A solve counts at most three.
 FEES_PER_DEPOSIT: Final = 256
@@ -46,10 +46,9 @@ def charge_violations(state: State, solve: Solve | None, findings: Findings, tim
     return _add_penalties(replace(state, conduct=conduct), fees_micros)
 
 
-def reclaim_price_gains(state: State, solve: Solve) -> State:
+def reclaim_price_gains(state: State, solve: Solve, prices: Int64Array) -> State:
     """Charge each violator what the balanced solve's trades gain it over the last clean plan's prices."""
     plan_start, register, conduct = solve.task.first_interval, solve.register, state.conduct
-    prices = solve.exchange.requests.prices
     is_violator = register.violation_counts > 0
     suspects = list(solve.task.suspects)
     is_violator[suspects] = conduct.uncovered_end_intervals[suspects] >= plan_start
