@@ -23,6 +23,7 @@ class VoteChecker:
         self._signers = defaultdict(set)
         self._lowest_nullified_views = {}
         self._highest_finalize_views = {}
+        self._nullify_views_by_term = defaultdict(set)
         self._forgotten_terms = {}
 
     def could_be_certified(self, kind, view, digest):
@@ -65,9 +66,7 @@ class VoteChecker:
             self._highest_finalize_views[key] = max(view, self._highest_finalize_views.get(key, view))
         elif kind == VoteKind.NULLIFY:
             self._lowest_nullified_views[key] = min(view, self._lowest_nullified_views.get(key, view))
-            if self.could_be_certified(kind, view, None):
-                key = (None, key[1])
-                self._lowest_nullified_views[key] = min(view, self._lowest_nullified_views.get(key, view))
+            self._nullify_views_by_term[key[1]].add(view)
 
     def _find_violation(self, host, vote, earlier):
         statement = vote.statement
@@ -108,7 +107,10 @@ class VoteChecker:
 
     def _are_views_nullified(self, view, end_view):
         while view < end_view:
-            if self._lowest_nullified_views.get((None, self._committee.get_term(view)), end_view) > view:
+            term_views = self._nullify_views_by_term[self._committee.get_term(view)]
+            if not any(
+                other <= view and self.could_be_certified(VoteKind.NULLIFY, other, None) for other in term_views
+            ):
                 return False
             view = self._committee.get_next_term_start(view)
         return view == end_view
