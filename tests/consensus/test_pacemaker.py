@@ -1,6 +1,12 @@
 import pytest
 
-from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MAX_SCALE, MIN_TIMEOUT_MS, Pacemaker
+from gridquorum.consensus.pacemaker import (
+    HEALTHY_BLOCK_COUNT,
+    MAX_RECOVERED_SCALE,
+    MAX_SCALE,
+    MIN_TIMEOUT_MS,
+    Pacemaker,
+)
 
 MAX_FAULTY = 10
 
@@ -58,6 +64,14 @@ def test_quick_blocks_halve_the_timeout_again(pacemaker):
     fail_terms(pacemaker, range(2 * (MAX_FAULTY + 1)))
     finalize_blocks(pacemaker, HEALTHY_BLOCK_COUNT, delay_ms=1.0)
     assert pacemaker.timeout_ms == 2 * MIN_TIMEOUT_MS
+
+
+def test_one_block_that_needed_no_scale_ends_the_longest_timeouts(pacemaker):
+    fail_terms(pacemaker, range(1000))
+    finalize_blocks(pacemaker, 1, delay_ms=100.0)
+    assert pacemaker.timeout_ms == MAX_SCALE * MIN_TIMEOUT_MS
+    finalize_blocks(pacemaker, 1, delay_ms=5.0)
+    assert pacemaker.timeout_ms == MAX_RECOVERED_SCALE * MIN_TIMEOUT_MS
 
 
 def test_leader_just_under_the_timeout_fails_within_three_blocks(pacemaker):

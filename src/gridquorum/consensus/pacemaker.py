@@ -9,7 +9,10 @@ from typing import Final
 
 MIN_TIMEOUT_MS: Final = 300.0
 MIN_ALLOWANCE_MS: Final = 10.0
-MAX_SCALE: Final = 64
+# Ten faulty leaders in a row must not use up a solve's 60 s. Round trips and work add to the timeout.
+MAX_SCALE: Final = 16
+# A block that needed no scale at all shows that the timeouts came from an outage that is over.
+MAX_RECOVERED_SCALE: Final = 4
 # Consecutive punctual blocks that show that the timeouts are long enough.
 HEALTHY_BLOCK_COUNT: Final = 8
 _WORK_DECAY: Final = 0.9
@@ -59,6 +62,8 @@ class Pacemaker:
         self.lateness_ms = min(max(self.lateness_ms + excess_ms, 0.0), 2 * self.timeout_ms)
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
+        if self._scale * delay_ms <= self.allowance_ms:
+            self._scale = min(self._scale, MAX_RECOVERED_SCALE)
         if self._punctual_block_count >= HEALTHY_BLOCK_COUNT:
             self._failed_leaders.clear()
         if self._quick_block_count >= HEALTHY_BLOCK_COUNT:

@@ -7,6 +7,7 @@ reports the leader must have seen f + 1, so it is censoring if it still omits th
 frame a leader this way, because it takes honest reports that the leader also receives.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Final
 
@@ -41,7 +42,7 @@ class Dissemination:
         authenticator: BatchAuthenticator,
         transport: PeerTransport,
     ) -> None:
-        self.pool = BatchPool(committee, limits.max_pool_bytes_per_relay)
+        self.pool = BatchPool(committee, limits)
         self.collection: Collection | None = None
         self._committee = committee
         self._index = index
@@ -50,6 +51,12 @@ class Dissemination:
         self._transport = transport
         # Twice a relay's own burst, since its clock of ticks differs from this validator's.
         self._budgets = [limits.create_relay_budget(burst_factor=2) for _ in range(committee.size)]
+        # A relay can evict its own batches from the pool at will, but must not undo what they were used for:
+        # the MACs that passed, by relay and for more than its burst, and the batches of the own proposal.
+        self._authentic_digests: defaultdict[int, BoundedMap[Digest, None]] = defaultdict(
+            lambda: BoundedMap(4 * limits.relay_entry_burst)
+        )
+        self._proposed_batches: dict[Digest, PooledBatch] = {}
         self._unacknowledged: list[Digest] = []
         self._acknowledgement_deadline_ms = 0.0
         self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
@@ -81,9 +88,12 @@ class Dissemination:
         if batch.digest in self.pool.batches or not (is_requested or is_pushed):
             return
         if is_requested or not self.pool.is_known(batch.digest):
-            is_authentic = self._authenticator.is_authentic(batch, message.tags)
+            was_authentic = batch.digest in self._authentic_digests.get(batch.relay, ())
+            is_authentic = was_authentic or self._authenticator.is_authentic(batch, message.tags)
+            if is_authentic and is_pushed:
+                self._authentic_digests[sender].put(batch.digest, None)
             if is_authentic or is_requested:
-                self._add(batch, sender, is_authentic, state, now_ms)
+                self._add(batch, None if is_requested else sender, is_authentic, state, now_ms)
 
     def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> None:
         due_digests = tuple(
@@ -97,13 +107,13 @@ class Dissemination:
         for peer in peers if due_digests else ():
             self._transport.send(peer, BatchRequest(due_digests))
 
+    def retain_proposed(self, batches: Iterable[PooledBatch]) -> None:
+        self._proposed_batches = {pooled.batch.digest: pooled for pooled in batches}
+
     def serve(self, peer: int, request: BatchRequest) -> int:
         """Send the requested batches, and return their size."""
-        held = [
-            self.pool.batches[digest]
-            for digest in dict.fromkeys(request.digests)
-            if digest in self.pool.batches
-        ]
+        available = self._proposed_batches | self.pool.batches
+        held = [available[digest] for digest in dict.fromkeys(request.digests) if digest in available]
         for pooled in held:
             self._transport.send(peer, BatchMessage(pooled.batch))
         return sum(pooled.size for pooled in held)
@@ -195,7 +205,9 @@ class Dissemination:
                 size += pooled.size
         return selected[:MAX_BLOCK_BATCH_COUNT]
 
-    def _add(self, batch: Batch, source: int, is_authentic: bool, state: market.State, now_ms: float) -> None:
+    def _add(
+        self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float
+    ) -> None:
         pooled = PooledBatch(
             batch, source, get_batch_size(batch), is_authentic, find_bidders(batch, state), now_ms
         )

@@ -1,8 +1,9 @@
 """Batches that await inclusion, and which validators vouch for each."""
 
-from collections import Counter, defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import dataclass
+from itertools import islice, takewhile
 from typing import Final
 
 from gridquorum import market
@@ -10,7 +11,7 @@ from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.limits import BoundedMap
+from gridquorum.validator.limits import BoundedMap, Limits
 
 MAX_BATCHES_PER_RELAY: Final = 128
 MAX_WITNESSED_DIGESTS_PER_VALIDATOR: Final = 8 * MAX_BLOCK_BATCH_COUNT
@@ -23,8 +24,8 @@ RoundId = tuple[int, int]
 @dataclass(slots=True)
 class PooledBatch:
     batch: Batch
-    # The validator whose quota this batch uses: its relay, or the peer from which it was fetched.
-    source: int
+    # The relay whose quota this batch uses. None for a fetched one: those share the quota of a whole block.
+    source: int | None
     size: int
     is_authentic: bool
     # By solve and round.
@@ -56,49 +57,64 @@ def get_batch_size(batch: Batch) -> int:
 
 
 class Witnesses:
-    """For each digest, the validators that have named it in recent blocks."""
+    """For each digest, the validators that have named it in recent blocks.
 
-    def __init__(self, threshold: int) -> None:
+    A validator's oldest digests make room for its newest, since relays decide how many it has to name.
+    """
+
+    def __init__(self, threshold: int, validator_count: int) -> None:
         # The digests that threshold validators have named.
         self.attested: dict[Digest, None] = {}
         self._threshold = threshold
+        self._capacity = max(MAX_WITNESSED_DIGESTS_PER_VALIDATOR, 2 * validator_count * MAX_BATCHES_PER_RELAY)
         self._validators: dict[Digest, set[int]] = {}
-        self._digest_counts: Counter[int] = Counter()
-        self._digests_by_block: deque[list[Digest]] = deque([[]])
+        # By validator, the block count at which it named each digest; oldest first.
+        self._digests: list[dict[Digest, int]] = [{} for _ in range(validator_count)]
+        self._block_count = 0
 
     def get_validators(self, digest: Digest) -> Set[int]:
         return self._validators.get(digest, frozenset())
 
     def add(self, validator: int, digests: Sequence[Digest]) -> None:
-        for digest in digests[: MAX_WITNESSED_DIGESTS_PER_VALIDATOR - self._digest_counts[validator]]:
-            if digest not in self._validators:
-                self._validators[digest] = set()
-                self._digests_by_block[-1].append(digest)
-            validators = self._validators[digest]
-            if validator not in validators:
-                validators.add(validator)
-                self._digest_counts[validator] += 1
-                if len(validators) == self._threshold:
-                    self.attested[digest] = None
+        named = self._digests[validator]
+        for digest in digests:
+            named.setdefault(digest, self._block_count)
+            validators = self._validators.setdefault(digest, set())
+            validators.add(validator)
+            if len(validators) == self._threshold:
+                self.attested[digest] = None
+        for digest in list(islice(named, max(len(named) - self._capacity, 0))):
+            self._remove(validator, digest)
 
     def record_block(self, included_digests: Iterable[Digest]) -> None:
-        self._digests_by_block.append([])
-        expired = (
-            self._digests_by_block.popleft() if len(self._digests_by_block) > WITNESS_BLOCK_COUNT else ()
-        )
-        for digest in (*included_digests, *expired):
+        for digest in included_digests:
             self.attested.pop(digest, None)
-            self._digest_counts.subtract(self._validators.pop(digest, ()))
+            for validator in self._validators.pop(digest, ()):
+                del self._digests[validator][digest]
+        self._block_count += 1
+        expired_count = self._block_count - WITNESS_BLOCK_COUNT
+        for validator, named in enumerate(self._digests):
+            for digest, _ in list(takewhile(lambda item: item[1] <= expired_count, named.items())):
+                self._remove(validator, digest)
+
+    def _remove(self, validator: int, digest: Digest) -> None:
+        del self._digests[validator][digest]
+        validators = self._validators[digest]
+        validators.remove(validator)
+        if len(validators) < self._threshold:
+            self.attested.pop(digest, None)
+        if not validators:
+            del self._validators[digest]
 
 
 class BatchPool:
-    def __init__(self, committee: Committee, max_bytes_per_source: int) -> None:
+    def __init__(self, committee: Committee, limits: Limits) -> None:
         # In order of arrival.
         self.batches: dict[Digest, PooledBatch] = {}
-        self.acknowledgements = Witnesses(committee.quorum)
-        self.omissions = Witnesses(committee.max_faulty + 1)
-        self._max_bytes_per_source = max_bytes_per_source
-        self._by_source: defaultdict[int, dict[Digest, int]] = defaultdict(dict)
+        self.acknowledgements = Witnesses(committee.quorum, committee.size)
+        self.omissions = Witnesses(committee.max_faulty + 1, committee.size)
+        self._limits = limits
+        self._by_source: defaultdict[int | None, dict[Digest, int]] = defaultdict(dict)
         self._included: BoundedMap[Digest, None] = BoundedMap(MAX_INCLUDED_DIGEST_COUNT)
 
     def is_known(self, digest: Digest) -> bool:
@@ -111,7 +127,10 @@ class BatchPool:
         sizes = self._by_source[pooled.source]
         self.batches[pooled.batch.digest] = pooled
         sizes[pooled.batch.digest] = pooled.size
-        while len(sizes) > MAX_BATCHES_PER_RELAY or sum(sizes.values()) > self._max_bytes_per_source:
+        max_count, max_bytes = MAX_BATCHES_PER_RELAY, self._limits.max_pool_bytes_per_relay
+        if pooled.source is None:
+            max_count, max_bytes = MAX_BLOCK_BATCH_COUNT, self._limits.max_block_bytes
+        while len(sizes) > max_count or sum(sizes.values()) > max_bytes:
             self.remove(next(iter(sizes)))
 
     def remove(self, digest: Digest) -> None:

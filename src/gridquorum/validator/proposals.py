@@ -82,6 +82,7 @@ class Proposer:
         if parent is None or batches is None:
             return None
         self._proposed_view = view
+        self._dissemination.retain_proposed(batches)
         context = Context(
             simplex.committee.epoch,
             view,
@@ -256,9 +257,11 @@ class Voter:
         if not missing_digests:
             return [pool[digest] for digest in digests]
         # On a slow link the relay's own copy is still under way, and a fetch would load the leader's link.
-        collection = self._dissemination.collection
-        elapsed_ms = candidate.arrival_ms - collection.opened_ms if collection else 0.0
-        delay_ms = max(MIN_FETCH_DELAY_MS, min(elapsed_ms, self._pacemaker.timeout_ms) / 2)
+        # Waiting past the window's end would let a withholding relay make an honest leader late.
+        delay_ms = MIN_FETCH_DELAY_MS
+        if collection := self._dissemination.collection:
+            elapsed_ms = min(candidate.arrival_ms - collection.opened_ms, self._pacemaker.timeout_ms)
+            delay_ms = max(delay_ms, min(elapsed_ms / 2, collection.window_end_ms - candidate.arrival_ms))
         if timer.has_passed(candidate.arrival_ms + delay_ms):
             retry_ms = self._pacemaker.timeout_ms / 2
             self._dissemination.request(missing_digests, [self._simplex.leader], retry_ms, timer)
