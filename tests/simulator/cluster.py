@@ -54,10 +54,10 @@ class Cluster:
         self.network = Network(self.scheduler, random, settings.latency_ms)
         self.votes = VoteChecker(self)
         self.ledger = LedgerChecker(self)
+        self.sites = [Site(self, index) for index in range(settings.site_count)]
         self.hosts = self.network.hosts
         for index in range(settings.validator_count):
             self.hosts += [host_class(self, index) for host_class in settings.adversaries.get(index, [Host])]
-        self.sites = [Site(self, index) for index in range(settings.site_count)]
         self._step_count = 0
         for host in self.hosts:
             host.boot()

@@ -106,7 +106,9 @@ def pause_host(cluster, duration_ms):
 def skew_clock(cluster, duration_ms):
     host, skew_ms = draw_host(cluster), cluster.random.choice([-HOUR_MS, -5000, -2500, 2500, 5000, HOUR_MS])
     # Block time never decreases, so a quorum that is an hour ahead would halt the ledger for that hour.
-    ahead_indexes = {other.index for other in cluster.hosts if other is host or other.clock.skew_ms == HOUR_MS}
+    ahead_indexes = {
+        other.index for other in cluster.hosts if other is host or other.clock.skew_ms == HOUR_MS
+    }
     if skew_ms == HOUR_MS and len(ahead_indexes | cluster.byzantine_indexes) >= cluster.committee.quorum:
         return
     host.clock.skew_ms = skew_ms

@@ -14,6 +14,7 @@ from gridquorum.market import state as market_state
 from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator import proposals, sync
+from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.node import Node
@@ -143,7 +144,7 @@ def trust_block_time():
 
 @register
 def trust_relayed_signatures():
-    return patch.object(Dissemination, "_are_signatures_as_declared", lambda *_: True)
+    return patch.object(BatchAuthenticator, "is_authentic", lambda *_: True)
 
 
 @register

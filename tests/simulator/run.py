@@ -4,6 +4,7 @@ from dataclasses import replace
 from random import Random
 
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
+from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.certificate_hider import CertificateHider
 from tests.simulator.adversaries.equivocator import Equivocator
@@ -11,6 +12,7 @@ from tests.simulator.adversaries.flooder import Flooder
 from tests.simulator.adversaries.forger import Forger
 from tests.simulator.adversaries.invalid_proposer import InvalidProposer
 from tests.simulator.adversaries.lying_peer import LyingPeer
+from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.adversaries.mutator import Mutator
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.adversaries.slow_leader import SlowLeader
@@ -28,6 +30,7 @@ MIN_FAULT_COUNT = 5
 MAX_FAULT_PHASE_MS = 600_000.0
 FAULT_DURATIONS_MS = (30.0, 150.0, 500.0, 1000.0, 2000.0)
 ADVERSARIES = (
+    [BatchSpammer],
     [Censor],
     [CertificateHider],
     [Equivocator],
@@ -35,6 +38,7 @@ ADVERSARIES = (
     [Forger],
     [InvalidProposer],
     [LyingPeer],
+    [MacSplitter],
     [Mutator],
     [Silent],
     [SlowLeader],

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.client_messages import (
     Query,
     Read,
@@ -66,6 +67,8 @@ class Site:
     def __init__(self, cluster, index):
         self.index = index
         self.key = get_key("site", index)
+        committee = cluster.committee
+        self.mac_keys = [MacKey(self.key, card.signing_key, committee.district) for card in committee.cards]
         self.unreceipted_reading = None
         self.receipted_reading_count = 0
         # The relay, then f standbys.
@@ -101,8 +104,9 @@ class Site:
             self._answer_request(decode(message.request.leaf, Request), header.outcome.prices)
 
     def submit_entry(self, entry, sessions):
+        authenticator = create_authenticator(self.mac_keys if entry is self._bid else (), entry.digest)
         for session in sessions:
-            session.send_to_validator(Submit(entry.data))
+            session.send_to_validator(Submit(entry.data, authenticator))
 
     def _answer_request(self, request, prices):
         step_w = np.maximum(decode_vector64(request.step_w), 1)

@@ -84,7 +84,7 @@ def test_crash_after_every_count_of_writes_and_every_kind_of_record(create_clust
         while cluster.coverage["crashes"] <= operation_count:
             run_to_height(cluster, cluster.ledger.height + 1)
     check_progress(cluster)
-    blocks = [host.node.store.read_block(height).block for height in cluster.ledger.headers]
+    blocks = [host.node.store.read_block(height).block for height in range(1, host.node.store.height + 1)]
     assert {bool(block.batches) for block in blocks} == {False, True}
 
 

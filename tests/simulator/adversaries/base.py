@@ -1,6 +1,10 @@
 """What all adversaries share."""
 
+from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.payloads import Rejoin
+from gridquorum.validator.messages import BatchMessage
 from tests.simulator.host import Host
 
 
@@ -30,6 +34,12 @@ class Adversary(Host):
 
     def sign_vote(self, statement):
         return self.cluster.committee.sign_vote(statement, self.index, self.key)
+
+    def create_batch(self):
+        entry = sign_entry(
+            Rejoin(self.index, self.random.randbytes(32)), self.key, self.cluster.committee.district
+        )
+        return BatchMessage(Batch(self.index, self.random.getrandbits(40), (entry.data,)))
 
     def _act_periodically(self):
         self.cluster.scheduler.call_later(self.action_interval_ms, self._act_periodically)

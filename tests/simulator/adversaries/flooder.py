@@ -4,10 +4,8 @@ from collections import deque
 
 from msgspec.structs import replace
 
-from gridquorum.protocol.blocks import Batch, Context
+from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.encoding import ZERO_DIGEST
-from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.payloads import Rejoin
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator import messages
 from gridquorum.validator.sync_server import answer_sync_request
@@ -49,12 +47,6 @@ class Flooder(Adversary):
         )
         digest = ZERO_DIGEST if kind == VoteKind.NULLIFY else self.random.randbytes(32)
         return self.sign_vote(Statement(kind, 0, view, digest))
-
-    def create_batch(self):
-        entry = sign_entry(
-            Rejoin(self.index, self.random.randbytes(32)), self.key, self.cluster.committee.district
-        )
-        return messages.BatchMessage(Batch(self.index, self.random.getrandbits(40), (entry.data,)))
 
     def create_report(self):
         message_type = self.random.choice([messages.Acknowledgement, messages.Omission])

@@ -11,7 +11,8 @@ class Forger(Adversary):
         dissemination = self.node.dissemination
         publish = dissemination.publish
 
-        def publish_forgery(batch, *arguments):
+        def publish_forgery(relayed, *arguments):
+            batch = relayed.batch
             data = batch.entry_bytes[0]
             garbled_data = data[:-1] + bytes([data[-1] ^ 1])
             forgery = self.random.choice(
@@ -20,7 +21,7 @@ class Forger(Adversary):
                     replace(batch, forged_indexes=(0,)),
                 ]
             )
-            publish(forgery, *arguments)
+            publish(relayed._replace(batch=forgery), *arguments)
             # As the leader, it names the batch without the acknowledgements that honest validators refuse.
             for validator in range(self.cluster.committee.size):
                 dissemination.pool.acknowledgements.add(validator, [forgery.digest])

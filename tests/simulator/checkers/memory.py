@@ -23,7 +23,7 @@ def _create_limits(host):
     size, tip_view = node.committee.size, node.chain.tip.context.view
     # Only a quorum can add a view, and Simplex needs its certificates and its block until a finalization.
     open_view_count = 1 + sum(view > tip_view for view in host.cluster.votes.views)
-    batch_count = size * MAX_BATCHES_PER_RELAY
+    batch_count = size * MAX_BATCHES_PER_RELAY + MAX_BLOCK_BATCH_COUNT
     digest_count = size * MAX_WITNESSED_DIGESTS_PER_VALIDATOR
     return {
         "Simplex.notarizations": open_view_count,
@@ -32,11 +32,11 @@ def _create_limits(host):
         "Tally._signatures": size * (MAX_VOTES_PER_SIGNER + 1),
         "Tally._votes[]": MAX_VOTES_PER_SIGNER + 1,
         "BatchPool.batches": batch_count,
-        "BatchPool._by_source[]": MAX_BATCHES_PER_RELAY,
+        "BatchPool._by_source[]": MAX_BLOCK_BATCH_COUNT,
         "Dissemination": batch_count,
         "Witnesses.attested": digest_count,
         "Witnesses._validators": digest_count,
-        "Witnesses._digests_by_block[]": digest_count,
+        "Witnesses._digests[]": MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
         "_Candidate.batches": MAX_BLOCK_BATCH_COUNT,
         "Relay._queue": 2 * len(node.genesis.sites) * MAX_QUEUED_ENTRIES_PER_KEY,
     }

@@ -47,6 +47,8 @@ class VoteChecker:
                 self._cluster.byzantine_indexes.add(host.index)
                 self._cluster.coverage["missed_rollbacks"] += 1
                 return
+        # A backup may have brought back the votes of a wiped disk.
+        self._forgotten_terms.pop(host.index, None)
 
     def check_vote(self, host, vote):
         statement = vote.statement
@@ -109,7 +111,8 @@ class VoteChecker:
         while view < end_view:
             term_views = self._nullify_views_by_term[self._committee.get_term(view)]
             if not any(
-                other <= view and self.could_be_certified(VoteKind.NULLIFY, other, None) for other in term_views
+                other <= view and self.could_be_certified(VoteKind.NULLIFY, other, None)
+                for other in term_views
             ):
                 return False
             view = self._committee.get_next_term_start(view)

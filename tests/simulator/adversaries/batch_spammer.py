@@ -1,0 +1,41 @@
+"""Has an honest leader name batches that a needed voter lacks, then evicts them at the leader."""
+
+from gridquorum.protocol.votes import Vote
+from gridquorum.validator.messages import Acknowledgement, Proposal
+from gridquorum.validator.pool import MAX_BATCHES_PER_RELAY
+from tests.simulator.adversaries.base import Adversary
+
+
+class BatchSpammer(Adversary):
+    action_interval_ms = 2000.0
+
+    def __init__(self, cluster, index):
+        super().__init__(cluster, index)
+        self._spam_digests = set()
+
+    def rewrite_message(self, peer, message):
+        return [] if isinstance(message, Vote) else [message]
+
+    def act(self):
+        committee, leader = self.cluster.committee, self.node.simplex.leader
+        followers = [host.index for host in self.cluster.honest_hosts if host.index != leader]
+        spam = self.send_spam([leader, *followers[: committee.quorum - committee.max_faulty - 1]])
+        self._spam_digests = {message.batch.digest for message in spam}
+        # These come last, so that the leader names all of the batches in one block.
+        acknowledgement = Acknowledgement(tuple(message.batch.digest for message in spam))
+        for host in self.cluster.hosts:
+            if isinstance(host, BatchSpammer):
+                self.cluster.scheduler.call_later(100, host.inject_message, leader, acknowledgement)
+
+    def handle_peer_message(self, peer, message):
+        if isinstance(message, Proposal) and self._spam_digests.intersection(message.batch_digests):
+            self._spam_digests = set()
+            self.send_spam([peer])
+        super().handle_peer_message(peer, message)
+
+    def send_spam(self, peers):
+        spam = [self.create_batch() for _ in range(MAX_BATCHES_PER_RELAY)]
+        for peer in peers:
+            for message in spam:
+                self.inject_message(peer, message)
+        return spam

@@ -1,0 +1,89 @@
+"""Byzantine relays must not remove an honest leader or keep honest batches out."""
+
+import pytest
+
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator import pool
+from tests.simulator.adversaries.batch_spammer import BatchSpammer
+from tests.simulator.adversaries.mac_splitter import MacSplitter
+from tests.simulator.adversaries.silent import Silent
+from tests.simulator.checkers.progress import wait_until
+from tests.simulator.scripting import run_to_height
+
+
+def check_first_leader_publishes(cluster, timeout_ms=4000):
+    # The clock jump would make a proposal that is under way too old for a vote.
+    own_votes = cluster.hosts[0].node.simplex.own_votes
+    wait_until(
+        cluster,
+        "no open proposal",
+        timeout_ms,
+        lambda: own_votes[VoteKind.NOTARIZE].statement.view == cluster.hosts[0].node.chain.tip.context.view,
+    )
+    first_interval = cluster.start_next_interval()
+    wait_until(cluster, "a schedule", timeout_ms, lambda: first_interval in cluster.ledger.schedules)
+    assert [row.round > 0 for row in cluster.ledger.schedules[first_interval]] == [
+        site.key.public_key not in cluster.dishonest_keys for site in cluster.sites
+    ]
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
+
+
+@pytest.mark.parametrize(("validator_count", "indexes"), [(4, [3]), (7, [5, 6])])
+def test_voter_can_fetch_a_whole_block_of_withheld_batches(create_cluster, validator_count, indexes):
+    cluster = create_cluster(
+        validator_count=validator_count, adversaries={index: [BatchSpammer] for index in indexes}
+    )
+    cluster.scheduler.run_for(BatchSpammer.action_interval_ms + 1000)
+    check_first_leader_publishes(cluster)
+    store = cluster.hosts[0].node.store
+    batch_count = max(len(store.read_block(height).block.batches) for height in range(1, store.height + 1))
+    assert batch_count >= len(indexes) * pool.MAX_BATCHES_PER_RELAY
+
+
+def test_batches_shown_to_one_validator_do_not_use_up_its_acknowledgements(create_cluster, monkeypatch):
+    monkeypatch.setattr(pool, "MAX_WITNESSED_DIGESTS_PER_VALIDATOR", 1024)
+    cluster = create_cluster(adversaries={3: [Silent]})
+    relay = cluster.hosts[3]
+    run_to_height(cluster, 1)
+    wait_until(cluster, "the first schedule", 4000, lambda: cluster.ledger.schedules)
+
+    def send_spam():
+        for peer in relay.peers:
+            relay.inject_message(peer, relay.create_batch())
+        cluster.scheduler.call_later(5, send_spam)
+
+    send_spam()
+    cluster.scheduler.run_for(6000)
+    check_first_leader_publishes(cluster)
+
+
+@pytest.mark.parametrize(("validator_count", "indexes"), [(4, [3]), (7, [5, 6])])
+def test_bid_that_passes_by_mac_at_some_validators_splits_nothing(create_cluster, validator_count, indexes):
+    adversaries = {index: [MacSplitter] for index in indexes}
+    cluster = create_cluster(validator_count=validator_count, site_count=4, adversaries=adversaries)
+    wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
+    check_first_leader_publishes(cluster, timeout_ms=10_000)
+    flags = [flag for header in cluster.ledger.headers.values() for flag in header.outcome.flags]
+    assert {flag.site for flag in flags} == {3}
+
+
+def test_relay_cannot_retract_a_mac_by_evicting_its_batch(create_cluster):
+    """The follower has acknowledged the batch, and the leader's copy comes without the follower's tag."""
+    cluster = create_cluster(site_count=4, adversaries={3: [MacSplitter]})
+    relay, follower = cluster.hosts[3], cluster.hosts[1]
+    relay.draw_convinced_validators = lambda: {0, 1}
+    evicted_digests = set()
+
+    def evict_before_proposal(_, receiver, message):
+        digests = relay.forged_digests.intersection(getattr(message, "batch_digests", ()))
+        if receiver is not follower or not digests or evicted_digests:
+            return 0.0
+        evicted_digests.update(digests)
+        for _ in range(pool.MAX_BATCHES_PER_RELAY):
+            relay.inject_message(follower.index, relay.create_batch())
+        return 20.0
+
+    cluster.network.conditions.append(evict_before_proposal)
+    wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
+    assert evicted_digests
+    assert follower.node.simplex.term == 0
