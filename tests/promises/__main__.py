@@ -9,10 +9,9 @@ from gridquorum.simulation.worker.environment import prepare_environment
 prepare_environment()
 
 from gridquorum.cli.simulate import create_worker_plan  # noqa: E402
-from gridquorum.protocol.errors import InputError  # noqa: E402
+from gridquorum.protocol.errors import InputError, SafetyError  # noqa: E402
 from gridquorum.simulation.errors import SimulationError  # noqa: E402
 from gridquorum.simulation.history import HISTORY_FILE_NAME  # noqa: E402
-from gridquorum.simulation.progress import PrintingListener  # noqa: E402
 from tests.promises import campaigns  # noqa: E402
 from tests.promises.checker.records import read_history  # noqa: E402
 from tests.promises.checker.verdict import judge_history  # noqa: E402
@@ -48,19 +47,18 @@ def parse_arguments():
 
 def run_campaigns(arguments):
     try:
-        report = campaigns.run_campaigns(
+        _, problems = campaigns.run_campaigns(
             arguments.campaigns,
             arguments.output_directory,
             arguments.sites,
             arguments.validators,
-            PrintingListener(),
             arguments.solves,
             min_round_count=arguments.min_rounds,
             workers=create_worker_plan(arguments.listen, arguments.validator_hosts, arguments.site_hosts),
         )
-    except SimulationError as error:
+    except (SimulationError, SafetyError) as error:
         return [str(error)]
-    return campaigns.list_run_problems(report)
+    return problems
 
 
 def main():

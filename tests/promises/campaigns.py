@@ -1,5 +1,6 @@
 """Named sequences of faults. Each step hits one solve, and the district recovers before the next."""
 
+from contextlib import closing
 from dataclasses import dataclass, field
 
 from gridquorum.simulation.events import ValidatorFault
@@ -8,6 +9,8 @@ from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.run import run_simulation
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events
+from tests.promises.flooder import TRAFFIC
+from tests.promises.floods import FloodingListener
 
 PHASES = ("collect", "propose", "notarize", "finalize", "announce")
 FAULT_ROUND = 3
@@ -19,6 +22,7 @@ CENSORED_SITE_COUNT = 5
 # Beyond the 4 s after which the kernel closes a silent connection.
 HALT_SECONDS = 6
 RESTART_SECONDS = 1
+MAX_VALIDATOR_MEMORY_MIB = 512
 
 
 @dataclass
@@ -27,10 +31,16 @@ class Plan:
     validator_count: int
     events: list = field(default_factory=list)
     solve_count: int = 0
+    flood_kinds_by_solve: dict = field(default_factory=dict)
 
     @property
     def max_faulty(self):
         return (self.validator_count - 1) // 3
+
+    @property
+    def flooding_validators(self):
+        """The last ones, since each pair's connection is opened by the higher index."""
+        return tuple(range(self.validator_count - self.max_faulty, self.validator_count))
 
     def add_step(self, *modes, count=None, **keys):
         """The modes share `count` validators, by default f: the leader and its successors."""
@@ -91,35 +101,55 @@ def plan_mixed(plan):
     plan.add_step("equivocate", "partition", "crash", "withhold", "pause")
 
 
+def plan_floods(plan):
+    """After a solve without a flood. The flooder takes over f validators for good, so this comes last."""
+    plan.solve_count += 1
+    trigger = {"at_solve": plan.solve_count, "at_round": FAULT_ROUND}
+    plan.events.append(ValidatorFault(mode="crash", validators=plan.flooding_validators, **trigger))
+    for kind in TRAFFIC:
+        plan.solve_count += 1
+        plan.flood_kinds_by_solve[plan.solve_count] = kind
+
+
 CAMPAIGNS = {
     "phases": plan_phases,
     "outages": plan_outages,
     "halts": plan_halts,
     "byzantine": plan_byzantine,
     "mixed": plan_mixed,
+    "floods": plan_floods,
     "none": lambda plan: None,
 }
 
 
-def run_campaigns(names, directory, site_count, validator_count, listener, solve_count=0, **options):
-    """Run the campaigns in one district, and then a solve without faults. Return the launcher's report."""
+def run_campaigns(names, directory, site_count, validator_count, solve_count=0, **options):
+    """Run the campaigns in one district, and then one more solve. Return the report and its problems."""
     generate_scenario(directory / "scenario", site_count)
     plan = Plan([site.id for site in load_scenario(directory / "scenario").sites], validator_count)
-    for name in names:
+    for name in sorted(names, key="floods".__eq__):
         CAMPAIGNS[name](plan)
     scenario = add_events(directory / "scenario", plan.events)
     options = {"min_round_count": DEFAULT_MIN_ROUND_COUNT, "awaits_recovery": bool(plan.events)} | options
     solve_count = max(solve_count, plan.solve_count + 1)
     run_options = RunOptions(directory, validator_count, solve_count, records_history=True, **options)
-    return run_simulation(scenario, run_options, listener)
+    with closing(FloodingListener(plan.flood_kinds_by_solve, plan.flooding_validators)) as listener:
+        report = run_simulation(scenario, run_options, listener)
+    return report, _list_run_problems(report, plan.events) + listener.list_problems()
 
 
-def list_run_problems(report):
+def _list_run_problems(report, events):
     """What the launcher saw go wrong, and faults that did not happen, which would make the run prove less."""
     problems = [report.halt.message] if report.halt else []
     if not report.replicas_identical:
         problems.append(f"the replicas differ: {[item.error for item in report.validators if item.error]}")
     problems += [f"event {index} did not fire" for index, item in enumerate(report.events) if not item.fired]
+    for event, item in zip(events, report.events, strict=True):
+        if getattr(event, "phase", None) and not item.struck_validators:
+            problems.append(f"no leader reached the phase {event.phase} for its {event.mode}")
+    peak_mib = max((usage.peak_memory_bytes >> 20 for usage in report.validator_usage), default=0)
+    print(f"the largest peak memory of a validator was {peak_mib} MiB")
+    if peak_mib > MAX_VALIDATOR_MEMORY_MIB:
+        problems.append(f"a validator used {peak_mib} MiB; the limit is {MAX_VALIDATOR_MEMORY_MIB}")
     for solve, successor in zip(report.solves, [*report.solves[1:], None], strict=True):
         is_retried = successor is not None and successor.start_minute - solve.start_minute < 1
         if solve.failure and solve.failure.cause == "infeasible" and not is_retried:

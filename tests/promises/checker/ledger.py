@@ -33,7 +33,8 @@ class Ledger:
     """Holds only what a quorum's signatures prove, from height 1 without a gap."""
 
     def __init__(self, district, reads, verdict):
-        self.blocks, self.solves, self._schedules = {}, {}, {}
+        # By height, by number, and the leaves by their root.
+        self.blocks, self.solves, self.schedules = {}, {}, {}
         for read in reads:
             if read.is_final and read.accepted_digest is not None:
                 self._add_read(district, read, verdict)
@@ -46,15 +47,13 @@ class Ledger:
     def get_schedule_leaves(self, height):
         """Of the schedule in force at `height`: none before the first, and None if it was not served."""
         reference = self.blocks[height].header.schedule
-        return self._schedules.get(reference[2]) if reference else []
+        return self.schedules.get(reference[2]) if reference else []
 
     def _add_read(self, district, read, verdict):
         result = wire.parse_reply(read.reply)
         header = result.headers[0]
         if read.query == wire.SCHEDULE_QUERY:
-            self._schedules[wire.compute_merkle_root(list(map(wire.hash_leaf, result.leaves)))] = (
-                result.leaves
-            )
+            self.schedules[wire.compute_merkle_root(list(map(wire.hash_leaf, result.leaves)))] = result.leaves
             return
         if header.height != len(self.blocks) + 1:
             return

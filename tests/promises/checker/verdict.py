@@ -58,13 +58,15 @@ class Verdict:
                 yield f"    {text[:MAX_PRINTED_VIOLATION_LENGTH]}"
 
 
-def judge_history(history, outages_ms=()):
+def judge_history(history, outages_ms=(), create_ledger=Ledger):
+    """A test passes `create_ledger` to plant a defect that a quorum has signed."""
     verdict = Verdict()
     district = wire.District(history["Start"][0].genesis)
     timeline = Timeline(district, history, outages_ms)
-    ledger = Ledger(district, history["ReadEnded"], verdict)
+    ledger = create_ledger(district, history["ReadEnded"], verdict)
     if not ledger.blocks:
         verdict.fail("saved", "no validator served the ledger after the run")
+        return verdict
     entries.check_receipts(history, ledger, verdict)
     reads.check_reads(district, history, ledger, timeline, verdict)
     reads.check_followers(history, ledger, verdict)

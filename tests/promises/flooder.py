@@ -1,0 +1,203 @@
+"""A process that floods a campaign's own district with one kind of traffic at a time.
+
+Its input is a line with the district and the keys, and then a line per kind; an empty one stops the traffic.
+It answers each with the numbers of messages sent and of connections lost under the previous kind.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import sys
+from typing import NamedTuple
+
+import msgspec
+
+from gridquorum import network
+from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
+from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, Query, Read, Submit, Subscribe
+from gridquorum.protocol.encoding import ZERO_DIGEST, encode
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.votes import Committee, Statement, VoteKind
+from gridquorum.validator import messages
+from gridquorum.validator.limits import Limits
+
+UNLIMITED = network.Limits(1 << 30, 1 << 40, 1 << 30, 1 << 30)
+# With f validators down every other one is needed, so one process does most harm by flooding few of them.
+TARGET_COUNT = 2
+SITE_CONNECTION_COUNT = 4
+STRANGER_CONNECTION_COUNT = 8
+IDLE_CONNECTION_COUNT = 500
+BURST_SIZE = 100
+RECONNECT_DELAY_S = 0.01
+
+
+class Setup(msgspec.Struct):
+    genesis: Genesis
+    # A site's owner key, and the keys of the last validators, which the campaign has stopped.
+    site_seed: bytes
+    validator_seeds: dict[int, bytes]
+
+
+class Sender(NamedTuple):
+    genesis: Genesis
+    key: SigningKey
+    # Of the validators that send and that receive.
+    index: int | None
+    target: int
+
+    def sign_bid(self, round_number):
+        return sign_entry(Bid(0, 1, round_number, bytes(768)), self.key, self.genesis.fingerprint).data
+
+    def sign_vote(self, view, signer):
+        statement = Statement(VoteKind.NOTARIZE, 0, view, os.urandom(32))
+        return Committee.from_genesis(self.genesis).sign_vote(statement, signer, self.key)
+
+
+def create_site_entries(sender):
+    bids = [sender.sign_bid(number) for number in range(BURST_SIZE)]
+    return [Submit(bid) for bid in bids] + [Submit(bid[:32] + bytes(64) + bid[96:]) for bid in bids]
+
+
+def create_votes(sender):
+    """Each costs a signature check: votes of views to come, and false ones of the receiver."""
+    views = range(1 << 30, (1 << 30) + BURST_SIZE)
+    greetings = [messages.Greeting((sender.sign_vote(view, sender.target),) * 3) for view in views]
+    return [sender.sign_vote(view, sender.index) for view in views] + greetings
+
+
+def create_batches(sender):
+    entries = tuple(sender.sign_bid(number) for number in range(256))
+    return [messages.BatchMessage(Batch(sender.index, number, entries)) for number in range(BURST_SIZE)]
+
+
+def create_requests(sender):
+    return [messages.SyncRequest(0, 0, ()), messages.HistoryRequest(1, 20)] * BURST_SIZE
+
+
+def create_responses(sender):
+    """Nearly the largest frame, of values that are far larger in memory than on the wire."""
+    size = Limits(len(sender.genesis.sites), len(sender.genesis.validators)).max_peer_frame_bytes
+    header = Header(Context(0, 1, 1, 0, ZERO_DIGEST, 1, False), *[ZERO_DIGEST] * 3, False, (), b"")
+    block = FinalizedBlock(Block(header, ()), ((b"ab",) * (size // 4 - 1024),), None)
+    return [messages.HistoryResponse((block,))]
+
+
+# Bytes are sent as they are, and anything else is encoded.
+TRAFFIC = {
+    "stranger_garbage": None,
+    "stranger_handshakes": lambda sender: [Subscribe(None, True)],
+    "site_oversized": lambda sender: [bytes(MAX_CLIENT_MESSAGE_SIZE + 1)],
+    "site_malformed": lambda sender: [Submit(os.urandom(200)), os.urandom(200)],
+    "site_entries": create_site_entries,
+    "site_subscriptions": lambda sender: [Subscribe(None, True)] * BURST_SIZE,
+    "site_reads": lambda sender: [Read(0, Query.SCHEDULE, None)] * BURST_SIZE,
+    "validator_malformed": lambda sender: [os.urandom(200), bytes(1 << 20)],
+    "validator_votes": create_votes,
+    "validator_batches": create_batches,
+    "validator_requests": create_requests,
+    "validator_responses": create_responses,
+}
+
+
+class Flood:
+    """Also the handler of its connections, which discards every answer."""
+
+    def __init__(self, setup, kind):
+        self.sent_count = self.lost_count = 0
+        genesis, role = setup.genesis, kind.partition("_")[0]
+        keys = {
+            "stranger": [(None, SigningKey.generate()) for _ in range(STRANGER_CONNECTION_COUNT)],
+            "site": [(None, SigningKey(setup.site_seed))] * SITE_CONNECTION_COUNT,
+            "validator": [(index, SigningKey(seed)) for index, seed in setup.validator_seeds.items()],
+        }.get(role, [])
+        self._frames, self._tasks = {}, []
+        for (index, key), target in itertools.product(keys, range(TARGET_COUNT)):
+            sender = Sender(genesis, key, index, target)
+            run = self._send_frames(sender, kind) if TRAFFIC[kind] else self._send_garbage(sender)
+            self._tasks.append(asyncio.create_task(run))
+
+    async def stop(self):
+        for task in self._tasks:
+            task.cancel()
+        for task in self._tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    def handle_connect(self, connection):
+        pass
+
+    def handle_frame(self, connection, frame):
+        pass
+
+    def handle_disconnect(self, connection):
+        pass
+
+    def _get_frames(self, sender, kind):
+        key = (sender.index, sender.target if kind == "validator_votes" else None)
+        key = None if kind == "validator_responses" else key
+        if key not in self._frames:
+            items = TRAFFIC[kind](sender)
+            self._frames[key] = [item if isinstance(item, bytes) else encode(item) for item in items]
+        return self._frames[key]
+
+    async def _send_frames(self, sender, kind):
+        card, frames = sender.genesis.validators[sender.target], self._get_frames(sender, kind)
+        while True:
+            with contextlib.suppress(network.HandshakeError, ConnectionError):
+                connection = await network.connect(
+                    card, sender.key, sender.genesis.fingerprint, UNLIMITED, self
+                )
+                try:
+                    await self._fill_connection(connection, frames)
+                finally:
+                    connection.close()
+            self.lost_count += 1
+            await asyncio.sleep(RECONNECT_DELAY_S)
+
+    async def _fill_connection(self, connection, frames):
+        transport = connection._transport
+        for number, frame in enumerate(itertools.cycle(frames), start=1):
+            if connection.closed.is_set():
+                return
+            connection.send(frame)
+            self.sent_count += 1
+            while transport.get_write_buffer_size() and not connection.closed.is_set():
+                await asyncio.sleep(0.002)
+            if number % BURST_SIZE == 0 or len(frame) > MAX_CLIENT_MESSAGE_SIZE:
+                await asyncio.sleep(0.002)
+
+    async def _send_garbage(self, sender):
+        """Holds silent connections open, and sends bytes that are not TLS on others."""
+        card = sender.genesis.validators[sender.target]
+        idle_count = IDLE_CONNECTION_COUNT // STRANGER_CONNECTION_COUNT
+        with contextlib.ExitStack() as idle_connections:
+            for number in itertools.count():
+                reader, writer = await asyncio.open_connection(card.host, card.port)
+                if number < idle_count:
+                    idle_connections.callback(writer.close)
+                    continue
+                with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+                    writer.write(os.urandom(1 << 16))
+                    self.sent_count += 1
+                    await reader.read()
+                self.lost_count += 1
+                await asyncio.sleep(RECONNECT_DELAY_S)
+
+
+async def main():
+    setup = msgspec.json.decode(sys.stdin.readline(), type=Setup)
+    flood = Flood(setup, "")
+    while line := await asyncio.to_thread(sys.stdin.readline):
+        await flood.stop()
+        previous, flood = flood, Flood(setup, line.strip())
+        await asyncio.sleep(0)
+        print(previous.sent_count, previous.lost_count, flush=True)
+    await flood.stop()
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

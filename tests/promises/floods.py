@@ -1,0 +1,68 @@
+"""Runs the flooder beside a campaign, with another kind of traffic for each solve."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+
+from gridquorum.simulation.progress import PrintingListener
+from tests.promises.flooder import Setup
+
+# A validator has to close the connection on each of these.
+REFUSED_KINDS = (
+    "stranger_garbage",
+    "stranger_handshakes",
+    "site_oversized",
+    "site_malformed",
+    "validator_malformed",
+)
+
+
+class FloodingListener(PrintingListener):
+    def __init__(self, kinds_by_solve, flooding_validators):
+        # The messages sent and the connections lost, by kind.
+        self.counts = {}
+        self._kinds_by_solve, self._flooding_validators = kinds_by_solve, flooding_validators
+        self._kind, self._process = "", None
+
+    def handle_district(self, district):
+        if not self._kinds_by_solve:
+            return
+        self._process = subprocess.Popen(
+            [sys.executable, "-m", "tests.promises.flooder"],
+            cwd=Path(__file__).parents[2],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        seeds = {index: district.keys.validators[index].signing.seed for index in self._flooding_validators}
+        setup = Setup(district.genesis, district.keys.sites[1].owner.seed, seeds)
+        print(msgspec.json.encode(setup).decode(), file=self._process.stdin)
+
+    def handle_header(self, header):
+        """Each kind lasts from the opening of its solve until the end."""
+        solve = header.outcome.open_solve
+        kind = self._kinds_by_solve.get(solve.solve, "") if solve else ""
+        if kind != self._kind:
+            print(kind, file=self._process.stdin, flush=True)
+            sent_count, lost_count = map(int, self._process.stdout.readline().split())
+            if self._kind:
+                self.counts[self._kind] = (sent_count, lost_count)
+                self.handle_message(f"{self._kind}: {sent_count:,} messages, {lost_count:,} connections lost")
+            self._kind = kind
+
+    def list_problems(self):
+        problems = []
+        for kind in self._kinds_by_solve.values():
+            sent_count, lost_count = self.counts.get(kind, (0, 0))
+            if not (lost_count if kind in REFUSED_KINDS else sent_count):
+                problems.append(
+                    f"the flood {kind} sent {sent_count} messages and lost {lost_count} connections"
+                )
+        return problems
+
+    def close(self):
+        if self._process:
+            self._process.kill()
+            self._process.communicate()

@@ -1,0 +1,235 @@
+"""The checker passes a real history, and catches each defect that is planted in it."""
+
+import numpy as np
+import pytest
+from msgspec.msgpack import decode, encode
+
+from gridquorum.protocol.errors import SafetyError
+from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
+from gridquorum.simulation.errors import SimulationError
+from gridquorum.simulation.history import HISTORY_FILE_NAME
+from tests.promises import campaigns
+from tests.promises.checker import wire
+from tests.promises.checker.ledger import Ledger
+from tests.promises.checker.records import RECORD_TYPES, read_history
+from tests.promises.checker.verdict import judge_history
+from tests.promises.floods import FloodingListener
+
+pytestmark = pytest.mark.district
+
+SITE_COUNT, VALIDATOR_COUNT = 12, 4
+HOUR_MS = 3_600_000
+
+
+@pytest.fixture(scope="module")
+def recorded_run(tmp_path_factory):
+    """The history's path, and the district with its keys."""
+    directory, districts = tmp_path_factory.mktemp("history"), []
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(FloodingListener, "handle_district", lambda _, district: districts.append(district))
+        assert campaigns.run_campaigns([], directory, SITE_COUNT, VALIDATOR_COUNT, solve_count=2)[1] == []
+    return directory / HISTORY_FILE_NAME, districts[0]
+
+
+@pytest.fixture
+def history(recorded_run):
+    return read_history(recorded_run[0])
+
+
+def find_violations(history, **options):
+    return set(judge_history(history, **options).violations)
+
+
+def add_fault(history, mode, validators, start_ms, end_ms, sites=()):
+    event = len(history["FaultStart"])
+    history["FaultStart"].append(RECORD_TYPES["FaultStart"](start_ms, event, mode, validators, sites, False))
+    history["FaultEnd"].append(RECORD_TYPES["FaultEnd"](end_ms, event))
+
+
+def copy_read(history, query, change_reply):
+    """Add a read by validator 0 during the run, whose reply the client refused."""
+    read = next(read for read in reversed(history["ReadEnded"]) if read.is_final and read.query == query)
+    reply = decode(read.reply)
+    change_reply(reply)
+    time_ms = history["HeaderAccepted"][-1].time_ms
+    read = read._replace(time_ms=time_ms, sent_ms=time_ms, validator=0, reply=encode(reply), is_final=False)
+    history["ReadEnded"].append(read._replace(accepted_digest=None))
+    return read
+
+
+def postpone_records(history, after_ms, delay_ms):
+    for name, records in history.items():
+        history[name] = [
+            record._replace(time_ms=record.time_ms + delay_ms) if record.time_ms > after_ms else record
+            for record in records
+        ]
+
+
+def get_round_time_ms(history):
+    return next(bid.time_ms for bid in history["BidSigned"] if (bid.solve, bid.round) == (2, 5))
+
+
+def alter_header(reply):
+    reply[2][0][0][3] = bytes(32)
+
+
+def alter_leaves(reply):
+    reply[4][1] = reply[4][2]
+
+
+def drop_signature(reply):
+    certificate = reply[2][1]
+    certificate[2][0], certificate[3][0] = certificate[2][1], certificate[3][1]
+
+
+def test_real_history_passes_and_exercises_the_checks(history):
+    verdict = judge_history(history)
+    assert verdict.violations == {}
+    assert (verdict.counts["balanced"], verdict.counts["signed"]) == (2, 2 * SITE_COUNT)
+    assert verdict.counts["saved"] > 2 * SITE_COUNT * campaigns.DEFAULT_MIN_ROUND_COUNT
+
+
+@pytest.mark.parametrize(
+    ("name", "change", "promise"),
+    [
+        ("ReceiptAccepted", {"entry_digest": bytes(32)}, "saved"),
+        ("ReceiptAccepted", {"entry_index": 10_000}, "saved"),
+        ("ReceiptAccepted", {"height": 10_000}, "saved"),
+        ("ReceiptAccepted", {"rejection": 5}, "saved"),
+        ("BidSigned", {"header_digest": bytes(32)}, "no_invention"),
+        ("HeaderAccepted", {"header_digest": bytes(32)}, "no_invention"),
+        ("RowAccepted", {"row": b"invented"}, "no_invention"),
+    ],
+)
+def test_record_that_the_ledger_contradicts(history, name, change, promise):
+    history[name].append(history[name][-1]._replace(**change))
+    assert find_violations(history) == {promise}
+
+
+def test_ledger_that_lost_its_last_blocks(history):
+    height = history["ReceiptAccepted"][-1].height
+    history["ReadEnded"] = [
+        read for read in history["ReadEnded"] if not read.is_final or read.height < height
+    ]
+    assert "saved" in find_violations(history)
+
+
+def test_ledger_with_too_few_signatures(history):
+    index, read = next((index, read) for index, read in enumerate(history["ReadEnded"]) if read.is_final)
+    drop_signature(reply := decode(read.reply))
+    history["ReadEnded"][index] = read._replace(reply=encode(reply))
+    assert "not finalized by 3 validators" in judge_history(history).violations["saved"][0]
+
+
+@pytest.mark.parametrize(
+    ("query", "change_reply"),
+    [
+        (wire.BLOCK_QUERY, alter_header),
+        (wire.BLOCK_QUERY, drop_signature),
+        (wire.BLOCK_QUERY, lambda reply: reply[3].append([0, 0, [b"invented"], []])),
+        (wire.SCHEDULE_QUERY, alter_leaves),
+    ],
+)
+def test_false_reply_is_allowed_only_from_a_byzantine_replica_and_only_if_refused(
+    history, query, change_reply
+):
+    read = copy_read(history, query, change_reply)
+    assert find_violations(history) == {"identical"}
+    add_fault(history, "forge", [0], read.time_ms - 1, read.time_ms + 1)
+    assert find_violations(history) == set()
+    history["ReadEnded"].append(read._replace(accepted_digest=bytes(32)))
+    assert find_violations(history) == {"no_invention"}
+
+
+def change_rows(change):
+    """Return a `create_ledger` that changes the rows of the last schedule."""
+
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        root = ledger.get_header(len(ledger.blocks)).schedule[2]
+        rows = [decode(leaf) for leaf in ledger.schedules[root][1:]]
+        change(rows)
+        ledger.schedules[root] = [ledger.schedules[root][0], *map(encode, rows)]
+        return ledger
+
+    return create_ledger
+
+
+def add_power(row, power_w):
+    row[3] = (wire.decode_vector(row[3]) + np.array([[power_w], [0]])).astype("<i4").tobytes()
+
+
+def move_power(power_w):
+    return lambda rows: (add_power(rows[3], power_w), add_power(rows[4], -power_w))
+
+
+def hold_site(rows):
+    rows[3][2] = 0
+
+
+@pytest.mark.parametrize(
+    ("change", "promises"),
+    [
+        (lambda rows: add_power(rows[0], 20_001), {"balanced", "signed"}),
+        (move_power(1), {"signed"}),
+        (move_power(1_000_000_000), {"bounded", "signed"}),
+        (hold_site, {"included", "signed"}),
+        (list.pop, {"balanced"}),
+    ],
+)
+def test_defective_schedule(history, change, promises):
+    # The replies and rows that were recorded are those of the real schedule.
+    violations = find_violations(history, create_ledger=change_rows(change))
+    assert violations - {"identical", "no_invention"} == promises
+
+
+def test_failed_solve_that_replaces_the_schedule(history):
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        ledger.solves[2].failure_cause = wire.INFEASIBLE
+        return ledger
+
+    assert find_violations(history, create_ledger=create_ledger) == {"in_force"}
+
+
+def test_row_that_arrives_after_60_seconds(history):
+    history["RowAccepted"][-1] = (row := history["RowAccepted"][-1])._replace(time_ms=row.time_ms + 60_000)
+    assert "solve_time" in find_violations(history)
+
+
+def test_stall_is_excused_only_until_10_seconds_after_a_quorum_returns(history):
+    start_ms = get_round_time_ms(history)
+    postpone_records(history, start_ms, HOUR_MS)
+    assert find_violations(history) == {"recovery", "solve_time"}
+    add_fault(history, "crash", [0], start_ms, start_ms + HOUR_MS)
+    assert find_violations(history) == {"recovery", "solve_time"}
+    assert find_violations(history, outages_ms=[(start_ms, start_ms + HOUR_MS - 11_000)]) == {"recovery"}
+    add_fault(history, "split", [1], start_ms, start_ms + HOUR_MS - 5000)
+    assert find_violations(history) == set()
+
+
+def test_progress_without_a_quorum(history):
+    add_fault(history, "split", [0, 1], 0, get_round_time_ms(history))
+    assert len(judge_history(history).violations["halt"]) == 2
+
+
+def test_second_finalized_block_of_one_height(history, recorded_run):
+    district = recorded_run[1]
+    committee = Committee.from_genesis(district.genesis)
+
+    def finalize_other_header(reply):
+        alter_header(reply)
+        header = wire.Header(reply[2][0][0])
+        statement = Statement(VoteKind.FINALIZE, header.epoch, header.view, header.digest)
+        votes = [committee.sign_vote(statement, i, district.keys.validators[i].signing) for i in range(3)]
+        reply[2] = [[header.fields], Certificate(statement, (0, 1, 2), [vote.signature for vote in votes])]
+
+    read = copy_read(history, wire.BLOCK_QUERY, finalize_other_header)
+    add_fault(history, "equivocate", [0], read.time_ms - 1, read.time_ms + 1)
+    assert find_violations(history) == {"no_fork"}
+
+
+def test_more_than_f_equivocators_fork_a_real_district(tmp_path, monkeypatch):
+    monkeypatch.setitem(campaigns.CAMPAIGNS, "fork", lambda plan: plan.add_step("equivocate", count=2))
+    with pytest.raises((SimulationError, SafetyError), match=r"is on a fork|two different headers"):
+        campaigns.run_campaigns(["fork"], tmp_path, SITE_COUNT, VALIDATOR_COUNT)
