@@ -44,7 +44,8 @@ class Plan:
 
     def add_step(self, *modes, count=None, **keys):
         """The modes share `count` validators, by default f: the leader and its successors."""
-        self.solve_count += 1
+        # A censor starts when the previous solve ends.
+        self.solve_count = max(self.solve_count, "censor" in modes) + 1
         count, offset = count or self.max_faulty, 0
         for position, mode in enumerate(modes[:count]):
             share = len(range(position, count, len(modes)))
@@ -127,7 +128,10 @@ def run_campaigns(names, directory, site_count, validator_count, solve_count=0, 
     generate_scenario(directory / "scenario", site_count)
     plan = Plan([site.id for site in load_scenario(directory / "scenario").sites], validator_count)
     for name in sorted(names, key="floods".__eq__):
-        CAMPAIGNS[name](plan)
+        if name in CAMPAIGNS:
+            CAMPAIGNS[name](plan)
+        else:
+            plan.add_step(*name.split("+"))
     scenario = add_events(directory / "scenario", plan.events)
     options = {"min_round_count": DEFAULT_MIN_ROUND_COUNT, "awaits_recovery": bool(plan.events)} | options
     solve_count = max(solve_count, plan.solve_count + 1)

@@ -12,7 +12,7 @@ from gridquorum.validator.messages import PeerMessage, Status
 
 
 class Colluder(MessageFault):
-    """Never objects to a colluder's term, so the honest validators have to end it by themselves."""
+    """Objects to every honest leader and to no colluder, so one honest complaint ends only an honest term."""
 
     def __init__(self, context: FaultContext) -> None:
         super().__init__(context)
@@ -30,13 +30,19 @@ class Colluder(MessageFault):
 
     def filter_to_peer(self, peer: int, frame: bytes) -> list[bytes]:
         message = decode_union(frame, PeerMessage)
-        if self.is_colluder_leading:
-            if isinstance(message, Vote) and message.statement.kind == VoteKind.NULLIFY:
-                if self.committee.get_leader(message.statement.view) in self.colluders:
-                    return []
-            elif isinstance(message, Status):
-                message = structs.replace(message, complaint_term=None)
+        if isinstance(message, Status):
+            term = None if self.is_colluder_leading else self.node.simplex.term
+            message = structs.replace(message, complaint_term=term)
+        elif self._is_vote_against_colluder(message):
+            return []
         return [encode(item) for item in self.rewrite_to_peer(peer, message)]
+
+    def _is_vote_against_colluder(self, message: PeerMessage) -> bool:
+        return (
+            isinstance(message, Vote)
+            and message.statement.kind == VoteKind.NULLIFY
+            and self.committee.get_leader(message.statement.view) in self.colluders
+        )
 
     def sign_vote(self, statement: Statement) -> Vote:
         return self.committee.sign_vote(statement, self.node.index, self.context.key)
