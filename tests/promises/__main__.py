@@ -21,7 +21,9 @@ def parse_arguments():
     parser = argparse.ArgumentParser(prog="python -m tests.promises", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="run campaigns one after another in one district, and check it")
-    run.add_argument("campaigns", nargs="+", help=f"{', '.join(campaigns.CAMPAIGNS)}, or one step, such as delay+crash")
+    run.add_argument(
+        "campaigns", nargs="+", help=f"{', '.join(campaigns.CAMPAIGNS)}, or one step, such as delay+crash"
+    )
     run.add_argument("--output-directory", type=Path, required=True)
     run.add_argument("--sites", type=int, default=400)
     run.add_argument("--validators", type=int, default=31)

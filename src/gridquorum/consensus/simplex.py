@@ -17,9 +17,10 @@ be finalized. No honest validator votes both finalize(v) and nullify(u) for u <=
 forbids one order, and rules 3 and 4 the other, because views only increase. So no nullification covers v, and
 by rule 1 every later notarized block descends from v's block.
 
-Deviations from the paper. Certificates are fetched when missing instead of being broadcast. A timeout yields
-a complaint, which is unsigned and can be withdrawn, instead of a nullify vote, which cannot: a validator that
-was merely cut off for a moment would otherwise be unable to vote finalize for the rest of a long term.
+Deviations from the paper. Certificates are not broadcast, but sent only to a peer that has recently had to
+fetch one. A timeout yields a complaint, which is unsigned and can be withdrawn, instead of a nullify vote,
+which cannot: a validator that was merely cut off for a moment would otherwise be unable to vote finalize for
+the rest of a long term.
 """
 
 from collections.abc import Iterable
@@ -108,9 +109,13 @@ class Simplex:
         if certificate := self.tally.add(vote):
             self._accept_certificate(certificate)
 
-    def add_certificate(self, certificate: Certificate) -> None:
-        if self._is_needed(certificate.statement) and self.committee.is_certificate_valid(certificate):
+    def add_certificate(self, certificate: Certificate) -> bool:
+        """Return False if the certificate is needed, but invalid."""
+        if not self._is_needed(certificate.statement):
+            return True
+        if is_valid := self.committee.is_certificate_valid(certificate):
             self.add_verified_certificate(certificate)
+        return is_valid
 
     def add_verified_certificate(self, certificate: Certificate) -> None:
         for vote in certificate.get_votes():

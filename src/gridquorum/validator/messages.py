@@ -104,6 +104,7 @@ class HistoryResponse(Record, frozen=True, tag=20):
 
 PeerMessage = (
     Vote
+    | Certificate
     | Greeting
     | Status
     | BatchMessage

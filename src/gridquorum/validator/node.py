@@ -84,8 +84,8 @@ class Node:
         self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)
         self.clients = ClientService(genesis, chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)
-        self._catch_up = CatchUp(index, simplex, chain, peers, pacemaker, transport, self._commit)
-        self._backfill = Backfill(index, committee, chain, store, peers, transport)
+        self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, transport, self._commit)
+        self._backfill = Backfill(nonce, committee, chain, store, peers, transport)
         self._key = key
         self._clock = clock
         self._transport = transport
@@ -128,6 +128,8 @@ class Node:
             case Vote():
                 if message.signer == peer:
                     self.simplex.add_vote(message)
+            case Certificate():
+                self._catch_up.receive_certificate(peer, message)
             case messages.BatchMessage():
                 self.dissemination.receive(
                     peer, message, self.chain.tip.state, now_ms, self._get_tick(now_ms)
@@ -236,6 +238,10 @@ class Node:
         records: list[Certificate | Vote] = [*output.certificates, *output.votes]
         for record in records:
             self.store.append(record)
+        if output.certificates:
+            for peer in self.peers.list_fetching(self._clock.get_monotonic_ms()):
+                for certificate in output.certificates:
+                    self._transport.send(peer, certificate)
         if output.votes:
             with self.stage_times.measure_work():
                 self.store.sync()
@@ -317,6 +323,7 @@ class Node:
             budget.charge(self.dissemination.serve(peer, request))
             return
         if isinstance(request, messages.SyncRequest):
+            self.peers.by_index[peer].fetched_ms = now_ms
             snapshot_lag = self.genesis.parameters.checkpoint_block_count
             response = answer_sync_request(request, self.simplex, self.chain, self.store, snapshot_lag)
             budget.charge(len(response.snapshot or b"") + estimate_size(response.blocks))

@@ -7,6 +7,7 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.validator.messages import Status
 
 STATUS_INTERVAL_MS: Final = 200.0
+FORWARDING_MS: Final = 3000.0
 _ROUND_TRIP_WEIGHT: Final = 0.25
 
 
@@ -19,6 +20,7 @@ def list_peers(index: int, size: int) -> list[int]:
 class Peer:
     is_connected: bool = False
     heard_ms: float = float("-inf")
+    fetched_ms: float = float("-inf")
     status: Status | None = None
     status_ms: float = 0.0
     round_trip_ms: float = 0.0
@@ -31,6 +33,10 @@ class Peers:
 
     def list_connected(self) -> list[int]:
         return [index for index, peer in self.by_index.items() if peer.is_connected]
+
+    def list_fetching(self, now_ms: float) -> list[int]:
+        """These get each new certificate: faulty validators may be withholding their votes from them."""
+        return [index for index, peer in self.by_index.items() if now_ms - peer.fetched_ms < FORWARDING_MS]
 
     def record_status(self, index: int, status: Status, now_ms: float) -> None:
         peer = self.by_index[index]

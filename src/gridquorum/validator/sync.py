@@ -21,6 +21,7 @@ from gridquorum.validator.messages import (
     SyncRequest,
     SyncResponse,
 )
+from gridquorum.validator.peer_rotation import PeerRotation
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.sync_server import TARGET_RESPONSE_BYTES, estimate_size
 from gridquorum.validator.timer import Timer
@@ -47,25 +48,12 @@ def _is_full_page(blocks: Sequence[FinalizedBlock]) -> bool:
     return estimate_size(finalized.block for finalized in blocks) >= TARGET_RESPONSE_BYTES
 
 
-class _PeerRotation:
-    """Stays with a peer while it sends full pages, so that one that lies or stalls costs one timeout."""
-
-    def __init__(self, index: int, size: int) -> None:
-        self.peer = index
-        self._size = size
-
-    def select(self, candidates: Sequence[int], keep_current: bool) -> int:
-        first = self.peer if keep_current else self.peer + 1
-        self.peer = min(candidates, key=lambda peer: (peer - first) % self._size)
-        return self.peer
-
-
 class CatchUp:
     """Certificates, unfinalized blocks, and finalized blocks or a snapshot above the tip."""
 
     def __init__(
         self,
-        index: int,
+        nonce: Digest,
         simplex: Simplex,
         chain: Chain,
         peers: Peers,
@@ -79,12 +67,14 @@ class CatchUp:
         self._pacemaker = pacemaker
         self._transport = transport
         self._commit = commit
-        self._rotation = _PeerRotation(index, simplex.committee.size)
+        self._rotation = PeerRotation(nonce, simplex.committee)
         self._position = (0, 0)
         self._lacking_since_ms: float | None = None
         self._response_deadline_ms: float | None = None
         # Peers whose answer is still welcome; a large one may come after its timeout.
         self._asked_peers: set[int] = set()
+        # Peers that were asked, and so may forward certificates, until they forward an invalid one.
+        self._forwarding_peers: set[int] = set()
         self._failure_count = 0
         self._was_useful = self._was_page_full = False
         # By peer, where its next page of certificates begins.
@@ -127,6 +117,7 @@ class CatchUp:
             )
             timer.has_passed(self._response_deadline_ms)
             self._asked_peers.add(peer)
+            self._forwarding_peers.add(peer)
             first_view = max(self._first_views.pop(peer, 0), simplex.finalized.view + 1)
             self._transport.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
 
@@ -137,6 +128,7 @@ class CatchUp:
         before, height = self._summarize(), self._chain.height
         try:
             self._apply(response)
+            self._rotation.record_answer(peer, self._summarize() != before)
         finally:
             is_useful = self._summarize() != before
             if peer == self._rotation.peer:
@@ -145,6 +137,10 @@ class CatchUp:
                 self._was_page_full = new_count > 0 and _is_full_page(response.finalized_blocks[-new_count:])
         if len(response.certificates) == MAX_SYNC_CERTIFICATE_COUNT:
             self._first_views[peer] = response.certificates[-1].statement.view
+
+    def receive_certificate(self, peer: int, certificate: Certificate) -> None:
+        if peer in self._forwarding_peers and not self._simplex.add_certificate(certificate):
+            self._forwarding_peers.remove(peer)
 
     def _apply(self, response: SyncResponse) -> None:
         blocks = response.finalized_blocks
@@ -199,7 +195,7 @@ class Backfill:
 
     def __init__(
         self,
-        index: int,
+        nonce: Digest,
         committee: Committee,
         chain: Chain,
         store: Store,
@@ -211,7 +207,7 @@ class Backfill:
         self._store = store
         self._peers = peers
         self._transport = transport
-        self._rotation = _PeerRotation(index, committee.size)
+        self._rotation = PeerRotation(nonce, committee)
         self._deadline_ms = 0.0
         self._asked_peers: set[int] = set()
         self._was_page_full = False
@@ -238,6 +234,7 @@ class Backfill:
         # Otherwise a peer could strip every certificate, leaving no short proof of these heights.
         if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
             self._store.fill_gap(blocks)
+            self._rotation.record_answer(peer, is_useful=True)
             self._deadline_ms, self._was_page_full = 0.0, _is_full_page(blocks)
 
     def _get_expected_digest(self, height: int) -> Digest | None:
