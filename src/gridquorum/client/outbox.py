@@ -13,12 +13,14 @@ from gridquorum.protocol.encoding import Digest, PublicKey, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
 
 # Two days of one meter's readings, or 16 readings for each meter of the largest simulation.
 MAX_QUEUED_COUNT_PER_KEY: Final = 4096
 MAX_QUEUED_COUNT: Final = 65_536
-# By attempt. Each timeout also multiplies the number of validators that get the entry.
-RECEIPT_TIMEOUTS_S: Final = (1.0, 2.0, 4.0, 4.0, 4.0)
+# By attempt. Each timeout also multiplies the number of validators that get the entry. Between solves, an
+# honest leader may hold an entry until its next idle block.
+RECEIPT_TIMEOUTS_S: Final = tuple(IDLE_BLOCK_INTERVAL_MS / 1000 + wait_s for wait_s in (1, 1, 2, 2, 2))
 FANOUT_FACTOR: Final = 4
 
 

@@ -15,6 +15,9 @@ INTERVAL_MS: Final = 15 * 60 * 1000
 HORIZON: Final = 96
 VECTOR_SHAPE: Final = (MARKET_COUNT, HORIZON)
 
+# Outside solves, blocks come at this interval on average, which bounds the ledger's growth.
+IDLE_BLOCK_INTERVAL_MS: Final = 2000
+
 # Prices are integers in 2^-24 currency/kWh.
 PRICE_BITS: Final = 24
 PRICE_SCALE: Final = 1 << PRICE_BITS

@@ -13,6 +13,7 @@ from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS, Pacemaker
 from gridquorum.consensus.simplex import BlockId, Simplex
 from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
@@ -26,8 +27,7 @@ from gridquorum.validator.timer import Timer
 
 MAX_CLOCK_SKEW_MS: Final = 2000
 MAX_PROPOSALS_PER_LEADER: Final = 4
-# Outside solves, blocks come at this interval on average, which bounds the ledger's growth.
-IDLE_BLOCK_INTERVAL_MS: Final = 2000
+# Blocks that may come faster than IDLE_BLOCK_INTERVAL_MS.
 IDLE_BLOCK_BURST: Final = 8
 MIN_FETCH_DELAY_MS: Final = 5.0
 SLOW_FOLLOWER_DELAY_MS: Final = MIN_TIMEOUT_MS / 2
