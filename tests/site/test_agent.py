@@ -1,8 +1,10 @@
 import asyncio
 import dataclasses
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import structs
 from numpy.testing import assert_array_equal
 
 from gridquorum.client import Verifier
@@ -10,6 +12,7 @@ from gridquorum.protocol.encoding import decode, decode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.outcome import Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, SolveRequest
+from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site import specification as spec
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
@@ -218,3 +221,22 @@ async def test_failed_sync_is_reported_and_no_bid_is_signed():
         agent.core.answer_request(*request)
     assert [str(error) for error in errors] == ["disk full"]
     assert {type(entry.payload) for item in cluster.validators for entry in item.entries} <= {Fallback}
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_schedule_does_not_bind_intervals_that_began_before_its_finality(ledger, monkeypatch, is_confirmed):
+    core = create_core(ledger)
+    ledger.reference_w, ledger.step_w, ledger.price = 20_000, 100_000, 0.1
+    [entry] = core.answer_request(*open_round(ledger))
+    header, row = publish_row(ledger)
+    schedule = structs.replace(
+        header.outcome.schedule, binding_interval=FIRST_INTERVAL + 2 if is_confirmed else None
+    )
+    outcome = structs.replace(header.outcome, schedule=schedule)
+    if not is_confirmed:
+        monkeypatch.setattr(FixedClock, "get_time_ms", lambda _: (FIRST_INTERVAL + 1) * INTERVAL_MS + 5)
+    core.adopt_row(
+        SimpleNamespace(outcome=outcome), structs.replace(row, round=1, power_w=entry.payload.power_w)
+    )
+    draws_kw = [get_draw_kw(core, FIRST_INTERVAL + offset) for offset in range(4)]
+    assert draws_kw == pytest.approx([100, 100, 30, 30], abs=0.01)

@@ -12,9 +12,9 @@ from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encod
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow, SiteLimits
+from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow, SiteLimits
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, SolveRequest
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, Int32Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array
 from gridquorum.site.agent_history import SolveHistory
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
@@ -126,15 +126,15 @@ class AgentCore:
         if self._history is not None and self._history.solve == outcome.schedule.solve:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (outcome.schedule.solve + 1, 0))
-        if plan is not None and np.array_equal(plan.power_w, power_w):
+        # After a restart the row may begin before the planner does.
+        first_interval = max(self._get_binding_interval(outcome.schedule, row), self._start_interval)
+        offset = first_interval - row.first_interval
+        if plan is not None and offset == 0 and np.array_equal(plan.power_w, power_w):
             self.planner.adopt_plan(row.first_interval, plan)
             return
-        # After a restart the row may begin before the planner does.
-        first_interval = max(row.first_interval, self._start_interval)
-        offset = first_interval - row.first_interval
         has_prices = outcome.open_solve is None and offset == 0
         prices = decode_vector64(outcome.prices) if has_prices else None
-        self.planner.adopt_row(first_interval, _rotate(power_w, offset), prices)
+        self.planner.adopt_row(first_interval, rotate_profile(power_w, offset), prices)
 
     def update_fallback(self) -> Entry | None:
         """Return a new fallback at the start, and when it has changed materially."""
@@ -145,7 +145,7 @@ class AgentCore:
         power_w = self.planner.compute_fallback(first_interval)
         if self._fallback is not None:
             offset = first_interval - self._fallback.first_interval
-            standing_w = _rotate(decode_vector32(self._fallback.power_w), offset)
+            standing_w = rotate_profile(decode_vector32(self._fallback.power_w), offset)
             change_w = np.abs(power_w.astype(np.int64) - standing_w).mean(axis=1)
             widths_w = [limits.upper_w - limits.lower_w for limits in self.planner.specification.limits]
             if (change_w <= FALLBACK_CHANGE_PER_WIDTH * np.array(widths_w)).all():
@@ -158,6 +158,16 @@ class AgentCore:
         self._fallback_review_interval = 0
         return self.sign_payload(SolveRequest(self.site, self.take_sequence()))
 
+    def advance_start(self, interval: int) -> None:
+        """Keep a row or a request that arrives late from changing the intervals before `interval`."""
+        self._start_interval = max(self._start_interval, interval)
+
+    def _get_binding_interval(self, schedule: ScheduleReference, row: ScheduleRow) -> int:
+        if schedule.binding_interval is not None:
+            return schedule.binding_interval
+        # The next block's time will set it, and that block is being proposed now.
+        return max(row.first_interval, self._clock.get_time_ms() // INTERVAL_MS + 1)
+
     def _create_problem(self, solve: OpenSolve) -> LocalProblem:
         limits_w = (
             None if self._limits is None else np.concatenate(stack_bounds([self._limits.allowed]), -1)[0]
@@ -167,7 +177,7 @@ class AgentCore:
         offset = solve.first_interval - self.row.first_interval
         is_scheduled = np.arange(HORIZON) + offset < HORIZON
         shifted_mask = (decode_vector32(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
-        scheduled_w = _rotate(decode_vector32(self.row.power_w), offset)
+        scheduled_w = rotate_profile(decode_vector32(self.row.power_w), offset)
         return self.planner.create_problem(solve.first_interval, shifted_mask, scheduled_w, limits_w)
 
     def take_sequence(self) -> int:
@@ -176,6 +186,6 @@ class AgentCore:
         return self._sequence
 
 
-def _rotate(power_w: Int32Array, interval_count: int) -> Int32Array:
+def rotate_profile(power_w: Int32Array, interval_count: int) -> Int32Array:
     """Return the daily profile that begins `interval_count` intervals later."""
     return np.roll(power_w, -interval_count, axis=1)

@@ -31,11 +31,20 @@ class SitePlanner:
     Assign `forecast` to use newer forecasts in later problems.
     """
 
-    def __init__(self, specification: SiteSpecification, forecast: Forecast, start_interval: int) -> None:
+    def __init__(
+        self,
+        specification: SiteSpecification,
+        forecast: Forecast,
+        start_interval: int,
+        origin_interval: int | None = None,
+    ) -> None:
+        """After a restart, `origin_interval` is the first run's start, which alone cuts a daily window."""
+        origin_interval = start_interval if origin_interval is None else origin_interval
         self.specification = specification
         self.forecast = forecast
         self._timelines = [
-            DeviceTimeline(create_model(device, start_interval)) for device in specification.devices
+            DeviceTimeline(create_model(device, origin_interval), start_interval)
+            for device in specification.devices
         ]
         self._first_interval = self._end_interval = start_interval  # The range that has set-points.
         self._last_plan: LocalPlan | None = None
@@ -93,6 +102,10 @@ class SitePlanner:
             self._last_priced_row = _PricedRow(first_interval, plan.power_w, prices.copy())
         return plan
 
+    def adopt_fallback(self, first_interval: int) -> None:
+        """Plan afresh from the recorded states, for a site that has no schedule."""
+        self.adopt_plan(first_interval, self._plan_fallback(first_interval))
+
     def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
         """Return the standing vector at which the site is held while it is silent."""
         return self._plan_fallback(first_interval).power_w
@@ -120,6 +133,9 @@ class SitePlanner:
         for timeline in self._timelines:
             if timeline.model.device.type_name == device_type:
                 timeline.set_service(interval, not is_out_of_service)
+
+    def set_service(self, device_index: int, interval: int, is_in_service: bool) -> None:
+        self._timelines[device_index].set_service(interval, is_in_service)
 
     def _plan_fallback(self, first_interval: int) -> LocalPlan:
         """Answer the last published prices by time of day, near the last row; without them, self-schedule."""

@@ -26,6 +26,9 @@ Series = Number | Name
 
 
 class _Device(msgspec.Struct, frozen=True, kw_only=True, tag_field="type", forbid_unknown_fields=True):
+    # Identifies the device in a live agent's inputs and set-points, and so in MQTT topics.
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")] | None = None
+
     @property
     def type_name(self) -> str:
         """The value of the `type` key, such as "heat_pump"."""
@@ -125,6 +128,15 @@ class ThermalZone(_Device, frozen=True, tag="thermal_zone"):
     min_c: Series
     max_c: Series
     violation_cost: NonNegative
+    # Unlike `min_c` and `max_c`, no price overrides these.
+    hard_min_c: Number | None = None
+    hard_max_c: Number | None = None
+
+    def __post_init__(self) -> None:
+        if self.hard_min_c is not None and self.hard_max_c is not None and self.hard_min_c >= self.hard_max_c:
+            raise ValueError(
+                f"`hard_min_c` = {self.hard_min_c:g} must be below `hard_max_c` = {self.hard_max_c:g}"
+            )
 
 
 class HeatDump(_Device, frozen=True, tag="heat_dump"):

@@ -25,14 +25,14 @@ class SetPoint:
 
 
 class DeviceTimeline:
-    def __init__(self, model: DeviceModel[Device]) -> None:
+    def __init__(self, model: DeviceModel[Device], first_interval: int) -> None:
         self.model = model
-        self._first_interval = model.start_interval
+        self._first_interval = first_interval
         self._controls_kw: FloatArray = np.empty((len(model.control_names), 0))
         self._outages: list[range] = []
         # The state at the start of each interval for which it is known; later states are projected.
-        self._states: dict[int, State] = {model.start_interval: model.get_initial_state()}
-        self._measured_intervals = {model.start_interval}
+        self._states: dict[int, State] = {first_interval: model.get_initial_state()}
+        self._measured_intervals = {first_interval}
 
     @property
     def is_in_service(self) -> bool:

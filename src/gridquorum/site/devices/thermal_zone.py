@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridquorum.protocol.units import MARKETS
+from gridquorum.protocol.units import HORIZON, MARKETS
 from gridquorum.site.devices.model import (
     INTERVAL_HOURS,
     Coupling,
@@ -14,10 +14,14 @@ from gridquorum.site.devices.model import (
     require_state,
 )
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Term
+from gridquorum.site.solver.program import Relaxation, Term, Values
 from gridquorum.site.specification import ThermalZone
 
 MIN_REPORTED_VIOLATION_K = 0.01
+# Keeps rounding from making a bound infeasible that only full power meets.
+REACH_MARGIN_K = 1e-6
+# A hard limit gives way after other devices' energy requirements, and before the connection limit.
+_HARD_LIMIT_RELAXATION = Relaxation("the thermal_zone's hard limit", np.ones(HORIZON, dtype=bool), 30.0)
 
 
 class ThermalZoneModel(DeviceModel[ThermalZone]):
@@ -25,6 +29,7 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         super().__init__(device, start_interval)
         self._kw_per_k = device.capacitance_kwh_per_k / INTERVAL_HOURS
         self._retention = 1 - device.conductance_kw_per_k / self._kw_per_k
+        self._has_hard_limit = device.hard_min_c is not None or device.hard_max_c is not None
 
     def get_initial_state(self) -> State:
         return self.device.initial_c
@@ -41,22 +46,41 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         # The zone's heat content relative to `start_c` is in_band + above - below. If `min_c` exceeds
         # `max_c`, swapping them changes the cost only by a constant.
         power = builder.add_variable(0.0, zone.max_kw)
-        in_band = builder.add_variable(
-            (np.minimum(min_c, max_c) - start_c) * self._kw_per_k,
-            (np.maximum(min_c, max_c) - start_c) * self._kw_per_k,
-        )
-        above = builder.add_variable(0.0, np.inf, zone.violation_cost / self._kw_per_k)
-        below = builder.add_variable(0.0, np.inf, zone.violation_cost / self._kw_per_k)
+        lowest_c, highest_c = self._compute_hard_range(context, start_c)
+        min_c, max_c = np.sort((min_c, max_c), axis=0).clip(lowest_c, highest_c)
+        in_band = builder.add_variable((min_c - start_c) * self._kw_per_k, (max_c - start_c) * self._kw_per_k)
+        cost = zone.violation_cost / self._kw_per_k
+        above = builder.add_variable(0.0, (highest_c - max_c) * self._kw_per_k, cost)
+        below = builder.add_variable(0.0, (min_c - lowest_c) * self._kw_per_k, cost)
         terms = [Term(power, -zone.gain)]
         for variable, sign in ((in_band, 1.0), (above, 1.0), (below, -1.0)):
             terms += [Term(variable, sign), Term(variable, -sign * self._retention, lag=1)]
-        builder.add_row(terms, zone.conductance_kw_per_k * (context.get_series(zone.ambient_c) - start_c))
+        right_side = zone.conductance_kw_per_k * (context.get_series(zone.ambient_c) - start_c)
+        builder.add_row(terms, right_side, _HARD_LIMIT_RELAXATION if self._has_hard_limit else None)
         return [power]
 
     def advance_state(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
     ) -> State:
         return self._compute_temperature(forecast, interval, require_state(state), controls_kw[0])
+
+    def _compute_hard_range(self, context: PlanContext, start_c: float) -> tuple[Values, Values]:
+        """Where a hard limit is out of reach, the bound is the temperature that comes closest to it."""
+        zone = self.device
+        if not self._has_hard_limit:
+            return -np.inf, np.inf
+        hard_min_c = -np.inf if zone.hard_min_c is None else zone.hard_min_c
+        hard_max_c = np.inf if zone.hard_max_c is None else zone.hard_max_c
+        cooling_kw, heating_kw = (zone.max_kw, 0.0) if zone.gain < 0 else (0.0, zone.max_kw)
+        coldest_c = warmest_c = start_c
+        lowest_c, highest_c = np.empty((2, HORIZON))
+        for index in range(HORIZON):
+            interval = context.first_interval + index
+            coldest_c = self._compute_temperature(context.forecast, interval, coldest_c, cooling_kw)
+            warmest_c = self._compute_temperature(context.forecast, interval, warmest_c, heating_kw)
+            lowest_c[index] = min(hard_min_c, warmest_c - REACH_MARGIN_K)
+            highest_c[index] = max(hard_max_c, coldest_c + REACH_MARGIN_K)
+        return lowest_c, highest_c
 
     def _compute_temperature(
         self, forecast: Forecast, interval: int, start_c: float, power_kw: float
