@@ -9,14 +9,25 @@ from typing import Any
 import typer
 from typer.core import TyperGroup
 
-from gridquorum.cli import audit, cases, demo, read, scenario, simulate, statement
-from gridquorum.protocol.errors import InputError
-
-INPUT_ERROR_EXIT_CODE = 2
+from gridquorum.cli import (
+    audit,
+    cases,
+    demo,
+    founding,
+    meter,
+    read,
+    scenario,
+    simulate,
+    site,
+    statement,
+    validator,
+)
+from gridquorum.cli.services import FAILURE_EXIT_CODE, INPUT_ERROR_EXIT_CODE
+from gridquorum.protocol.errors import InputError, ServiceError
 
 
 class _RootGroup(TyperGroup):
-    """Reports an InputError from any subcommand as a message, without a traceback."""
+    """Reports an expected error from any subcommand as a message, without a traceback."""
 
     def invoke(self, ctx: Any) -> Any:
         try:
@@ -24,6 +35,11 @@ class _RootGroup(TyperGroup):
         except InputError as error:
             typer.echo(f"error: {error}", err=True)
             raise typer.Exit(INPUT_ERROR_EXIT_CODE) from error
+        except BrokenPipeError:
+            raise
+        except (ServiceError, OSError) as error:
+            typer.echo(f"error: {error}", err=True)
+            raise typer.Exit(FAILURE_EXIT_CODE) from error
 
 
 app = typer.Typer(
@@ -34,6 +50,11 @@ app = typer.Typer(
     # A rich traceback can print local variables, which include private keys.
     pretty_exceptions_enable=False,
 )
+app.add_typer(founding.card_app, name="card")
+app.add_typer(founding.genesis_app, name="genesis")
+app.add_typer(validator.app, name="validator")
+app.add_typer(site.app, name="site")
+app.add_typer(meter.app, name="meter")
 app.add_typer(scenario.app, name="scenario")
 app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)

@@ -92,7 +92,7 @@ def run_worker(
     ] = 7400,
 ) -> None:
     """Run this machine's part of a simulation. Restart it with the same options to rejoin the run."""
-    from gridquorum.simulation.worker.environment import prepare_environment
+    from gridquorum.config.process_settings import prepare_environment
 
     prepare_environment()
     from gridquorum.simulation.control import Role
@@ -120,9 +120,9 @@ def create_worker_plan(
 
 def run_or_exit(scenario: "Scenario", options: "RunOptions", listener: "RunListener") -> "Report":
     """Return the report of a run that did what `options` ask, with identical replicas."""
+    from gridquorum.config.process_settings import prepare_environment
     from gridquorum.simulation.errors import SimulationError
     from gridquorum.simulation.launcher.run import run_simulation
-    from gridquorum.simulation.worker.environment import prepare_environment
 
     prepare_environment()
     try:

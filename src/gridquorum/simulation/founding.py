@@ -9,7 +9,6 @@ from msgspec import structs
 
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.genesis import (
-    Bounds,
     FeederCard,
     Genesis,
     MeterCard,
@@ -22,7 +21,8 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import MARKET_COUNT, MARKETS, Int64Array
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.specification import ConnectionLimits, Grid, SiteSpecification
+from gridquorum.site.device_file import create_site_card, is_grid_connection
+from gridquorum.site.specification import SiteSpecification
 
 # Forecast errors can take a site past its connection limit, and its meter must still measure that.
 METER_RATING_FACTOR = 2
@@ -135,13 +135,9 @@ def _compute_meter_ratings_w(scenario: Scenario) -> Int64Array:
             indexes = [site_indexes[site_id] for site_id in event.sites]
             ratings_w[indexes, MARKETS.index(event.market)] += round(abs(event.delta_kw) * 1000)
     for index, site in enumerate(scenario.sites):
-        if _is_grid_connection(site):  # It absorbs the other sites' electricity, whatever its limits.
+        if is_grid_connection(site):  # It absorbs the other sites' electricity, whatever its limits.
             ratings_w[index, 0] = ratings_w[:, 0].sum()
     return METER_RATING_FACTOR * ratings_w
-
-
-def _is_grid_connection(site: SiteSpecification) -> bool:
-    return any(isinstance(device, Grid) for device in site.devices)
 
 
 def _create_validator_card(index: int, address: tuple[str, int], keys: ValidatorKeys) -> ValidatorCard:
@@ -153,21 +149,10 @@ def _create_meter_card(key: SigningKey, rating_w: Int64Array) -> MeterCard:
     return MeterCard(f"M-{key.public_key[:6].hex()}", key.public_key, (int(rating_w[0]), int(rating_w[1])))
 
 
-def _create_bounds(limits: ConnectionLimits) -> Bounds:
-    return Bounds(max_draw_w=limits.upper_w, max_supply_w=-limits.lower_w)
-
-
 def _create_site_card(site: SiteSpecification, keys: SiteKeys, rating_w: Int64Array) -> SiteCard:
-    card = SiteCard(
-        site_id=site.id,
-        owner_key=keys.owner.public_key,
-        bidding_key=keys.bidding.public_key,
-        meter=_create_meter_card(keys.meter, rating_w),
-        feeder=site.feeder,
-        is_grid_connection=_is_grid_connection(site),
-        bounds=(_create_bounds(site.electricity), _create_bounds(site.heat)),
+    return create_site_card(
+        site, keys.owner, keys.bidding.public_key, _create_meter_card(keys.meter, rating_w)
     )
-    return sign_card(card, keys.owner)
 
 
 def _create_feeder_card(name: str, keys: FeederKeys, rating_w: Int64Array) -> FeederCard:

@@ -1,31 +1,28 @@
 """Loads and checks a scenario directory: `scenario.toml` and the profile files that it names."""
 
 import datetime
-import re
 from pathlib import Path
 from typing import Annotated
-from zoneinfo import ZoneInfo, available_timezones
 
 import msgspec
 from msgspec import Meta
 
+from gridquorum.config.identifiers import check_site_identity
+from gridquorum.config.times import load_timezone
+from gridquorum.config.toml_files import read_toml, suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import DeviceOutage, Event
+from gridquorum.site.device_file import is_grid_connection
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.input_checks import SiteChecker, list_column_names
 from gridquorum.site.profiles import INTERVAL_SECONDS, read_profiles
-from gridquorum.site.specification import MAX_POWER_KW, Fraction, Grid, Name, SiteSpecification
-from gridquorum.site.toml_files import read_toml, suggest_name
+from gridquorum.site.specification import MAX_POWER_KW, Fraction, Name, SiteSpecification
 
 SCENARIO_FILE_NAME = "scenario.toml"
 MAX_SITE_COUNT = 20_000
 MAX_EVENT_COUNT = 100_000
 MAX_PROFILE_FILE_COUNT = 20_000
-DEMAND_RESPONSE_SITE_ID = "demand-response"
-
-# Identifiers become CSV cells, so none may begin like a spreadsheet formula, or hide a character.
-_UNSAFE_IDENTIFIER = re.compile(r"^[\s=+\-@.]|\s$|[\x00-\x1f\x7f-\x9f/\\]")
 
 
 class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -70,7 +67,7 @@ def load_scenario(directory: Path) -> Scenario:
             f"{path}, `start`: {file.start.isoformat()} must be on a 15-minute boundary "
             "in the years 1971 to 9000"
         )
-    timezone = _load_timezone(path, file.timezone)
+    timezone = load_timezone(path, file.timezone)
     _check_sites(path, file.sites)
     _check_events(path, file)
     profiles = read_profiles(
@@ -92,36 +89,19 @@ def load_scenario(directory: Path) -> Scenario:
     )
 
 
-def _load_timezone(path: Path, name: str) -> ZoneInfo:
-    try:
-        return ZoneInfo(name)
-    except (KeyError, ValueError, OSError):
-        suggestion = suggest_name(name, available_timezones())
-        raise InputError(f"{path}, `timezone`: {name!r} is not an IANA time zone{suggestion}") from None
-
-
 def _check_sites(path: Path, sites: tuple[SiteSpecification, ...]) -> None:
     site_ids = set()
     grid_site_id = None
     for site in sites:
         location = f"{path}, site {site.id!r}"
-        for key, identifier in (("id", site.id), ("feeder", site.feeder or "")):
-            if _UNSAFE_IDENTIFIER.search(identifier):
-                raise InputError(
-                    f"{location}: `{key}` must not begin with one of = + - @ . or a space, end with a space, "
-                    "or contain a slash or a control character"
-                )
-        if site.id == DEMAND_RESPONSE_SITE_ID:
-            raise InputError(f"{location}: schedules reserve this `id` for the balance target's shift")
         if site.id in site_ids:
             raise InputError(f"{location}: an earlier site has the same `id`")
         site_ids.add(site.id)
-        if any(isinstance(device, Grid) for device in site.devices):
+        if is_grid_connection(site):
             if grid_site_id is not None:
                 raise InputError(f"{location}: site {grid_site_id!r} is already the grid connection")
-            if site.feeder is not None:
-                raise InputError(f"{location}: the grid connection has no `feeder`; remove the key")
             grid_site_id = site.id
+        check_site_identity(location, site.id, site.feeder, is_grid_connection(site))
 
 
 def _check_events(path: Path, file: ScenarioFile) -> None:

@@ -10,13 +10,13 @@ from pathlib import Path
 
 import numpy as np
 
+from gridquorum.config.toml_files import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site import specification as spec
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.input_limits import find_limit_violation
 from gridquorum.site.profiles import Profiles, format_interval
-from gridquorum.site.toml_files import suggest_name
 
 MAX_PLAUSIBLE_PRICE_PER_KWH = 10.0
 MAX_PLAUSIBLE_PV_PROFILE = 1.5

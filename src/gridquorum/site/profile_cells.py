@@ -5,9 +5,8 @@ import re
 import unicodedata
 from zoneinfo import ZoneInfo
 
+from gridquorum.config.text_files import quote_cell
 from gridquorum.site.specification import MAX_MAGNITUDE
-
-MAX_QUOTED_LENGTH = 40
 
 _YEAR_FIRST_DATE = re.compile(r"^(\d{4})[/.](\d\d)[/.](\d\d)")
 _UTC_SUFFIX = re.compile(r" ?(UTC|GMT)$")
@@ -21,10 +20,6 @@ _GROUPED_INTEGER_PART = {
     ".": re.compile(r"[1-9]\d{0,2}((,\d{3})+(?=\.)|([ ']\d{3})+)"),
     ",": re.compile(r"[1-9]\d{0,2}((\.\d{3})+(?=,)|([ ']\d{3})+)"),
 }
-
-
-def quote_cell(cell: str) -> str:
-    return repr(cell if len(cell) <= MAX_QUOTED_LENGTH else cell[:MAX_QUOTED_LENGTH] + "...")
 
 
 def parse_timestamp(cell: str, timezone: ZoneInfo) -> datetime.datetime:

@@ -12,11 +12,11 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
+from gridquorum.config.text_files import read_text
 from gridquorum.protocol.errors import InputError
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.profile_cells import find_decimal_mark, parse_number, parse_timestamp
 from gridquorum.site.specification import MAX_MAGNITUDE
-from gridquorum.site.text_files import read_text
 
 MAX_PROFILE_FILE_MIB = 256
 MAX_ROW_COUNT = 400_000  # Over 11 years of intervals.

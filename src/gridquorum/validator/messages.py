@@ -41,6 +41,8 @@ class Status(Record, frozen=True, tag=11):
     # The sender's monotonic clock, and the receiver's last such value plus the time that it was held.
     sent_us: Counter
     echo_us: Counter | None
+    # The sender's wall clock. It only lets an operator be warned of skew.
+    time_ms: Counter = 0
 
 
 class BatchMessage(Record, frozen=True, tag=12):

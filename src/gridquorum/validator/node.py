@@ -307,6 +307,7 @@ class Node:
             self.store.voting_floor or 0,
             int(now_ms * 1000),
             self.peers.get_echo_us(peer, now_ms),
+            self._clock.get_time_ms(),
         )
 
     def _serve(

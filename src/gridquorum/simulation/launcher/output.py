@@ -12,6 +12,7 @@ import msgspec
 from gridquorum.client import Schedule
 from gridquorum.config.durable_files import PRIVATE_MODE
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
+from gridquorum.config.identifiers import DEMAND_RESPONSE_SITE_ID
 from gridquorum.config.key_files import KeyRole, encode_key_file
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.errors import InputError
@@ -20,7 +21,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, PRICE_SCALE
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.founding import DistrictKeys
 from gridquorum.simulation.report import Report
-from gridquorum.simulation.scenario import DEMAND_RESPONSE_SITE_ID, Scenario
+from gridquorum.simulation.scenario import Scenario
 
 REPORT_FILE_NAME: Final = "report.json"
 SCHEDULES: Final = "schedules"

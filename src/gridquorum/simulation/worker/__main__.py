@@ -3,7 +3,7 @@
 import sys
 from pathlib import Path
 
-from gridquorum.simulation.worker.environment import prepare_environment
+from gridquorum.config.process_settings import prepare_environment
 
 prepare_environment()
 

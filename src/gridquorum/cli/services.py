@@ -1,0 +1,79 @@
+"""What the long-running commands share: logs, signals and exit codes."""
+
+import datetime
+import json
+import logging
+from collections.abc import Coroutine
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+INPUT_ERROR_EXIT_CODE = 2
+# A failure at run time. Unlike an invalid file, it may be gone after a restart.
+FAILURE_EXIT_CODE = 1
+
+
+class LogFormat(StrEnum):
+    TEXT = "text"
+    JSON = "json"
+
+
+ConfigPath = Annotated[Path, typer.Argument(metavar="CONFIG", help="The TOML config file.")]
+LogFormatOption = Annotated[LogFormat, typer.Option(help="json writes one object per line.")]
+
+_STANDARD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+
+
+class JsonFormatter(logging.Formatter):
+    """The `extra` values of a record become keys."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        time = datetime.datetime.fromtimestamp(record.created, datetime.UTC)
+        fields = {
+            "time": time.isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "logger": record.name,
+            "message": record.getMessage(),
+            **{key: value for key, value in vars(record).items() if key not in _STANDARD_ATTRIBUTES},
+        }
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return json.dumps(fields, default=str)
+
+
+def configure_logging(log_format: LogFormat) -> None:
+    handler = logging.StreamHandler()
+    text_formatter = logging.Formatter("%(asctime)s %(levelname)s %(message)s")
+    handler.setFormatter(JsonFormatter() if log_format is LogFormat.JSON else text_formatter)
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
+
+
+def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> None:
+    """Run `service` until SIGTERM or SIGINT cancels it. Its errors go to the log, in the log's format."""
+    import asyncio
+    import signal
+
+    import uvloop
+
+    from gridquorum.protocol.errors import InputError, ServiceError
+
+    async def run_until_signal() -> None:
+        task = asyncio.create_task(service)
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+
+    configure_logging(log_format)
+    logger = logging.getLogger("gridquorum")
+    try:
+        uvloop.run(run_until_signal())
+    except Exception as error:
+        is_expected = isinstance(error, InputError | ServiceError)
+        logger.error("%s", error, exc_info=not is_expected)
+        exit_code = INPUT_ERROR_EXIT_CODE if isinstance(error, InputError) else FAILURE_EXIT_CODE
+        raise typer.Exit(exit_code) from error
+    logger.info("stopped on request")

@@ -1,0 +1,36 @@
+"""`gridquorum site`: run a real site's agent."""
+
+import typer
+
+from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
+from gridquorum.config.process_settings import prepare_environment
+
+app = typer.Typer(help="Run the agent of one site.", no_args_is_help=True)
+
+
+@app.command("init")
+def run_init(config_path: ConfigPath) -> None:
+    """Check the config and the device file, and create the state directory with the HTTP token."""
+    from gridquorum.site.live.config import load_site_setup
+    from gridquorum.site.live.service import initialize_site
+
+    setup = load_site_setup(config_path)
+    initialize_site(setup)
+    typer.echo(
+        f"Initialized {setup.state_directory} for site {setup.specification.id}\n"
+        f"Devices: {', '.join(setup.device_names) or 'none'}"
+    )
+
+
+@app.command("run")
+def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
+    """Bid, follow the schedule and exchange data with the site's equipment, until SIGTERM or SIGINT."""
+    prepare_environment()
+    from gridquorum.network import SystemClock
+    from gridquorum.site.live.config import load_site_setup
+    from gridquorum.site.live.service import run_site
+
+    async def load_and_run() -> None:
+        await run_site(load_site_setup(config_path), SystemClock())
+
+    run_service(load_and_run(), log_format)

@@ -1,0 +1,30 @@
+"""Signed meter readings as text: one Base64 entry per line."""
+
+import base64
+from typing import NamedTuple
+
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.errors import DecodeError, InputError
+from gridquorum.protocol.payloads import Reading
+
+
+class SignedReading(NamedTuple):
+    entry: Entry
+    reading: Reading
+
+
+def format_reading(entry: Entry) -> str:
+    return base64.b64encode(entry.data).decode()
+
+
+def parse_reading(location: str, line: str, district: Digest) -> SignedReading:
+    try:
+        entry = parse_entry(base64.b64decode(line.strip(), validate=True))
+    except (ValueError, DecodeError) as error:
+        raise InputError(f"{location}: not a line that `gridquorum meter sign` printed ({error})") from error
+    if not isinstance(entry.payload, Reading):
+        raise InputError(f"{location}: holds a {type(entry.payload).__name__}; expected a Reading")
+    if not entry.is_signature_valid(district):
+        raise InputError(f"{location}: the signature is invalid, or is for another district's genesis")
+    return SignedReading(entry, entry.payload)

@@ -1,0 +1,114 @@
+"""Assembles a genesis from a charter and cards. The order of the cards has no effect."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from gridquorum.config.cards import (
+    CARD_SUFFIX,
+    check_card,
+    get_card_name,
+    get_card_role,
+    get_meter,
+    list_card_keys,
+    read_card_file,
+)
+from gridquorum.config.charter import Charter
+from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.toml_files import suggest_name
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import (
+    AuditorCard,
+    Card,
+    FeederCard,
+    Genesis,
+    SignedMeterCard,
+    SiteCard,
+    ValidatorCard,
+)
+from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
+
+
+class LocatedCard(NamedTuple):
+    location: str
+    card: Card
+
+
+def read_cards(paths: Iterable[Path]) -> list[LocatedCard]:
+    """A directory stands for all card files below it."""
+    cards: list[LocatedCard] = []
+    for path in paths:
+        files = [path]
+        if path.is_dir():
+            files = sorted(item for item in path.rglob("[!.]*") if item.suffix.lower() == CARD_SUFFIX)
+        if not files:
+            raise InputError(f"{path}: the directory holds no *{CARD_SUFFIX} file")
+        cards += (LocatedCard(str(file), read_card_file(file)) for file in files)
+    return cards
+
+
+def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> Genesis:
+    """Each card must have passed `check_card`."""
+    _check_membership(located_cards)
+    cards = sorted((card for _, card in located_cards), key=get_card_name)
+    return Genesis(
+        name=charter.name,
+        first_interval=charter.first_interval,
+        validators=tuple(card for card in cards if isinstance(card, ValidatorCard)),
+        sites=tuple(card for card in cards if isinstance(card, SiteCard)),
+        feeders=tuple(card for card in cards if isinstance(card, FeederCard)),
+        auditor_keys=tuple(card.owner_key for card in cards if isinstance(card, AuditorCard)),
+        parameters=charter.parameters,
+    )
+
+
+def check_genesis(path: Path, genesis: Genesis) -> None:
+    """Repeat the checks of the assembly on a genesis that somebody else assembled."""
+    cards: list[Card] = [*genesis.validators, *genesis.sites, *genesis.feeders]
+    located_cards = [
+        LocatedCard(f"{path}, {get_card_role(card)} {get_card_name(card)!r}", card) for card in cards
+    ]
+    for location, card in located_cards:
+        check_card(location, card)
+    _check_membership(located_cards)
+
+
+def _check_membership(located_cards: Sequence[LocatedCard]) -> None:
+    members = [item for item in located_cards if not isinstance(item.card, SignedMeterCard)]
+    location_by_claim: dict[str, str] = {}
+    for location, card in members:
+        for claim in _list_claims(card):
+            if claim in location_by_claim:
+                raise InputError(f"{location}: {claim} is also in {location_by_claim[claim]}; keep only one")
+            location_by_claim[claim] = location
+
+    feeders = {card.feeder for _, card in members if isinstance(card, FeederCard)}
+    meters = {get_meter(card) for _, card in members}
+    for location, card in located_cards:
+        if isinstance(card, SiteCard) and card.feeder is not None and card.feeder not in feeders:
+            raise InputError(
+                f"{location}: feeder {card.feeder!r} has no card{suggest_name(card.feeder, feeders)}"
+            )
+        if isinstance(card, SignedMeterCard) and card.meter not in meters:
+            raise InputError(
+                f"{location}: no site's or feeder's card has this meter with this key and rating"
+            )
+
+    validator_count = sum(isinstance(card, ValidatorCard) for _, card in members)
+    if not 1 <= validator_count <= MAX_VALIDATOR_COUNT:
+        raise InputError(f"there are {validator_count} validator cards; expected 1 to {MAX_VALIDATOR_COUNT}")
+    if not any(isinstance(card, SiteCard) for _, card in members):
+        raise InputError("there is no site card")
+
+
+def _list_claims(card: Card) -> Iterator[str]:
+    """Describe everything that no other card may have. Names that differ only in letter case collide."""
+    yield f"{get_card_role(card)} {get_card_name(card).casefold()!r}"
+    for key in list_card_keys(card):
+        yield f"key {format_fingerprint(key)}"
+    if meter := get_meter(card):
+        yield f"meter {meter.serial.casefold()!r}"
+    if isinstance(card, ValidatorCard):
+        yield f"address {card.host.lower()}:{card.port}"
+    if isinstance(card, SiteCard) and card.is_grid_connection:
+        yield "a grid connection"

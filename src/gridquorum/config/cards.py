@@ -1,0 +1,134 @@
+"""Public cards: their files, and the checks that need only one card."""
+
+import ipaddress
+import re
+from pathlib import Path
+from typing import Final, assert_never
+
+import msgspec
+from nacl.bindings import crypto_core_ed25519_is_valid_point
+
+from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
+from gridquorum.config.identifiers import check_identifier, check_site_identity
+from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import (
+    AuditorCard,
+    Card,
+    FeederCard,
+    MeterCard,
+    SignedMeterCard,
+    SiteCard,
+    ValidatorCard,
+    is_card_signed,
+)
+from gridquorum.protocol.units import MARKETS
+
+CARD_SUFFIX: Final = ".card"
+_TYPE_BY_KIND: Final[dict[str, type[Card]]] = {
+    "validator card": ValidatorCard,
+    "site card": SiteCard,
+    "feeder card": FeederCard,
+    "auditor card": AuditorCard,
+    "meter card": SignedMeterCard,
+}
+_KIND_BY_TYPE: Final = {card_type: kind for kind, card_type in _TYPE_BY_KIND.items()}
+_HOST_NAME: Final = re.compile(r"[\w-]+(\.[\w-]+)*\.?", re.ASCII)
+
+
+def get_card_name(card: Card) -> str:
+    match card:
+        case ValidatorCard() | AuditorCard():
+            return card.name
+        case SiteCard():
+            return card.site_id
+        case FeederCard():
+            return card.feeder
+        case SignedMeterCard():
+            return card.meter.serial
+    assert_never(card)
+
+
+def get_card_role(card: Card) -> str:
+    return _KIND_BY_TYPE[type(card)].removesuffix(" card")
+
+
+def get_meter(card: Card) -> MeterCard | None:
+    if isinstance(card, FeederCard):
+        return card.check_meter
+    return card.meter if isinstance(card, SiteCard | SignedMeterCard) else None
+
+
+def list_card_keys(card: Card) -> list[PublicKey]:
+    match card:
+        case ValidatorCard():
+            return [card.owner_key, card.signing_key, card.tls_key]
+        case SiteCard():
+            return [card.owner_key, card.bidding_key, card.meter.key]
+        case FeederCard():
+            return [card.owner_key, card.check_meter.key]
+    return [card.owner_key]
+
+
+def check_card(location: str, card: Card) -> None:
+    """Raise an InputError that begins with `location` unless `card` is valid by itself."""
+    # Anyone can sign for a key of small order.
+    if not all(map(crypto_core_ed25519_is_valid_point, list_card_keys(card))):
+        raise InputError(f"{location}: a key is not a valid Ed25519 public key; ask its owner for a new card")
+    if not is_card_signed(card):
+        raise InputError(f"{location}: the signature is invalid, so the card was changed after it was made")
+    if isinstance(card, SiteCard):
+        check_site_identity(location, card.site_id, card.feeder, card.is_grid_connection)
+        _check_meter_rating(location, card)
+    else:
+        check_identifier(location, "name", get_card_name(card))
+    if meter := get_meter(card):
+        check_identifier(location, "serial", meter.serial)
+    if isinstance(card, ValidatorCard) and not _is_host_valid(card.host):
+        raise InputError(
+            f"{location}: host {card.host!r} is not a host name or an IP address at which others can reach it"
+        )
+
+
+def write_card_file(directory: Path, card: Card) -> Path:
+    """Name the file after the card, so that all cards can be collected in one directory."""
+    location = f"{get_card_role(card)} {get_card_name(card)!r}"
+    try:
+        msgspec.json.decode(msgspec.json.encode(card), type=type(card))
+    except msgspec.ValidationError as error:
+        raise InputError(f"{location}: {error}") from error
+    check_card(location, card)
+    path = directory / f"{get_card_name(card)}.{get_card_role(card)}{CARD_SUFFIX}"
+    replace_file(path, encode_versioned_file(_KIND_BY_TYPE[type(card)], card), PUBLIC_MODE)
+    return path
+
+
+def read_card_file(path: Path) -> Card:
+    file = read_versioned_file(path, *_TYPE_BY_KIND)
+    card: Card = file.decode_content(_TYPE_BY_KIND[file.kind])
+    check_card(str(path), card)
+    return card
+
+
+def read_meter_card(path: Path) -> MeterCard:
+    card = read_card_file(path)
+    if not isinstance(card, SignedMeterCard):
+        raise InputError(f"{path}: holds a {get_card_role(card)} card; expected a meter card")
+    return card.meter
+
+
+def _check_meter_rating(location: str, card: SiteCard) -> None:
+    for market, bounds, rating_w in zip(MARKETS, card.bounds, card.meter.rating_w, strict=True):
+        if (limit_w := max(bounds.max_draw_w, bounds.max_supply_w)) > rating_w:
+            raise InputError(
+                f"{location}: the meter is rated {rating_w / 1000:g} kW of {market}, below the connection's "
+                f"{limit_w / 1000:g} kW, so true readings would be refused; correct the meter's card"
+            )
+
+
+def _is_host_valid(host: str) -> bool:
+    try:
+        return not ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        return _HOST_NAME.fullmatch(host) is not None

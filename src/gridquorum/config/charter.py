@@ -1,0 +1,56 @@
+"""The charter: what founders agree on besides their cards."""
+
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+import msgspec
+from msgspec import structs
+
+from gridquorum.config.identifiers import check_identifier
+from gridquorum.config.times import Timestamp, convert_to_ms
+from gridquorum.config.toml_files import read_toml
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import INTERVAL_MS
+
+RecordT = TypeVar("RecordT", bound=Record)
+
+
+class Charter(NamedTuple):
+    name: str
+    first_interval: int
+    parameters: MarketParameters
+
+
+def _define_table(defaults: Record) -> type[msgspec.Struct]:
+    """A record is encoded as an array. This type has the same fields, as a TOML table's optional keys."""
+    fields = []
+    for field in structs.fields(defaults):
+        default = getattr(defaults, field.name)
+        field_type = _define_table(default) if isinstance(default, Record) else field.type
+        fields.append((field.name, field_type, field_type() if isinstance(default, Record) else default))
+    return msgspec.defstruct(type(defaults).__name__, fields, frozen=True, forbid_unknown_fields=True)
+
+
+def _convert_table(table: msgspec.Struct, defaults: RecordT) -> RecordT:
+    values = {
+        name: _convert_table(value, getattr(defaults, name)) if isinstance(value, msgspec.Struct) else value
+        for name, value in structs.asdict(table).items()
+    }
+    return structs.replace(defaults, **values)
+
+
+def read_charter(path: Path) -> Charter:
+    table_type = _define_table(MarketParameters())
+    fields: list[Any] = [
+        ("name", str),
+        ("start", Timestamp),
+        ("parameters", table_type, table_type()),
+    ]
+    file: Any = read_toml(path, msgspec.defstruct("CharterFile", fields, forbid_unknown_fields=True))
+    check_identifier(str(path), "name", file.name)
+    first_interval, remainder_ms = divmod(convert_to_ms(file.start), INTERVAL_MS)
+    if remainder_ms or first_interval < 1:
+        raise InputError(f"{path}, `start`: {file.start.isoformat()} must be on a 15-minute boundary")
+    return Charter(file.name, first_interval, _convert_table(file.parameters, MarketParameters()))

@@ -1,0 +1,30 @@
+"""Rules for the names that members choose, which end up in file names, spreadsheets and terminals."""
+
+import re
+from typing import Final
+
+from gridquorum.protocol.errors import InputError
+
+DEMAND_RESPONSE_SITE_ID: Final = "demand-response"
+MAX_IDENTIFIER_LENGTH: Final = 128
+_UNSAFE_IDENTIFIER: Final = re.compile(r"^[=+\-@.\s]|\s$|[/\\\x00-\x1f\x7f-\x9f]")
+
+
+def check_identifier(location: str, key: str, identifier: str) -> None:
+    if not 0 < len(identifier) <= MAX_IDENTIFIER_LENGTH:
+        raise InputError(f"{location}: `{key}` must have 1 to {MAX_IDENTIFIER_LENGTH} characters")
+    if _UNSAFE_IDENTIFIER.search(identifier):
+        raise InputError(
+            f"{location}: `{key}` must not begin with one of = + - @ . or a space, end with a space, "
+            "or contain a slash or a control character"
+        )
+
+
+def check_site_identity(location: str, site_id: str, feeder: str | None, is_grid_connection: bool) -> None:
+    check_identifier(location, "id", site_id)
+    if site_id == DEMAND_RESPONSE_SITE_ID:
+        raise InputError(f"{location}: schedules reserve this `id` for the balance target's shift")
+    if feeder is not None:
+        check_identifier(location, "feeder", feeder)
+        if is_grid_connection:
+            raise InputError(f"{location}: the grid connection has no `feeder`; remove the key")

@@ -1,0 +1,1 @@
+"""The agent of a real site: its inputs, its durable state and its set-points."""

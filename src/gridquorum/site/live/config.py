@@ -1,0 +1,150 @@
+"""A live site's config file."""
+
+import ipaddress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated
+from zoneinfo import ZoneInfo
+
+import msgspec
+from msgspec import Meta
+
+from gridquorum.config.cards import read_meter_card
+from gridquorum.config.client_config import ClientConfig, resolve_path
+from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.key_files import KeyRole, check_private_file
+from gridquorum.config.text_files import read_text
+from gridquorum.config.times import load_timezone
+from gridquorum.config.toml_files import read_toml
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import Genesis, SiteCard
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.site.device_file import create_bounds, is_grid_connection, list_device_names, read_device_file
+from gridquorum.site.specification import SiteSpecification
+
+Port = Annotated[int, Meta(ge=1, le=65535)]
+
+
+class _Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class FilesConfig(_Table, frozen=True, kw_only=True):
+    directory: str
+
+
+class HttpConfig(_Table, frozen=True, kw_only=True):
+    host: str = "127.0.0.1"
+    port: Port = 7410
+    certificate: str | None = None
+    private_key: str | None = None
+
+    def __post_init__(self) -> None:
+        if (self.certificate is None) != (self.private_key is None):
+            raise ValueError("set both `certificate` and `private_key`, or neither")
+        if self.certificate is None and not is_loopback(self.host):
+            raise ValueError(
+                f"`host` = {self.host!r} is not loopback, so set `certificate` and `private_key`"
+            )
+
+
+class MqttConfig(_Table, frozen=True, kw_only=True):
+    host: Annotated[str, Meta(min_length=1)] = "127.0.0.1"
+    # By default 8883 with TLS and 1883 without; and TLS unless `host` is loopback.
+    port: Port | None = None
+    tls: bool | None = None
+    ca_file: str | None = None
+    username: str | None = None
+    password_file: str | None = None
+    topic_prefix: Annotated[str, Meta(pattern=r"^[^+#\x00]*[^+#\x00/]\Z")] = "gridquorum"
+
+    @property
+    def has_tls(self) -> bool:
+        return (self.ca_file is not None or not is_loopback(self.host)) if self.tls is None else self.tls
+
+
+class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`key` is the bidding key."""
+
+    devices: str
+    timezone: str
+    state_directory: str
+    # Of a meter that replaced the one in the genesis.
+    meter_card: str | None = None
+    # "module:function", which returns an Optimizer.
+    optimizer: str | None = None
+    files: FilesConfig | None = None
+    http: HttpConfig | None = None
+    mqtt: MqttConfig | None = None
+
+
+@dataclass(frozen=True)
+class SiteSetup:
+    config_path: Path
+    config: SiteConfig
+    genesis: Genesis
+    index: int
+    key: SigningKey
+    specification: SiteSpecification
+    device_names: list[str]
+    timezone: ZoneInfo
+    meter_keys: frozenset[PublicKey]
+
+    @property
+    def state_directory(self) -> Path:
+        return self.resolve_path(self.config.state_directory)
+
+    def resolve_path(self, value: str) -> Path:
+        return resolve_path(self.config_path, value)
+
+
+def load_site_setup(path: Path) -> SiteSetup:
+    config = read_toml(path, SiteConfig)
+    genesis, key = config.load_credentials(path, KeyRole.BIDDING)
+    index_by_key = {card.bidding_key: index for index, card in enumerate(genesis.sites)}
+    if (index := index_by_key.get(key.public_key)) is None:
+        raise InputError(
+            f"{path}, `key`: no site of district {format_fingerprint(genesis.fingerprint)} has this bidding "
+            "key; use the key from which your card was made, and the genesis that has the card"
+        )
+    devices_path = resolve_path(path, config.devices)
+    specification = read_device_file(devices_path)
+    check_private_file(devices_path)
+    _check_against_card(devices_path, specification, genesis.sites[index])
+    if config.optimizer is not None and specification.devices:
+        raise InputError(f"{devices_path}: remove the devices, since `optimizer` plans the whole site")
+    meter_keys = {genesis.sites[index].meter.key}
+    if config.meter_card is not None:
+        meter_keys.add(read_meter_card(resolve_path(path, config.meter_card)).key)
+    names, timezone = list_device_names(devices_path, specification), load_timezone(path, config.timezone)
+    return SiteSetup(path, config, genesis, index, key, specification, names, timezone, frozenset(meter_keys))
+
+
+def read_secret(path: Path) -> str:
+    secret = read_text(path, max_size_mib=1, errors="strict").strip("\r\n")
+    check_private_file(path)
+    if not secret:
+        raise InputError(f"{path}: the file is empty")
+    return secret
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _check_against_card(path: Path, site: SiteSpecification, card: SiteCard) -> None:
+    for subject, is_equal in (
+        ("`id`", site.id == card.site_id),
+        ("`feeder`", site.feeder == card.feeder),
+        ("a connection limit", create_bounds(site) == card.bounds),
+        ("the presence of a `grid` device", is_grid_connection(site) == card.is_grid_connection),
+    ):
+        if not is_equal:
+            raise InputError(
+                f"{path}: {subject} differs from the card of site {card.site_id!r}; "
+                "restore the value that `gridquorum genesis show` prints"
+            )

@@ -1,0 +1,77 @@
+"""Checks measurements and overrides against a device, and applies its hard temperature limits."""
+
+from typing import Final
+
+from gridquorum.config.times import convert_to_ms
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.site.devices import create_model
+from gridquorum.site.live.messages import Measurement, Override
+from gridquorum.site.live.records import TimedControls
+from gridquorum.site.specification import Device, Pv, Storage, ThermalZone
+
+MAX_MEASUREMENT_AGE_MS: Final = INTERVAL_MS
+MAX_MEASUREMENT_LEAD_MS: Final = 60_000
+# Sensors report faults as values such as -999 or 3276.7.
+MIN_TEMPERATURE_C: Final = -100.0
+MAX_TEMPERATURE_C: Final = 250.0
+MAX_CHARGE_PER_CAPACITY: Final = 1.05
+# How far inside a hard limit the temperature must be before its enforcement ends.
+HYSTERESIS_K: Final = 0.25
+
+
+def check_measurement(location: str, device: Device, measurement: Measurement, time_ms: int) -> float | None:
+    """Return the measured state, or None if there is only `in_service`."""
+    age_ms = time_ms - convert_to_ms(measurement.time)
+    if not -MAX_MEASUREMENT_LEAD_MS <= age_ms <= MAX_MEASUREMENT_AGE_MS:
+        raise InputError(
+            f"{location}: `time` is {abs(age_ms) / 60_000:,.0f} minutes {'old' if age_ms > 0 else 'ahead'}; "
+            "check the sender's clock and offset"
+        )
+    ranges = {}
+    if isinstance(device, ThermalZone):
+        ranges["temperature_c"] = (MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
+    elif isinstance(device, Storage):
+        ranges["stored_kwh"] = (0.0, MAX_CHARGE_PER_CAPACITY * device.capacity_kwh)
+    state = None
+    for key, value in (("temperature_c", measurement.temperature_c), ("stored_kwh", measurement.stored_kwh)):
+        if value is None:
+            continue
+        if key not in ranges:
+            raise InputError(f"{location}: a {device.type_name} has no `{key}`")
+        lowest, highest = ranges[key]
+        if not lowest <= value <= highest:
+            raise InputError(f"{location}: `{key}` = {value:g} is not between {lowest:g} and {highest:g}")
+        state = value
+    if state is None and measurement.in_service is None:
+        raise InputError(f"{location}: expected `temperature_c`, `stored_kwh` or `in_service`")
+    return state
+
+
+def check_override(location: str, device: Device, override: Override, time_ms: int) -> TimedControls | None:
+    """Return None for the end of an override."""
+    if override.controls_kw is None:
+        return None
+    names = create_model(device, start_interval=0).control_names
+    if not override.controls_kw or not override.controls_kw.keys() <= set(names):
+        raise InputError(f"{location}: the keys of `controls_kw` must be among {', '.join(names)}")
+    max_kw = device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", float("inf"))
+    if (total_kw := sum(override.controls_kw.values())) > max_kw:
+        raise InputError(f"{location}: {total_kw:g} kW exceeds the device's {max_kw:g} kW")
+    if override.until is None or convert_to_ms(override.until) <= time_ms:
+        raise InputError(f"{location}: `until` must be a time in the future")
+    controls_kw = {name: override.controls_kw.get(name, 0.0) for name in names}
+    return TimedControls(controls_kw, convert_to_ms(override.until))
+
+
+def compute_protection(
+    zone: ThermalZone, temperature_c: float, time_ms: int, is_active: bool
+) -> TimedControls | None:
+    """Return full or zero power while the zone is past a hard limit. It expires with the measurement."""
+    margin_k = HYSTERESIS_K if is_active else 0.0
+    is_too_warm = zone.hard_max_c is not None and temperature_c > zone.hard_max_c - margin_k
+    is_too_cold = zone.hard_min_c is not None and temperature_c < zone.hard_min_c + margin_k
+    if is_too_warm == is_too_cold:
+        return None
+    power_kw = zone.max_kw if is_too_warm == (zone.gain < 0) else 0.0
+    return TimedControls({"power_kw": power_kw}, time_ms + MAX_MEASUREMENT_AGE_MS)

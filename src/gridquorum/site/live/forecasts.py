@@ -1,0 +1,104 @@
+"""Keeps the last good forecast, on disk as well."""
+
+import logging
+import tempfile
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
+from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON
+from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.input_checks import SiteChecker, list_column_names
+from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.profiles import read_profiles
+
+MAX_STORED_INTERVAL_COUNT: Final = 14 * HORIZON
+# A smaller change in the next interval, per a column's largest magnitude, waits for the next roll.
+MATERIAL_CHANGE_FRACTION: Final = 0.05
+_KIND: Final = "forecast"
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class _StoredForecast(msgspec.Struct, frozen=True):
+    first_interval: int
+    end_interval: int
+    columns: dict[str, list[float]]
+
+
+class RepeatingForecast(Forecast):
+    """Outside its range it repeats its first or last day, so that a site can always plan."""
+
+    def get_series(self, series: float | str, first_interval: int, count: int) -> FloatArray:
+        if not isinstance(series, str):
+            return super().get_series(series, first_interval, count)
+        column = self.columns[series]
+        offsets = np.arange(count) + (first_interval - self.first_interval)
+        last_day_offset = len(column) - HORIZON
+        offsets = np.where(offsets < 0, offsets % HORIZON, offsets)
+        offsets = np.where(
+            offsets < len(column), offsets, last_day_offset + (offsets - len(column)) % HORIZON
+        )
+        return column[offsets]
+
+
+class ForecastStore:
+    def __init__(self, setup: SiteSetup, interval: int) -> None:
+        self._setup = setup
+        self._path = setup.state_directory / "forecast.json"
+        self._column_names = list_column_names([setup.specification])
+        # None until there is one with every column that the devices use.
+        self.forecast: Forecast | None = None
+        self.end_interval: int | None = None
+        if not self._column_names:
+            self._check_devices([], interval)
+            self.forecast = Forecast(interval, {}, setup.timezone)
+        elif self._path.exists():
+            stored = read_versioned_file(self._path, _KIND).decode_content(_StoredForecast)
+            if self._column_names <= stored.columns.keys():
+                self._use(stored)
+
+    def accept(self, source: str, data: bytes, interval: int) -> bool:
+        """Replace the forecast from the next interval on. Return whether that interval changed materially.
+
+        An InputError leaves the previous forecast in force.
+        """
+        if not self._column_names:
+            raise InputError(f"{source}: no device of this site uses a forecast column")
+        with tempfile.TemporaryDirectory(dir=self._setup.state_directory) as directory:
+            path = Path(directory) / "forecast.csv"
+            path.write_bytes(data)
+            try:
+                new = self._check_devices([path], interval)
+            except InputError as error:
+                raise InputError(str(error).replace(str(path), source)) from error
+        old = self.forecast
+        columns, is_material = {}, old is None
+        for name in self._column_names:
+            values = new.columns[name][:MAX_STORED_INTERVAL_COUNT]
+            current, upcoming = values[[0, 0]] if old is None else old.get_series(name, interval, 2)
+            is_material |= bool(abs(values[0] - upcoming) > MATERIAL_CHANGE_FRACTION * np.abs(values).max())
+            columns[name] = [float(current), *values.tolist()]
+        stored = _StoredForecast(interval, interval + 1 + len(values), columns)
+        replace_file(self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
+        self._use(stored)
+        return is_material
+
+    def _check_devices(self, paths: list[Path], interval: int) -> Forecast:
+        setup = self._setup
+        profiles = read_profiles(paths, self._column_names, setup.timezone, interval + 1, HORIZON)
+        checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles)
+        checker.check_site(setup.specification)
+        for warning in checker.warnings:
+            _logger.warning("%s", warning)
+        return profiles.forecast
+
+    def _use(self, stored: _StoredForecast) -> None:
+        columns = {name: np.array(values) for name, values in stored.columns.items()}
+        self.forecast = RepeatingForecast(stored.first_interval, columns, self._setup.timezone)
+        self.end_interval = stored.end_interval

@@ -1,0 +1,92 @@
+"""The JSON that a site's equipment sends to the agent and gets from it."""
+
+from enum import StrEnum
+from typing import Final, TypeVar
+
+import msgspec
+import webencodings
+
+from gridquorum.config.times import Timestamp
+from gridquorum.protocol.errors import InputError
+from gridquorum.site.specification import NonNegative, Number, PowerKw
+
+# A month of quarter-hourly rows with 100 columns has 2 MiB.
+MAX_INPUT_BYTES: Final = 4 << 20
+
+T = TypeVar("T")
+
+
+class InputKind(StrEnum):
+    FORECAST = "forecast"
+    READING = "reading"
+    STATE = "state"
+    OVERRIDE = "override"
+
+
+class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    device: str
+    # Required, because a broker or a queue can deliver a message long after it was sent.
+    time: Timestamp
+    temperature_c: Number | None = None
+    stored_kwh: NonNegative | None = None
+    in_service: bool | None = None
+
+
+class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    device: str
+    # None ends the device's override.
+    controls_kw: dict[str, PowerKw] | None
+    until: Timestamp | None = None
+
+
+class Source(StrEnum):
+    SCHEDULE = "schedule"
+    LOCAL = "local"
+    HARD_LIMIT = "hard_limit"
+    OVERRIDE = "override"
+
+
+class TimedSetPoint(msgspec.Struct, frozen=True):
+    start: str
+    expires: str
+    source: Source
+    # Of the block that published the schedule; None for any other source.
+    height: int | None
+    controls_kw: dict[str, float]
+
+
+class NetPower(msgspec.Struct, frozen=True):
+    start: str
+    expires: str
+    height: int
+    electricity_kw: float
+    heat_kw: float
+
+
+class SetPoints(msgspec.Struct, frozen=True):
+    """Each list is in order of time. A device's list begins now and has no gaps."""
+
+    site: str
+    devices: dict[str, list[TimedSetPoint]]
+    # The site's verified row of the schedule.
+    schedule: list[NetPower]
+
+
+class Status(msgspec.Struct, frozen=True):
+    site: str
+    is_connected: bool
+    height: int
+    # Of the latest schedule that the site holds.
+    solve: int | None
+    schedule_expires: str | None
+    forecast_expires: str | None
+    queued_reading_count: int
+    # The latest error of each kind of input, until a good input of that kind arrives.
+    input_errors: dict[InputKind, str]
+
+
+def decode_message(source: str, data: bytes, message_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(webencodings.decode(data, "utf-8", "replace")[0], type=message_type)
+    except (msgspec.MsgspecError, RecursionError) as error:
+        raise InputError(f"{source}: {error}") from error

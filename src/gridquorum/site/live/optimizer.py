@@ -1,0 +1,114 @@
+"""The interface for a site that plans with its own optimizer, and its adapter to the agent.
+
+Every array has the shape (2, 96): electricity and heat, for the 96 intervals from `first_interval` on. An
+interval's number is its Unix time divided by 900 s. Positive power is draw from the district.
+"""
+
+import pkgutil
+import sys
+from collections.abc import Callable
+from typing import Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.site.devices.model import PlanContext
+from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
+from gridquorum.site.problem import W_PER_KW, IntegerArray
+from gridquorum.site.specification import SiteSpecification
+
+StepFunction = Callable[[FloatArray, FloatArray, FloatArray], FloatArray]
+"""(reference_kw, step_kw, prices) -> the x, in kW and within the connection limits, that minimizes
+
+    cost(x) / 0.25 h + sum(prices * x) + sum((x - reference_kw) ** 2 / (2 * step_kw))
+
+for a convex `cost`. Prices are in currency per kWh, and `step_kw` is positive.
+"""
+
+
+class Optimizer(Protocol):
+    def start_solve(self, first_interval: int) -> StepFunction:
+        """Freeze the inputs of one solve. The returned function is called once per round."""
+
+    def compute_fallback(self, first_interval: int) -> FloatArray:
+        """Return the kW at which the district is to hold the site while it is silent."""
+
+    def adopt_schedule(self, first_interval: int, power_kw: FloatArray) -> None:
+        """Receive the site's verified row. The same row can arrive again after a restart."""
+
+
+def load_optimizer(setup: SiteSetup, name: str) -> Optimizer:
+    """`name` is "module:function". The module may be beside the config file."""
+    sys.path.append(str(setup.config_path.parent.resolve()))
+    try:
+        create_optimizer = pkgutil.resolve_name(name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InputError(f"{setup.config_path}, `optimizer`: cannot load {name!r}: {error}") from error
+    if not callable(create_optimizer):
+        raise InputError(f"{setup.config_path}, `optimizer`: {name!r} is not of the form module:function")
+    optimizer: Optimizer = create_optimizer()
+    return optimizer
+
+
+class OptimizerPlanner(SitePlanner):
+    """A planner of a site without devices, whose vectors come from an Optimizer."""
+
+    def __init__(
+        self, site: SiteSpecification, forecast: Forecast, start_interval: int, optimizer: Optimizer
+    ) -> None:
+        super().__init__(site, forecast, start_interval)
+        self._optimizer = optimizer
+
+    def create_problem(
+        self,
+        first_interval: int,
+        shifted_mask: NDArray[np.bool_] | None = None,
+        scheduled_w: IntegerArray | None = None,
+    ) -> LocalProblem:
+        context = PlanContext(self.forecast, first_interval)
+        return _OptimizerProblem(self.specification, context, self._optimizer.start_solve(first_interval))
+
+    def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
+        self._optimizer.adopt_schedule(first_interval, plan.power_w / W_PER_KW)
+
+    def adopt_row(
+        self, first_interval: int, power_w: IntegerArray, prices: IntegerArray | None = None
+    ) -> LocalPlan:
+        plan = LocalPlan(power_w.astype(np.int32), prices, super().create_problem(first_interval), None)
+        self.adopt_plan(first_interval, plan)
+        return plan
+
+    def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
+        return _convert_to_w(self.specification, self._optimizer.compute_fallback(first_interval))
+
+    def adopt_fallback(self, first_interval: int) -> None:
+        """Without a schedule, the optimizer controls its devices by itself."""
+
+    def _cover_intervals(self, end_interval: int) -> None:
+        """There are no devices, so no interval lacks set-points."""
+
+
+class _OptimizerProblem(LocalProblem):
+    def __init__(self, site: SiteSpecification, context: PlanContext, step: StepFunction) -> None:
+        super().__init__(site, context, ())
+        self._site, self._step = site, step
+
+    def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
+        power_kw = self._step(reference_w / W_PER_KW, np.maximum(step_w, 1) / W_PER_KW, prices / PRICE_SCALE)
+        return LocalPlan(_convert_to_w(self._site, power_kw), prices, self, None)
+
+
+def _convert_to_w(site: SiteSpecification, power_kw: FloatArray) -> NDArray[np.int32]:
+    """Raises ServiceError rather than sign a vector that validators would count against the site."""
+    power_w = np.rint(np.asarray(power_kw, np.float64) * W_PER_KW)
+    if power_w.shape != VECTOR_SHAPE:
+        raise ServiceError(f"the optimizer returned the shape {power_w.shape}; expected {VECTOR_SHAPE}")
+    limits_w = np.array([(limits.lower_w, limits.upper_w) for limits in site.limits])
+    bounded_w: FloatArray = power_w.clip(limits_w[:, :1], limits_w[:, 1:])
+    if not (np.abs(bounded_w - power_w) <= 1).all():
+        raise ServiceError("the optimizer returned NaN or a power outside the site's connection limits")
+    return bounded_w.astype(np.int32)

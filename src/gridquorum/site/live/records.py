@@ -1,0 +1,64 @@
+"""What a live site remembers across a restart, apart from its forecast and queued readings."""
+
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
+from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.encoding import Vector32
+from gridquorum.protocol.units import HORIZON
+
+FILE_NAME: Final = "devices.json"
+_KIND: Final = "site state"
+
+
+class Commitment(msgspec.Struct, frozen=True):
+    """A verified row. It applies from `binding_interval` until a later one does."""
+
+    height: int
+    solve: int
+    first_interval: int
+    binding_interval: int
+    power_w: Vector32
+
+    @property
+    def end_interval(self) -> int:
+        return self.first_interval + HORIZON
+
+
+class TimedControls(msgspec.Struct, frozen=True):
+    controls_kw: dict[str, float]
+    expiry_ms: int
+
+
+class DeviceRecord(msgspec.Struct):
+    type_name: str
+    # At the start of the site record's `interval`.
+    state: float | None = None
+    measured_ms: int = 0
+    is_in_service: bool = True
+    override: TimedControls | None = None
+    # Set while a hard temperature limit is enforced.
+    protection: TimedControls | None = None
+
+
+class SiteRecord(msgspec.Struct):
+    # Both are None until the site first plans.
+    origin_interval: int | None = None
+    interval: int | None = None
+    commitments: list[Commitment] = []
+    devices: dict[str, DeviceRecord] = {}
+
+    def find_commitment(self, interval: int) -> Commitment | None:
+        begun = [item for item in self.commitments if item.binding_interval <= interval]
+        return begun[-1] if begun and interval < begun[-1].end_interval else None
+
+
+def read_site_record(directory: Path) -> SiteRecord:
+    return read_versioned_file(directory / FILE_NAME, _KIND).decode_content(SiteRecord)
+
+
+def write_site_record(directory: Path, record: SiteRecord) -> None:
+    replace_file(directory / FILE_NAME, encode_versioned_file(_KIND, record), PRIVATE_MODE)

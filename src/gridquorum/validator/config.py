@@ -1,0 +1,52 @@
+"""A validator's config file."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from gridquorum.config.client_config import ClientConfig, resolve_path
+from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.key_files import KeyRole, read_key_file
+from gridquorum.config.toml_files import read_toml
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+
+
+class ValidatorConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """`key` is the signing key. The port is the one on the validator's card."""
+
+    tls_key: str
+    data_directory: str
+    listen_host: str = "0.0.0.0"
+
+
+@dataclass(frozen=True)
+class ValidatorSetup:
+    config_path: Path
+    config: ValidatorConfig
+    genesis: Genesis
+    index: int
+    signing_key: SigningKey
+    tls_key: SigningKey
+
+    @property
+    def data_directory(self) -> Path:
+        return resolve_path(self.config_path, self.config.data_directory)
+
+
+def load_validator_setup(path: Path) -> ValidatorSetup:
+    config = read_toml(path, ValidatorConfig)
+    genesis, signing_key = config.load_credentials(path, KeyRole.SIGNING)
+    tls_key = read_key_file(resolve_path(path, config.tls_key), KeyRole.TLS)
+    index_by_key = {card.signing_key: index for index, card in enumerate(genesis.validators)}
+    if (index := index_by_key.get(signing_key.public_key)) is None:
+        raise InputError(
+            f"{path}, `key`: no validator of district {format_fingerprint(genesis.fingerprint)} has this "
+            "signing key; use the keys from which your card was made, and the genesis that has the card"
+        )
+    if genesis.validators[index].tls_key != tls_key.public_key:
+        raise InputError(
+            f"{path}, `tls_key`: not the key on the card of {genesis.validators[index].name}; "
+            "use the tls.key that was made with the signing key"
+        )
+    return ValidatorSetup(path, config, genesis, index, signing_key, tls_key)

@@ -1,0 +1,133 @@
+import json
+import random
+import stat
+
+import pytest
+from msgspec import structs
+
+from gridquorum.config.cards import read_card_file
+from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file, write_genesis_file
+from gridquorum.config.key_files import KeyRole, read_key_file, write_key_file
+from gridquorum.config.versioned_files import encode_versioned_file
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.genesis import Bounds, sign_card
+from gridquorum.protocol.keys import SigningKey
+from tests.deployment.founders import STORE_DEVICES, create_genesis, run_command
+
+
+def test_order_of_cards_has_no_effect(root):
+    cards = sorted((root / "cards").iterdir())
+    random.Random(1).shuffle(cards)
+    output = run_command("genesis", "create", root / "charter.toml", *cards, "--output", root / "other.json")
+    assert (root / "other.json").read_bytes() == (root / "genesis.json").read_bytes()
+    genesis = read_genesis_file(root / "genesis.json")
+    assert format_fingerprint(genesis.fingerprint) in output
+    assert [site.site_id for site in genesis.sites] == ["cold-store", "grid"]
+    assert genesis.sites[0].bounds == (Bounds(900_000, 200_000), Bounds(0, 0))
+    assert genesis.auditor_keys == (read_key_file(root / "auditor" / "auditor.key").public_key,)
+    assert b"freezer" not in (root / "genesis.json").read_bytes()
+
+
+def test_charter_sets_nested_parameters(root):
+    with (root / "charter.toml").open("a") as file:
+        file.write("balance_tolerance_w = 500\n[parameters.metering]\nfeeder_loss_ppm = 7\n")
+    assert "holds a different genesis" in create_genesis(root, exit_code=2)
+    (root / "genesis.json").unlink()
+    create_genesis(root)
+    parameters = read_genesis_file(root / "genesis.json").parameters
+    assert (parameters.balance_tolerance_w, parameters.metering.feeder_loss_ppm) == (500, 7)
+    with (root / "charter.toml").open("a") as file:
+        file.write("meter_noise_pmm = 1\n")
+    assert "did you mean 'meter_noise_ppm'" in create_genesis(root, exit_code=2)
+
+
+@pytest.mark.parametrize(
+    ("get_changes", "is_signed", "expected"),
+    [
+        (lambda other: {"port": 1}, False, "the signature is invalid"),
+        (lambda other: {"name": other.name.upper()}, True, "validator 'validator-0' is also in"),
+        (lambda other: {"signing_key": other.signing_key}, True, "is also in"),
+        (lambda other: {"port": other.port}, True, "address 127.0.0.1"),
+        (lambda other: {"tls_key": b"\x01" + bytes(31)}, True, "not a valid Ed25519 public key"),
+        (lambda other: {"host": "0.0.0.0"}, True, "at which others can reach it"),
+        (lambda other: {"name": "=1+1"}, True, "must not begin with"),
+    ],
+)
+def test_invalid_card_is_named(root, get_changes, is_signed, expected):
+    path = root / "cards" / "validator-1.validator.card"
+    other = read_card_file(root / "cards" / "validator-0.validator.card")
+    card = structs.replace(read_card_file(path), **get_changes(other))
+    if is_signed:
+        card = sign_card(card, read_key_file(root / "validator-1" / "owner.key"))
+    path.write_bytes(encode_versioned_file("validator card", card))
+    output = create_genesis(root, exit_code=2)
+    assert str(path) in output
+    assert expected in output
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [
+        ("feeder-1.*", "no site's or feeder's card has this meter"),
+        ("*[k1].[fm]e*", "feeder 'feeder-1' has no card"),
+        ("validator-*", "0 validator cards"),
+    ],
+)
+def test_missing_card_is_named(root, pattern, expected):
+    for path in (root / "cards").glob(pattern):
+        path.unlink()
+    assert expected in create_genesis(root, exit_code=2)
+
+
+def test_altered_genesis_is_detected(root):
+    path = root / "genesis.json"
+    genesis = read_genesis_file(path)
+    fingerprint = format_fingerprint(genesis.fingerprint)
+    assert fingerprint in run_command("genesis", "show", path)
+    assert read_genesis_file(path, fingerprint.lower().replace("-", " ")) == genesis
+    site = structs.replace(genesis.sites[0], bounds=(Bounds(1, 1), Bounds(0, 0)))
+    write_genesis_file(path, structs.replace(genesis, sites=(site, genesis.sites[1])))
+    assert "site 'cold-store': the signature is invalid" in run_command("genesis", "show", path, exit_code=2)
+    with pytest.raises(InputError, match=f"not {fingerprint}"):
+        read_genesis_file(path, fingerprint)
+
+
+def test_keys_are_private_and_never_overwritten(root):
+    path = root / "validator-0" / "signing.key"
+    data = path.read_bytes()
+    assert {stat.S_IMODE(key.stat().st_mode) for key in root.glob("*/*.key")} == {0o600}
+    run_command("card", "validator", path.parent, "--name", "validator-0", "--host", "other.example")
+    with pytest.raises(InputError, match="never overwritten"):
+        write_key_file(path, SigningKey.generate(), KeyRole.SIGNING)
+    assert path.read_bytes() == data
+    with pytest.raises(InputError, match="holds the signing key; expected the tls key"):
+        read_key_file(path, KeyRole.TLS)
+    path.chmod(0o640)
+    with pytest.raises(InputError, match="chmod 600"):
+        read_key_file(path)
+
+
+def test_later_format_version_is_refused(root):
+    path = root / "genesis.json"
+    path.write_text(json.dumps({**json.loads(path.read_text()), "version": 2}))
+    assert "format version 2" in run_command("genesis", "show", path, exit_code=2)
+
+
+def test_site_copied_from_a_scenario_gives_the_same_card(root):
+    directory = root / "cold-store"
+    path = directory / "devices.toml"
+    path.write_text("[[sites]]" + STORE_DEVICES.replace("[[devices]]", "[[sites.devices]]"))
+    arguments = (
+        "card",
+        "site",
+        directory,
+        "--devices",
+        path,
+        "--meter-card",
+        root / "cards/M-cold-store.meter.card",
+    )
+    run_command(*arguments)
+    name = "cold-store.site.card"
+    assert (directory / name).read_bytes() == (root / "cards" / name).read_bytes()
+    path.write_text(STORE_DEVICES.replace("900", "9000"))
+    assert "the meter is rated 4000 kW of electricity" in run_command(*arguments, exit_code=2)

@@ -1,0 +1,280 @@
+"""A live site with no validator running, under a clock that the test sets."""
+
+import asyncio
+import json
+import time
+from contextlib import closing
+
+import numpy as np
+import pytest
+from aiohttp.test_utils import TestClient, TestServer
+
+from gridquorum.client.readings import parse_reading
+from gridquorum.network import SystemClock
+from gridquorum.protocol.encoding import encode_vector32
+from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.site.agent_store import MemorySolveStore
+from gridquorum.site.live.config import load_site_setup
+from gridquorum.site.live.controller import Controller
+from gridquorum.site.live.file_gateway import FileGateway
+from gridquorum.site.live.forecasts import ForecastStore
+from gridquorum.site.live.http_gateway import create_application
+from gridquorum.site.live.messages import InputKind
+from gridquorum.site.live.optimizer import load_optimizer
+from gridquorum.site.live.records import Commitment
+from gridquorum.site.live.site import LiveSite
+from tests.deployment import founders
+from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command, sign_reading
+
+START = int(time.time()) // INTERVAL_S + 8
+START_MS = START * INTERVAL_MS
+
+
+class ManualClock(SystemClock):
+    time_ms = START_MS
+
+    def get_time_ms(self):
+        return self.time_ms
+
+
+@pytest.fixture
+def setup(root):
+    run_command("site", "init", root / "cold-store" / "site.toml")
+    return load_site_setup(root / "cold-store" / "site.toml")
+
+
+def run_with_site(setup, check, time_ms=START_MS):
+    """Each call is one boot of the agent."""
+
+    async def run():
+        clock = ManualClock()
+        clock.time_ms = time_ms
+        with closing(LiveSite(setup, MemorySolveStore(), clock)) as site:
+            result = check(site)
+            return await result if asyncio.iscoroutine(result) else result
+
+    return asyncio.run(run())
+
+
+def send(site, kind, **fields):
+    site.accept_input(InputKind(kind), "test", json.dumps(fields).encode())
+
+
+def send_forecast(site, value=0.5):
+    site.accept_input(InputKind.FORECAST, "test", create_forecast(START, value))
+
+
+def get_current(site, device):
+    set_point = site.set_points.devices[device][0]
+    return set_point.source, set_point.controls_kw
+
+
+def create_controller(setup, interval):
+    forecasts = ForecastStore(setup, interval)
+    if forecasts.forecast is None:
+        forecasts.accept("test", create_forecast(START, 0.5), START)
+    return Controller(setup, forecasts.forecast, interval)
+
+
+def test_last_good_forecast_survives_a_bad_one_and_a_restart(setup):
+    def check(site):
+        assert site.set_points.devices == {}
+        send_forecast(site)
+        with pytest.raises(InputError, match=r"test, line 3, .* 40,320 kW .* `scale_kw`"):
+            send_forecast(site, 168)
+        assert "40,320 kW" in site.get_status().input_errors["forecast"]
+
+    run_with_site(setup, check)
+    for day_count in (0, 30):
+        time_ms = START_MS + (96 * day_count + 3) * INTERVAL_MS
+        current = run_with_site(setup, lambda site: get_current(site, "lights"), time_ms)
+        assert current == ("local", {"power_kw": 120})
+
+
+def test_schedule_and_state_survive_a_restart_until_the_schedule_ends(setup):
+    controller = create_controller(setup, START)
+    power_w = np.zeros(VECTOR_SHAPE, np.int32)
+    power_w[0] = 300_000
+    power_w[0, :2] = 0
+    controller.planner.adopt_row(START + 1, power_w)
+    controller.record_commitment(Commitment(7, 1, START + 1, START + 1, encode_vector32(power_w)))
+    battery = controller.compute_set_points(START_MS).devices["battery"]
+    assert [(item.source, item.height) for item in battery] == [("local", None)] + [("schedule", 7)] * 96
+    assert battery[-1].expires == format_time((START + 97) * INTERVAL_S)
+    controller.advance_interval(START + 2)
+    stored_kwh = controller.record.devices["battery"].state
+    assert stored_kwh < 170
+
+    restarted = create_controller(setup, START + 2)
+    assert restarted.record.devices["battery"].state == stored_kwh
+    devices = restarted.compute_set_points(START_MS + 2 * INTERVAL_MS).devices
+    assert {(items[0].source, items[0].height) for items in devices.values()} == {("schedule", 7)}
+    lights_kw, battery_kw, freezer_kw = (items[0].controls_kw for items in devices.values())
+    draw_kw = lights_kw["power_kw"] + freezer_kw["power_kw"] + battery_kw["charge_kw"]
+    assert draw_kw == pytest.approx(battery_kw["discharge_kw"], abs=0.01)
+
+    for interval in range(START + 97, START + 101):
+        restarted.advance_interval(interval)
+        restarted.planner.record_state(2, interval, -19.0)
+    restarted.advance_interval(START + 101)
+    set_points = restarted.compute_set_points(START_MS + 101 * INTERVAL_MS)
+    [freezer] = set_points.devices["freezer"]
+    assert (freezer.source, freezer.controls_kw, set_points.schedule) == ("local", {"power_kw": 300}, [])
+
+
+def test_override_outranks_the_hard_limit_and_both_expire(setup):
+    def measure(site, temperature_c):
+        send(site, "state", device="freezer", time=format_time(START_MS / 1000), temperature_c=temperature_c)
+        return get_current(site, "freezer")
+
+    def check(site):
+        send_forecast(site)
+        assert measure(site, -18.1)[0] == "local"
+        assert measure(site, -17.9) == ("hard_limit", {"power_kw": 300})
+        assert measure(site, -18.1)[0] == "hard_limit"
+        assert measure(site, -18.3)[0] == "local"
+        measure(site, -17)
+        send(
+            site,
+            "override",
+            device="freezer",
+            controls_kw={"power_kw": 0},
+            until=format_time(START_MS / 1000 + 60),
+        )
+
+    run_with_site(setup, check)
+    currents = [
+        run_with_site(setup, lambda site: get_current(site, "freezer"), START_MS + elapsed_ms)
+        for elapsed_ms in (59_000, 60_000, INTERVAL_MS)
+    ]
+    assert currents == [
+        ("override", {"power_kw": 0}),
+        ("hard_limit", {"power_kw": 300}),
+        ("local", {"power_kw": 300}),
+    ]
+
+
+NOW = format_time(START_MS / 1000)
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "expected"),
+    [
+        ("state", {"device": "frezer", "time": NOW}, "did you mean 'freezer'"),
+        ("state", {"device": "freezer", "time": NOW, "temperature_c": -999}, "not between"),
+        ("state", {"device": "freezer", "time": NOW, "stored_kwh": 1}, "has no `stored_kwh`"),
+        (
+            "state",
+            {"device": "battery", "time": format_time(START_MS / 1000 - 3600), "stored_kwh": 1},
+            "60 minutes old",
+        ),
+        ("override", {"device": "battery", "controls_kw": {"power_kw": 1}}, "charge_kw, discharge_kw"),
+        ("override", {"device": "battery", "controls_kw": {"charge_kw": 201}}, "exceeds the device's 200 kW"),
+        ("override", {"device": "battery", "controls_kw": {"charge_kw": 1}, "until": NOW}, "in the future"),
+    ],
+)
+def test_invalid_input_is_refused(setup, kind, fields, expected):
+    def check(site):
+        send_forecast(site)
+        with pytest.raises(InputError, match=expected):
+            send(site, kind, **fields)
+
+    run_with_site(setup, check)
+
+
+def test_readings_are_chained_checked_and_queued_once(root, setup):
+    lines = [sign_reading(root, "M-cold-store", drawn_wh) for drawn_wh in (5, 2**32 + 6)]
+    first, second = (parse_reading("test", line, setup.genesis.fingerprint) for line in lines)
+    assert second.reading.registers_wh == (6, 0, 0, 0)
+    assert (second.reading.sequence, second.reading.previous_digest) == (
+        first.reading.sequence + 1,
+        first.entry.digest,
+    )
+
+    def check(site):
+        site.accept_input(InputKind.READING, "test", "".join([*lines, lines[0]]).encode())
+        for line, expected in ((sign_reading(root, "M-grid", 1), "this site's meter"), ("1,2", "not a line")):
+            with pytest.raises(InputError, match=f"line 2: .*{expected}"):
+                site.accept_input(
+                    InputKind.READING, "test", (sign_reading(root, "M-cold-store", 9) + line).encode()
+                )
+
+    run_with_site(setup, check)
+    assert run_with_site(setup, lambda site: site.get_status().queued_reading_count) == 2
+
+
+def test_inbox_takes_only_finished_files(root, setup):
+    def check(site):
+        gateway, inbox = FileGateway(site, root / "exchange"), root / "exchange" / "inbox"
+        (inbox / "Forecast.csv").write_bytes(create_forecast(START, 0.5)[:-2])
+        gateway.scan_inbox()
+        (inbox / "Forecast.csv").write_bytes(create_forecast(START, 0.5))
+        (inbox / "state-1.json").write_text("{")
+        gateway.scan_inbox()
+        assert site.set_points.devices == {}
+        gateway.scan_inbox()
+        assert get_current(site, "lights") == ("local", {"power_kw": 120})
+        assert list(inbox.iterdir()) == []
+        assert "state-1.json" in (root / "exchange" / "refused" / "state.error").read_text()
+
+    run_with_site(setup, check)
+
+
+def test_http_needs_the_token(setup):
+    async def check(site):
+        async with TestClient(TestServer(create_application(site, "secret"), host="127.0.0.1")) as client:
+            for headers in ({}, {"Authorization": "Bearer secre"}):
+                assert (await client.get("/set-points", headers=headers)).status == 401
+            client.session.headers["Authorization"] = "Bearer secret"
+            assert (await client.post("/forecast", data=create_forecast(START, 0.25))).status == 204
+            response = await client.post("/forecast", data=create_forecast(START, 0.25, row_count=90))
+            assert "the plan needs" in (await response.json())["error"]
+            set_points = await (await client.get("/set-points")).json()
+            assert set_points["devices"]["lights"][0]["controls_kw"] == {"power_kw": 60}
+
+    run_with_site(setup, check)
+
+
+def test_config_errors(root):
+    config = root / "cold-store" / "site.toml"
+    config.write_text(founders.SITE_CONFIG + '[http]\nhost = "0.0.0.0"\n')
+    assert "is not loopback" in run_command("site", "init", config, exit_code=2)
+    config.write_text(founders.SITE_CONFIG)
+    for old, new, expected in (
+        ("900", "950", "differs from the card"),
+        ('"battery"', '"lights"', "both called"),
+    ):
+        (config.parent / "devices.toml").write_text(founders.STORE_DEVICES.replace(old, new))
+        assert expected in run_command("site", "init", config, exit_code=2)
+
+
+OPTIMIZER_MODULE = """
+import numpy as np
+
+class Flat:
+    def start_solve(self, first_interval):
+        return lambda reference_kw, step_kw, prices: reference_kw - step_kw * prices
+
+    def compute_fallback(self, first_interval):
+        return np.zeros((2, 96))
+
+    def adopt_schedule(self, first_interval, power_kw):
+        self.adopted = first_interval, power_kw[0, 0]
+"""
+
+
+def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch):
+    monkeypatch.syspath_prepend(root)
+    (setup.config_path.parent / "flat_optimizer.py").write_text(OPTIMIZER_MODULE)
+    (setup.config_path.parent / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
+    setup = load_site_setup(setup.config_path)
+    optimizer = load_optimizer(setup, "flat_optimizer:Flat")
+    planner = Controller(setup, ForecastStore(setup, START).forecast, START, optimizer).planner
+    problem, electricity = planner.create_problem(START + 1), np.array([[1] * 96, [0] * 96])
+    plan = problem.solve_step(50_000 * electricity, 8000 * electricity, PRICE_SCALE // 4 * electricity)
+    assert np.array_equal(plan.power_w, 48_000 * electricity)
+    planner.adopt_plan(START + 1, plan)
+    assert optimizer.adopted == (START + 1, 48)
+    with pytest.raises(ServiceError, match="outside the site's connection limits"):
+        problem.solve_step(901_000 * electricity, electricity, 0 * electricity)

@@ -1,0 +1,140 @@
+import asyncio
+import errno
+import os
+import shutil
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack, closing
+
+import pytest
+
+from gridquorum.network import SystemClock
+from gridquorum.protocol.errors import ServiceError
+from gridquorum.storage import disk
+from gridquorum.storage.store import Store
+from gridquorum.validator import service
+from gridquorum.validator.config import load_validator_setup
+from tests.deployment.founders import VALIDATOR_CONFIG, run_command
+from tests.deployment.processes import TIMEOUT_S, Service, wait_until
+from tests.storage.builders import SMALL_LIMITS, run_rounds
+
+
+@pytest.fixture
+def config(root):
+    return root / "validator-0" / "validator.toml"
+
+
+def test_second_init_is_refused_after_a_lost_disk(config):
+    run_command("validator", "init", config)
+    shutil.rmtree(config.parent / "data")
+    assert "may have voted" in run_command("validator", "init", config, exit_code=2)
+
+
+def test_wrong_keys_are_named(root, config):
+    run_command("card", "validator", root / "stranger", "--name", "x", "--host", "127.0.0.1")
+    for name, expected in (
+        ("signing.key", "no validator of district"),
+        ("tls.key", "not the key on the card"),
+    ):
+        config.write_text(VALIDATOR_CONFIG.replace(f'"{name}', f'"../stranger/{name}'))
+        assert expected in run_command("validator", "init", config, exit_code=2)
+
+
+def test_port_in_use_and_locked_directory(config):
+    setup = load_validator_setup(config)
+    with (
+        socket.create_server(("127.0.0.1", setup.genesis.validators[0].port)),
+        closing(disk.FileDisk(config.parent / "other")),
+    ):
+        with pytest.raises(ServiceError, match="the port is in use"):
+            asyncio.run(service.run_validator(setup))
+        config.write_text(VALIDATOR_CONFIG.replace('"data"', '"other"'))
+        with pytest.raises(ServiceError, match="another process uses it; stop the other validator"):
+            asyncio.run(service.run_validator(load_validator_setup(config)))
+
+
+@pytest.mark.parametrize(
+    ("code", "expected"), [(errno.ENOSPC, "disk is full; free space"), (errno.EIO, "kernel log")]
+)
+def test_failed_sync_names_its_cure(config, monkeypatch, code, expected):
+    def fail_sync(descriptor):
+        raise OSError(code, os.strerror(code))
+
+    monkeypatch.setattr(disk, "_sync_data", fail_sync)
+    assert expected in run_command("validator", "init", config, exit_code=1)
+
+
+def test_only_the_skewed_validator_is_told_to_fix_its_clock(root, monkeypatch):
+    class FastClock(SystemClock):
+        def get_time_ms(self):
+            return super().get_time_ms() + 3_600_000
+
+    async def collect_problems():
+        services = []
+        for index in range(4):
+            setup = load_validator_setup(root / f"validator-{index}" / "validator.toml")
+            service.initialize_validator(setup)
+            monkeypatch.setattr(service, "SystemClock", FastClock if index == 3 else SystemClock)
+            services.append(service.ValidatorService(setup))
+        tasks = [asyncio.create_task(item.run()) for item in services]
+        async with asyncio.timeout(TIMEOUT_S):
+            while any(
+                (healths := [item.assess_health() for item in services])[i].unreachable_validators
+                for i in range(4)
+            ):
+                await asyncio.sleep(0.05)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+        return [health.problems for health in healths]
+
+    problems = asyncio.run(collect_problems())
+    assert ["clock_skew" in item for item in problems] == [False, False, False, True]
+    assert "ahead of" in problems[3]["clock_skew"]
+
+
+def test_lone_validator_reports_and_loads_no_solver(config):
+    assert "no validator runs" in run_command("validator", "status", config, exit_code=1)
+    script = (
+        "import atexit, sys; from gridquorum.cli.main import app; "
+        "atexit.register(lambda: print(*sys.modules)); app()"
+    )
+    command = [sys.executable, "-c", script, "validator", "run", config]
+    with ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+        stack.callback(process.kill)
+        output = wait_until(
+            lambda: "leader" in (text := run_command("validator", "status", config, exit_code=1)) and text
+        )
+        process.terminate()
+        modules = set(process.stdout.read().split())
+        assert process.wait() == 0
+    assert "no_quorum: only 0 other validators" in output
+    assert "rejoining:" in output
+    assert "gridquorum.validator.node" in modules
+    assert not modules & {"scipy", "piqp", "gridquorum.site", "gridquorum.simulation"}
+
+
+def test_invalid_config_is_logged_as_json(config):
+    config.write_text(VALIDATOR_CONFIG.replace("listen_host", "listen"))
+    validator = Service("validator", config.parent)
+    validator.start()
+    assert validator.process.wait(TIMEOUT_S) == 2
+    [line] = validator.read_log()
+    assert line["level"] == "error"
+    assert "did you mean 'listen_host'" in line["message"]
+
+
+def test_segments_move_away_and_back(root, config):
+    setup = load_validator_setup(config)
+    with closing(disk.FileDisk(setup.data_directory)) as data_disk:
+        run_rounds(Store.create(data_disk, setup.genesis.fingerprint, SMALL_LIMITS), 18)
+        assert "in 4 segments; 0 more" in run_command("validator", "disk", config)
+        output = run_command("validator", "move-segments", config, root / "cold", "--below-height", 10)
+        assert output == "Moved 2 segments, heights 1 to 8\n"
+        output = run_command("validator", "disk", config)
+        assert "in 2 segments; 2 more" in output
+        assert "a day, full in" in output
+        assert "Restored 2 segments" in run_command("validator", "restore-segments", config, root / "cold")
+        assert "in 4 segments; 0 more" in run_command("validator", "disk", config)
