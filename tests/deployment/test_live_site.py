@@ -253,7 +253,8 @@ OPTIMIZER_MODULE = """
 import numpy as np
 
 class Flat:
-    def start_solve(self, first_interval):
+    def start_solve(self, first_interval, lower_kw, upper_kw):
+        self.upper_kw = upper_kw[:, 0].tolist()
         return lambda reference_kw, step_kw, prices: reference_kw - step_kw * prices
 
     def compute_fallback(self, first_interval):
@@ -276,5 +277,8 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     assert np.array_equal(plan.power_w, 48_000 * electricity)
     planner.adopt_plan(START + 1, plan)
     assert optimizer.adopted == (START + 1, 48)
-    with pytest.raises(ServiceError, match="outside the site's connection limits"):
-        problem.solve_step(901_000 * electricity, electricity, 0 * electricity)
+    assert optimizer.upper_kw == [900, 0]
+    problem = planner.create_problem(START + 1, trading_limits_w=np.array([[0, 60_000], [0, 5000]]))
+    assert optimizer.upper_kw == [60, 0]
+    with pytest.raises(ServiceError, match="outside the site's limits"):
+        problem.solve_step(61_000 * electricity, electricity, 0 * electricity)

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.protocol.errors import InputError, ServiceError
-from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import FloatArray, Forecast
 from gridquorum.site.live.config import SiteSetup
@@ -22,7 +22,7 @@ from gridquorum.site.problem import W_PER_KW, IntegerArray
 from gridquorum.site.specification import SiteSpecification
 
 StepFunction = Callable[[FloatArray, FloatArray, FloatArray], FloatArray]
-"""(reference_kw, step_kw, prices) -> the x, in kW and within the connection limits, that minimizes
+"""(reference_kw, step_kw, prices) -> the x, in kW and within the solve's limits, that minimizes
 
     cost(x) / 0.25 h + sum(prices * x) + sum((x - reference_kw) ** 2 / (2 * step_kw))
 
@@ -31,8 +31,11 @@ for a convex `cost`. Prices are in currency per kWh, and `step_kw` is positive.
 
 
 class Optimizer(Protocol):
-    def start_solve(self, first_interval: int) -> StepFunction:
-        """Freeze the inputs of one solve. The returned function is called once per round."""
+    def start_solve(self, first_interval: int, lower_kw: FloatArray, upper_kw: FloatArray) -> StepFunction:
+        """Freeze the inputs of one solve. The returned function is called once per round.
+
+        The limits are the connection's, unless the ledger has narrowed the site's trading.
+        """
 
     def compute_fallback(self, first_interval: int) -> FloatArray:
         """Return the kW at which the district is to hold the site while it is silent."""
@@ -62,15 +65,22 @@ class OptimizerPlanner(SitePlanner):
     ) -> None:
         super().__init__(site, forecast, start_interval)
         self._optimizer = optimizer
+        self._limits_w: IntegerArray = np.array([(limits.lower_w, limits.upper_w) for limits in site.limits])
 
     def create_problem(
         self,
         first_interval: int,
         shifted_mask: NDArray[np.bool_] | None = None,
         scheduled_w: IntegerArray | None = None,
+        trading_limits_w: IntegerArray | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval)
-        return _OptimizerProblem(self.specification, context, self._optimizer.start_solve(first_interval))
+        limits_w = self._limits_w
+        if trading_limits_w is not None:
+            limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
+        lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
+        step = self._optimizer.start_solve(first_interval, lower_kw, upper_kw)
+        return _OptimizerProblem(self.specification, context, step, limits_w)
 
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
         self._optimizer.adopt_schedule(first_interval, plan.power_w / W_PER_KW)
@@ -83,7 +93,7 @@ class OptimizerPlanner(SitePlanner):
         return plan
 
     def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
-        return _convert_to_w(self.specification, self._optimizer.compute_fallback(first_interval))
+        return _convert_to_w(self._limits_w, self._optimizer.compute_fallback(first_interval))
 
     def adopt_fallback(self, first_interval: int) -> None:
         """Without a schedule, the optimizer controls its devices by itself."""
@@ -93,22 +103,23 @@ class OptimizerPlanner(SitePlanner):
 
 
 class _OptimizerProblem(LocalProblem):
-    def __init__(self, site: SiteSpecification, context: PlanContext, step: StepFunction) -> None:
+    def __init__(
+        self, site: SiteSpecification, context: PlanContext, step: StepFunction, limits_w: IntegerArray
+    ) -> None:
         super().__init__(site, context, ())
-        self._site, self._step = site, step
+        self._step, self._limits_w = step, limits_w
 
     def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
         power_kw = self._step(reference_w / W_PER_KW, np.maximum(step_w, 1) / W_PER_KW, prices / PRICE_SCALE)
-        return LocalPlan(_convert_to_w(self._site, power_kw), prices, self, None)
+        return LocalPlan(_convert_to_w(self._limits_w, power_kw), prices, self, None)
 
 
-def _convert_to_w(site: SiteSpecification, power_kw: FloatArray) -> NDArray[np.int32]:
+def _convert_to_w(limits_w: IntegerArray, power_kw: FloatArray) -> NDArray[np.int32]:
     """Raises ServiceError rather than sign a vector that validators would count against the site."""
     power_w = np.rint(np.asarray(power_kw, np.float64) * W_PER_KW)
     if power_w.shape != VECTOR_SHAPE:
         raise ServiceError(f"the optimizer returned the shape {power_w.shape}; expected {VECTOR_SHAPE}")
-    limits_w = np.array([(limits.lower_w, limits.upper_w) for limits in site.limits])
     bounded_w: FloatArray = power_w.clip(limits_w[:, :1], limits_w[:, 1:])
     if not (np.abs(bounded_w - power_w) <= 1).all():
-        raise ServiceError("the optimizer returned NaN or a power outside the site's connection limits")
+        raise ServiceError("the optimizer returned NaN or a power outside the site's limits")
     return bounded_w.astype(np.int32)

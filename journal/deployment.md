@@ -1,0 +1,65 @@
+# Deployment: founding and the live agent
+
+The launcher held every key, and the agent was fed by the simulator. These decisions came from reasoning about
+failures, not from measurements, unless a number is given.
+
+## The genesis is a pure function of the cards
+
+Cards are sorted by name, and nothing depends on the time or the assembler. The fingerprint shown has 160 bits.
+With 64 or 128, the assembler could search for two geneses with one fingerprint (2^32 or 2^64 hashes) and give
+each to half of the founders. Cards cannot bind the district, which does not exist yet, and a signature does not
+say who made a card. A certificate authority would be a master key, so people check the listing.
+
+The file was first the raw canonical encoding. It is now JSON with a version, because cards travel by mail and
+editors, and the digest covers the decoded value.
+
+## `init` is the dangerous command
+
+After a lost disk, the natural reaction is to repeat the first-day commands, and `init` then claims that the
+validator never voted. Peers' greetings catch that only by best effort. A marker beside the signing key makes the
+second `init` fail, and `run` alone does the safe thing.
+
+## Clock skew is measured from peers' status messages
+
+Comparing block times with the local clock needs no new field, but says nothing when skew has halted the ledger
+or no block is due. Each status message now carries the sender's wall clock, and the median over peers singles
+out the wrong one. Consensus does not read it.
+
+## When a schedule binds
+
+A row arrives with the publishing block, but the next block's time sets `binding_interval`. Options:
+
+- Estimate it from the local clock. It costs nothing, and is right unless the ledger halts between the two blocks.
+  The core does this, and simulated sites rely on it.
+- Push the confirming block to every site. That adds 400 messages to every solve.
+- Read the next header before adopting. The live agent does this. It costs 0.25 s and one connection, for a
+  schedule that begins a minute later at the earliest.
+
+## Hard temperature limits
+
+A huge `violation_cost` is still a price. The solver's generic relaxation alone is wrong as well: it would move the
+first interval's temperature to the limit on paper, and then plan only to hold it there. So the bound is the limit
+or, where that is out of reach, the full-power trajectory, and the relaxation remains for the connection limit. A
+plan cannot see an open door, so a second guard acts on measurements.
+
+## Restart state
+
+The agent stores device states and verified rows, not set-points, and plans towards the row again after a restart.
+That also works after the device file has changed. The net draw is the same, but the split between devices may
+differ: a first test expected equal battery set-points and saw 19.4 kW of charge instead of 14.7.
+A planner that started at the restart would cut a shiftable load's window there and deliver too little, so the
+first run's start is stored too.
+
+## Requests for a re-solve
+
+If every new forecast asked for one, 400 sites would keep the district solving at the rate limit. The next roll
+replans everything but the next interval, so only a change there asks.
+
+A first version of the district test started the validators with no site. A solve in which nobody is heard waits
+for its whole timeout and publishes nothing. So a site also asks when it has no row, not only when it is held, and
+the guide starts the sites first.
+
+## Receipt timeout
+
+The first timeout was 1 s, and a leader may hold an entry for 2 s between solves. The simulator skips idle time, so
+it never showed. The timeouts are now derived from that interval.
