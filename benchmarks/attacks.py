@@ -21,7 +21,9 @@ from gridquorum.simulation.events import AttackMode
 from gridquorum.simulation.scenario import load_scenario
 from tests.attacks.attack_run import INTERVAL_MINUTES, ObservedDistrict
 
-GROUPS = ("centre", "largest", "10", "40")
+GROUPS = ("centre", "10", "40")
+# A number after the colon is the magnitude. Small attacks show what stays undetected.
+MODES = (*get_args(AttackMode), "meter_scale:0.98", "false_cost:1", "phantom_ahead:0.1", "collude:0.3")
 # The central solve takes far longer than a run.
 MAX_JUDGED_FAILURE_COUNT = 2
 
@@ -50,7 +52,9 @@ def play_honestly():
 def play_attack(job):
     mode, group, prices, honest_wealth = job
     attackers = select_attackers(district.scenario, group)
-    district.run_attack(mode, attackers, arguments.attack_intervals, arguments.start_minute)
+    name, _, magnitude = mode.partition(":")
+    magnitude = float(magnitude) if magnitude else None
+    district.run_attack(name, attackers, arguments.attack_intervals, arguments.start_minute, magnitude)
     gains = district.compute_wealth(prices) - honest_wealth
     flagged = sorted({flag.site for _, flag in district.timed_flags} & set(attackers))
     return describe_run(mode, group) | {
@@ -121,7 +125,7 @@ def parse_arguments():
     parser.add_argument("--start-hour", type=int, default=15, help="skips the scenario's first hours")
     parser.add_argument("--history-intervals", type=int, default=97, help="played honestly before an attack")
     parser.add_argument("--attack-intervals", type=int, default=10)
-    parser.add_argument("--modes", nargs="+", default=get_args(AttackMode), choices=get_args(AttackMode))
+    parser.add_argument("--modes", nargs="+", default=MODES, help="MODE or MODE:MAGNITUDE")
     parser.add_argument("--groups", nargs="+", default=GROUPS, help="centre, largest or a number of sites")
     parser.add_argument("--processes", type=int, default=8)
     parsed = parser.parse_args()
