@@ -183,9 +183,7 @@ class Admission:
         answers = self._derive_answers(power_w.astype(np.int64), rounds)
         is_candidate = rounds > 0
         is_out_of_bounds = find_out_of_bounds(power_w, register.lower_w, register.upper_w)
-        is_beyond_limit, is_unannounced = register.limits.find_violations(
-            np.arange(site_count), power_w, has_notice
-        )
+        is_beyond_limit, is_unannounced = register.limits.find_violations(power_w, has_notice)
         is_valid = is_candidate & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
         width_w = (register.upper_w - register.lower_w).max((1, 2))
         is_non_convex = self._history.find_violations(answers, is_valid, width_w)

@@ -43,11 +43,11 @@ class TradingLimits(Struct, frozen=True, dict=True):
             )
         ]
 
-    def find_violations(self, sites: Int64Array, power_w: Int32Array, has_notice: Mask) -> tuple[Mask, Mask]:
+    def find_violations(self, power_w: Int32Array, has_notice: Mask) -> tuple[Mask, Mask]:
         """Return the vectors that exceed their limit, and those that lack a notice."""
         range_w = np.stack((-power_w.min(2).astype(np.int64), power_w.max(2)), -1)
-        is_unannounced = ~has_notice & (range_w > self.unannounced_w[sites]).any((1, 2))
-        return np.asarray((range_w > self.allowed_w[sites]).any((1, 2))), is_unannounced
+        is_unannounced = ~has_notice & (range_w > self.unannounced_w).any((1, 2))
+        return np.asarray((range_w > self.allowed_w).any((1, 2))), is_unannounced
 
 
 def compute_limits(
