@@ -34,8 +34,12 @@ def load_district(directory, import_factor, curtailment_factor):
         is_grid = isinstance(device, Grid)
         return replace(device, max_import_kw=device.max_import_kw * import_factor) if is_grid else device
 
+    # The defence under test replaces the agents' own mask.
     scenario = load_scenario(directory)
-    sites = tuple(replace(site, devices=tuple(map(adjust_device, site.devices))) for site in scenario.sites)
+    sites = tuple(
+        replace(site, devices=tuple(map(adjust_device, site.devices)), cost_mask_fraction=0.0)
+        for site in scenario.sites
+    )
     return replace(scenario, sites=sites)
 
 

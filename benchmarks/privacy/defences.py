@@ -1,12 +1,15 @@
 """Candidate defences. Each turns a site's true costs into those that its local step uses in every solve."""
 
 import math
+import operator
 from dataclasses import replace as replace_fields
 from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.site.cost_mask import DEFAULT_MASK_FRACTION, derive_cost_factor
 from gridquorum.site.specification import CurtailableLoad, ThermalZone
 
 COST_KEYS = ("cost_per_kwh", "violation_cost", "import_price", "export_price")
@@ -22,6 +25,19 @@ def scale_costs(scenario, rng, width, device_types=object):
         return lambda cost: cost * factor
 
     return _transform_costs(scenario, create_transform, device_types)
+
+
+def mask_costs(scenario, rng):
+    """The agents' own mask, which has one factor for each site, in a district of any size."""
+    sites = []
+    for site in scenario.sites:
+        site_with_default = replace(site, cost_mask_fraction=DEFAULT_MASK_FRACTION)
+        factor = derive_cost_factor(site_with_default, len(scenario.sites), SigningKey(rng.bytes(32)))
+        transform = partial(operator.mul, factor)
+        sites += _transform_costs(
+            replace(scenario, sites=(site,)), lambda t=transform: t, DEMAND_DEVICE_TYPES
+        ).sites
+    return replace(scenario, sites=tuple(sites))
 
 
 def offset_costs_by_time(scenario, rng, width):
@@ -64,6 +80,7 @@ def _transform_costs(scenario, create_transform, device_types):
 
 DEFENCES = {
     "none": lambda scenario, rng: scenario,
+    "default": mask_costs,
     **{f"all costs, {width:.0%}": partial(scale_costs, width=width) for width in (0.01, 0.05)},
     "all costs by time of day, 5%": partial(offset_costs_by_time, width=0.05),
     **{

@@ -25,6 +25,8 @@ from gridquorum.validator.execution import execute_genesis
 MIN_TASK_BLOCK_COUNT: Final = 32
 MAX_TASK_BLOCK_COUNT: Final = 1024
 TASKS_PER_JOB: Final = 4
+# A copy can claim any height.
+MAX_TASK_COUNT: Final = 4096
 
 # Gets the share of the work that is done.
 ProgressCallback = Callable[[float], None]
@@ -65,6 +67,7 @@ def audit_ledger(
         for start, stop in pairwise([0, *starts, copy.height])
     ]
     size = min(max(copy.height // (TASKS_PER_JOB * job_count), MIN_TASK_BLOCK_COUNT), MAX_TASK_BLOCK_COUNT)
+    size = max(size, copy.height // MAX_TASK_COUNT)
     heights, genesis_header = range(1, copy.height + 1), execute_genesis(genesis).header
     tasks += [
         partial(check_heights, committee, genesis_header, copies, heights[offset : offset + size])

@@ -1,6 +1,9 @@
 """One validator's data directory, opened read-only."""
 
 from pathlib import Path
+from typing import Final
+
+from zstandard import ZstdError
 
 from gridquorum.audit.findings import Fault, FaultError, FaultKind
 from gridquorum.protocol.blocks import FinalizedBlock
@@ -8,11 +11,22 @@ from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.storage.archive import list_archive_segments
 from gridquorum.storage.disk import FileDisk
-from gridquorum.storage.errors import StorageError
+from gridquorum.storage.errors import DamageError, StorageError
 from gridquorum.storage.frames import list_segments
 from gridquorum.storage.inspection import LedgerReader, MissingBlock
 from gridquorum.storage.manifest import MANIFEST_NAME
 from gridquorum.storage.snapshots import list_snapshot_heights, read_state
+
+# The store trusts what passes its checksums, but the audited validator can write any sizes and offsets.
+_MALFORMED_DATA_ERRORS: Final = (
+    DecodeError,
+    DamageError,
+    ZstdError,
+    ArithmeticError,
+    LookupError,
+    MemoryError,
+    ValueError,
+)
 
 
 class LedgerCopy:
@@ -29,8 +43,8 @@ class LedgerCopy:
             kept_heights = list_snapshot_heights(disk)
         except (StorageError, OSError) as error:
             raise InputError(f"{directory}: {error}") from error
-        except DecodeError as error:
-            cause = f"a log record is malformed: {error}"
+        except _MALFORMED_DATA_ERRORS as error:
+            cause = f"a log record, the manifest or a snapshot is malformed: {error}"
             raise FaultError(FaultKind.DAMAGED, None, directory, cause) from error
         self.height = self.reader.height
         # By height; None if the file is damaged. A live validator may have pruned one meanwhile.
@@ -46,8 +60,8 @@ class LedgerCopy:
     def read_block(self, height: int) -> FinalizedBlock:
         try:
             stored = self.reader.read_block(height)
-        except DecodeError as error:
-            raise FaultError(FaultKind.DAMAGED, height, self, f"the block is malformed: {error}") from error
+        except (StorageError, *_MALFORMED_DATA_ERRORS) as error:
+            raise FaultError(FaultKind.DAMAGED, height, self, f"the block is unreadable: {error}") from error
         if isinstance(stored, MissingBlock):
             raise FaultError(FaultKind.DAMAGED, height, self, f"the block is missing: {stored.cause}")
         return stored

@@ -26,7 +26,11 @@ def replay_heights(
                 raise FaultError(FaultKind.INVALID, height, copy, "the batches do not match the header")
         except DecodeError as error:
             raise FaultError(FaultKind.INVALID, height, copy, f"an entry is malformed: {error}") from error
-        executed = execute_batches(committee, state, block.header.context, block.batches)
+        try:
+            executed = execute_batches(committee, state, block.header.context, block.batches)
+        # An invented context or snapshot need not meet the market's preconditions.
+        except Exception as error:
+            raise FaultError(FaultKind.INVALID, height, copy, f"the replay fails with {error!r}") from error
         if executed.header != block.header:
             cause = f"the replay gives another {_list_differences(executed.header, block.header)}"
             raise FaultError(FaultKind.INVALID, height, copy, cause)

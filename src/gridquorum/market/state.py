@@ -15,7 +15,7 @@ from gridquorum.market.schedule import Schedule
 from gridquorum.market.solve import Solve
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_bytes, hash_record
-from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 
 
@@ -77,7 +77,10 @@ def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
         dtype, shape, buffer = value
         return np.frombuffer(buffer, dtype).reshape(shape)
 
-    state = msgspec.msgpack.decode(data, type=State, dec_hook=decode_custom_value)
+    try:
+        state = msgspec.msgpack.decode(data, type=State, dec_hook=decode_custom_value)
+    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
+        raise DecodeError(f"the snapshot is malformed: {error}") from error
     return structs.replace(state, root=state_root)
 
 

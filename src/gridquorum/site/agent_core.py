@@ -17,6 +17,7 @@ from gridquorum.protocol.payloads import Bid, Fallback, Payload, SolveRequest
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array
 from gridquorum.site.agent_history import SolveHistory
 from gridquorum.site.agent_store import SolveStore
+from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
@@ -44,6 +45,7 @@ class AgentCore:
         clock: Clock,
     ) -> None:
         self.genesis, self.site, self.key, self.planner = genesis, site, key, planner
+        planner.demand_cost_factor = derive_cost_factor(planner.specification, len(genesis.sites), key)
         # The latest adopted row.
         self.row: ScheduleRow | None = None
         self._start_interval, self._store, self._clock = start_interval, store, clock

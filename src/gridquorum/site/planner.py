@@ -42,6 +42,7 @@ class SitePlanner:
         origin_interval = start_interval if origin_interval is None else origin_interval
         self.specification = specification
         self.forecast = forecast
+        self.demand_cost_factor = 1.0
         self._timelines = [
             DeviceTimeline(create_model(device, origin_interval), start_interval)
             for device in specification.devices
@@ -70,7 +71,7 @@ class SitePlanner:
         rescheduling = None
         if shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
-        context = PlanContext(self.forecast, first_interval)
+        context = PlanContext(self.forecast, first_interval, self.demand_cost_factor)
         problem = LocalProblem(self.specification, context, devices, rescheduling, trading_limits_w)
         if self._last_plan is not None:
             problem.start_from(self._last_plan)

@@ -187,6 +187,7 @@ class SiteSpecification(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     electricity: ConnectionLimits = ConnectionLimits()
     heat: ConnectionLimits = ConnectionLimits()
     devices: Annotated[tuple[Device, ...], Meta(max_length=MAX_DEVICE_COUNT)] = ()
+    cost_mask_fraction: Annotated[float, Meta(ge=0, le=0.5)] | None = None
 
     @property
     def limits(self) -> tuple[ConnectionLimits, ConnectionLimits]:

@@ -38,6 +38,8 @@ class PlanContext:
 
     forecast: Forecast
     first_interval: int
+    # On the costs of curtailment and of temperature violations.
+    demand_cost_factor: float = 1.0
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
 
