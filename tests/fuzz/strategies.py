@@ -83,6 +83,10 @@ def _build(info, extra):
             return st.binary(max_size=min(info.max_length or 120, 120))
         case inspect.StrType():
             return st.text(max_size=8)
+        case inspect.DictType():
+            return st.dictionaries(_build(info.key_type, extra), _build(info.value_type, extra), max_size=2)
+        case inspect.FloatType():
+            return st.floats(allow_nan=False)
         case inspect.EnumType():
             return st.sampled_from(info.cls)
         case inspect.BoolType():

@@ -46,11 +46,10 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         # The zone's heat content relative to `start_c` is in_band + above - below. If `min_c` exceeds
         # `max_c`, swapping them changes the cost only by a constant.
         power = builder.add_variable(0.0, zone.max_kw)
-        violation_cost = zone.violation_cost * context.demand_cost_factor / self._kw_per_k
         lowest_c, highest_c = self._compute_hard_range(context, start_c)
         min_c, max_c = np.sort((min_c, max_c), axis=0).clip(lowest_c, highest_c)
         in_band = builder.add_variable((min_c - start_c) * self._kw_per_k, (max_c - start_c) * self._kw_per_k)
-        cost = violation_cost
+        cost = zone.violation_cost * context.demand_cost_factor / self._kw_per_k
         above = builder.add_variable(0.0, (highest_c - max_c) * self._kw_per_k, cost)
         below = builder.add_variable(0.0, (min_c - lowest_c) * self._kw_per_k, cost)
         terms = [Term(power, -zone.gain)]
