@@ -115,6 +115,7 @@ def test_demo_scales_down_and_draws_the_plan(tmp_path):
     assert result.returncode == 0, result.stderr
     for text in (
         "Scaled down",
+        "Dashboard: http://127.0.0.1:",
         "started: load_step",
         "started: crash",
         "(drift,",

@@ -1,6 +1,7 @@
 """`gridquorum demo`: a generated district with a load step and a leader crash."""
 
 import datetime
+from contextlib import closing
 from pathlib import Path
 from typing import Annotated
 from zoneinfo import ZoneInfo
@@ -34,6 +35,7 @@ def run_demo(
     """Run a generated district for a simulated hour, through a load step and a leader crash."""
     from rich.console import Console
 
+    from gridquorum.cli.demo_dashboard import DemoDashboard
     from gridquorum.cli.demo_display import LiveListener, print_summary
     from gridquorum.simulation.events import ValidatorFault
     from gridquorum.simulation.generator import generate_scenario
@@ -62,10 +64,15 @@ def run_demo(
     crash = ValidatorFault(at_solve=3, at_round=3, duration_minutes=5, mode="crash", count=1)
     scenario = add_events(directory / "scenario", [load_step, crash])
     options = RunOptions(directory, validator_count, minute_count=MINUTE_COUNT)
-    with console.status("starting") as status:
-        report = run_or_exit(scenario, options, LiveListener(status, ZoneInfo(scenario.timezone)))
+    shown_site = max(scenario.sites, key=lambda site: len(site.devices))
+    dashboard = DemoDashboard(console, directory, shown_site.id)
+    with console.status("starting") as status, closing(dashboard):
+        report = run_or_exit(
+            scenario, options, LiveListener(status, ZoneInfo(scenario.timezone), dashboard.open)
+        )
     if not any(solve.outcome == "published" for solve in report.solves):
         exit_with_failure(f"no schedule was published; see {directory / 'report.json'}")
     print_summary(console, report)
     draw_run(scenario, report, directory, directory / "plan.png")
     console.print(f"Plot: {directory / 'plan.png'}\nSchedules and report: {directory}", soft_wrap=True)
+    dashboard.serve_recording()

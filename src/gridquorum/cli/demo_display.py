@@ -1,6 +1,7 @@
 """The demo's live progress and summary."""
 
 import datetime
+from collections.abc import Callable
 from zoneinfo import ZoneInfo
 
 from rich import box
@@ -10,14 +11,18 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from gridquorum.protocol.blocks import Header
+from gridquorum.simulation.founding import District
 from gridquorum.simulation.launcher.options import RunListener
 from gridquorum.simulation.progress import describe_solve
 from gridquorum.simulation.report import Report, SolveReport
 
 
 class LiveListener(RunListener):
-    def __init__(self, status: Status, timezone: ZoneInfo) -> None:
-        self._status, self._timezone = status, timezone
+    def __init__(self, status: Status, timezone: ZoneInfo, on_ready: Callable[[], None]) -> None:
+        self._status, self._timezone, self._on_ready = status, timezone, on_ready
+
+    def handle_district(self, district: District) -> None:
+        self._on_ready()
 
     def handle_message(self, text: str) -> None:
         self._status.console.print(Text(text, "yellow" if text.startswith(("started", "ended")) else "dim"))

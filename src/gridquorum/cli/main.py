@@ -17,6 +17,7 @@ from gridquorum.cli import (
     meter,
     read,
     scenario,
+    serve,
     simulate,
     site,
     statement,
@@ -63,4 +64,5 @@ app.command("statement")(statement.run_statement)
 app.command("dispute")(cases.run_dispute)
 app.command("ruling")(cases.run_ruling)
 app.command("read")(read.run_read)
+app.command("serve")(serve.run_serve)
 app.command("worker")(simulate.run_worker)

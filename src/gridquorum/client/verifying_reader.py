@@ -113,7 +113,9 @@ class VerifyingReader(ABC):
         """Read the row of the key's site in the schedule in force; None before the first."""
         return await self._read(Query.OWN_ROW, height, validator, self._verify_own_row)
 
-    async def read_headers(self, height: int, validator: int | None = None) -> Verified[tuple[Header, ...]]:
+    async def read_headers(
+        self, height: int | None, validator: int | None = None
+    ) -> Verified[tuple[Header, ...]]:
         """Read one or more consecutive headers from `height` on, under one certificate."""
         return await self._read(Query.HEADERS, height, validator, lambda _, result: result.proof.headers)
 

@@ -38,6 +38,11 @@ class RaisedFlag:
     rejections: list[Rejection]
     closed_height: int | None = None
 
+    @classmethod
+    def from_header(cls, header: Header, flag: Flag, site: int | None) -> "RaisedFlag":
+        rejections = [item for item in header.outcome.rejections if site is not None and item.site == site]
+        return cls(header.context.height, header.context.time_ms, flag, rejections)
+
 
 @dataclass
 class Records:
@@ -139,8 +144,7 @@ class Collector:
         for flag in outcome.flags:
             is_on_feeder = flag.site is None and flag.feeder is not None and flag.feeder == self._feeder
             if flag.site == self._site or is_on_feeder:
-                rejections = [item for item in outcome.rejections if item.site == self._site]
-                flags.append(RaisedFlag(context.height, context.time_ms, flag, rejections))
+                flags.append(RaisedFlag.from_header(header, flag, self._site))
         for raised in flags if outcome.closed_cases else ():
             if raised.flag.case in outcome.closed_cases:
                 raised.closed_height = context.height

@@ -1,6 +1,5 @@
 """A live site's config file."""
 
-import ipaddress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
@@ -13,9 +12,9 @@ from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import ClientConfig, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, check_private_file
-from gridquorum.config.text_files import read_text
 from gridquorum.config.times import load_timezone
 from gridquorum.config.toml_files import read_toml
+from gridquorum.network.addresses import is_loopback
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, SiteCard
@@ -119,21 +118,6 @@ def load_site_setup(path: Path) -> SiteSetup:
         meter_keys.add(read_meter_card(resolve_path(path, config.meter_card)).key)
     names, timezone = list_device_names(devices_path, specification), load_timezone(path, config.timezone)
     return SiteSetup(path, config, genesis, index, key, specification, names, timezone, frozenset(meter_keys))
-
-
-def read_secret(path: Path) -> str:
-    secret = read_text(path, max_size_mib=1, errors="strict").strip("\r\n")
-    check_private_file(path)
-    if not secret:
-        raise InputError(f"{path}: the file is empty")
-    return secret
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _check_against_card(path: Path, site: SiteSpecification, card: SiteCard) -> None:

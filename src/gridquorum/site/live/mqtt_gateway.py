@@ -8,8 +8,9 @@ from typing import Final
 import aiomqtt
 import msgspec
 
+from gridquorum.config.secret_files import read_secret
 from gridquorum.protocol.errors import InputError
-from gridquorum.site.live.config import MqttConfig, read_secret
+from gridquorum.site.live.config import MqttConfig
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.site import LiveSite
 

@@ -1,0 +1,61 @@
+"""The demo's dashboard: live during the run, and then from the recorded ledger at the same URL."""
+
+import contextlib
+import os
+import shlex
+import sys
+import threading
+import webbrowser
+from pathlib import Path
+
+from rich.console import Console
+
+from gridquorum.cli.serve import create_follower, get_dashboard_url
+from gridquorum.gateway.background import BackgroundGateway
+from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, ensure_token
+
+
+class DemoDashboard:
+    def __init__(self, console: Console, output_directory: Path, site_id: str) -> None:
+        self._console, self._directory, self._site_id = console, output_directory, site_id
+        self._binding = Binding()
+        self._gateway: BackgroundGateway | None = None
+
+    def open(self) -> None:
+        url = self._start_gateway()
+        # Without a display, `webbrowser` would start a text browser in the demo's terminal.
+        has_display = sys.platform == "darwin" or os.getenv("DISPLAY") or os.getenv("WAYLAND_DISPLAY")
+        if has_display and _is_interactive():
+            threading.Thread(target=webbrowser.open, args=(url,), daemon=True).start()
+
+    def close(self) -> None:
+        if self._gateway:
+            self._gateway.close()
+
+    def serve_recording(self) -> None:
+        """In a terminal, return on Ctrl-C; otherwise at once."""
+        command = shlex.join(["gridquorum", "serve", str(self._directory), "--site", self._site_id])
+        self._console.print(f"To see the dashboard again: {command}", soft_wrap=True)
+        if _is_interactive():
+            with contextlib.suppress(KeyboardInterrupt), contextlib.closing(self):
+                self._start_gateway()
+                self._console.print("Press Ctrl-C to exit.")
+                if self._gateway:
+                    self._gateway.wait()
+
+    def _start_gateway(self) -> str:
+        token = ensure_token(self._directory / TOKEN_FILE_NAME)
+        follower = create_follower(self._directory, None, None, self._site_id)
+        self._gateway = BackgroundGateway(follower, token, self._binding)
+        self._binding = self._gateway.binding
+        url = get_dashboard_url(self._binding, token)
+        self._console.print(f"Dashboard: {url}", style="bold", soft_wrap=True)
+        return url
+
+
+def _is_interactive() -> bool:
+    """A background job has a terminal, but gets no Ctrl-C."""
+    try:
+        return os.isatty(1) and os.getpgrp() == os.tcgetpgrp(0) and not os.getenv("CI")
+    except OSError:
+        return False

@@ -1,0 +1,87 @@
+"""`gridquorum serve`: the read API, metrics and dashboard."""
+
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+from urllib.parse import quote
+
+import typer
+
+from gridquorum.cli.district import (
+    DistrictPath,
+    Fingerprint,
+    KeyPath,
+    create_reader,
+    is_finished_run,
+    load_credentials,
+)
+from gridquorum.cli.services import LogFormat, LogFormatOption, run_service
+from gridquorum.config.process_settings import prepare_environment
+from gridquorum.protocol.errors import InputError
+
+if TYPE_CHECKING:
+    from gridquorum.gateway.follower import Follower
+    from gridquorum.gateway.server import Binding
+
+DEFAULT_PORT = 8470
+
+
+def run_serve(
+    district_path: DistrictPath,
+    key_path: KeyPath = None,
+    site_id: Annotated[str | None, typer.Option("--site", help="For a simulation, instead of --key.")] = None,
+    host: Annotated[str, typer.Option(help="Any address but loopback needs --certificate.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65_535, help="0 for any free port.")] = DEFAULT_PORT,
+    token_path: Annotated[
+        Path | None,
+        typer.Option("--token-file", help="Generated if missing. By default gateway.token, by DISTRICT."),
+    ] = None,
+    certificate_path: Annotated[Path | None, typer.Option("--certificate", help="For TLS, as PEM.")] = None,
+    private_key_path: Annotated[Path | None, typer.Option("--private-key", help="The certificate's.")] = None,
+    fingerprint: Fingerprint = None,
+    log_format: LogFormatOption = LogFormat.TEXT,
+) -> None:
+    """Serve the read API, Prometheus metrics and the dashboard, with what one member's key may read."""
+    prepare_environment()
+    from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, ensure_token, run_gateway
+    from gridquorum.network.addresses import is_loopback
+    from gridquorum.network.http_server import load_tls_context
+
+    if (certificate_path is None) != (private_key_path is None):
+        raise InputError("--certificate and --private-key must be given together")
+    if certificate_path is None and not is_loopback(host):
+        raise InputError(f"--host {host} is not loopback, so the token needs TLS; give --certificate")
+    context = (
+        load_tls_context(certificate_path, private_key_path)
+        if certificate_path and private_key_path
+        else None
+    )
+    follower = create_follower(district_path, fingerprint, key_path, site_id)
+    directory = district_path if district_path.is_dir() else district_path.parent
+    token_path = token_path or directory / TOKEN_FILE_NAME
+    token = ensure_token(token_path)
+
+    def print_url(binding: Binding) -> None:
+        # Only a terminal gets the token, so that it stays out of logs.
+        url = get_dashboard_url(binding, token) if sys.stdout.isatty() else binding.url
+        typer.echo(f"Dashboard: {url}\nToken: in {token_path}")
+
+    run_service(run_gateway(follower, token, Binding(host, port, context), print_url), log_format)
+
+
+def create_follower(
+    district_path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None
+) -> "Follower":
+    from gridquorum.gateway.follower import Follower
+    from gridquorum.market import Roster
+
+    credentials = load_credentials(district_path, fingerprint, key_path, site_id)
+    if not Roster(credentials.genesis).is_member(credentials.key.public_key):
+        raise InputError(f"the key belongs to no member of district {credentials.genesis.name!r}")
+    reader = create_reader(district_path, credentials)
+    return Follower(credentials, reader, is_live=not is_finished_run(district_path))
+
+
+def get_dashboard_url(binding: "Binding", token: str) -> str:
+    """A browser never sends the fragment."""
+    return f"{binding.url}#token={quote(token, safe='')}"

@@ -1,0 +1,1 @@
+"""A member's HTTP read API, metrics and dashboard, served by a verifying light client."""

@@ -1,0 +1,104 @@
+"""The schedules and bills that one header refers to. Each is read from a validator once."""
+
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.client import Schedule, VerifyingReader
+from gridquorum.protocol.bills import Bill, BillsSummary
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.encoding import decode_vector32
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.units import HORIZON, Int64Array
+
+MAX_SETTLED_INTERVAL_COUNT: Final = 96
+# The schedules that are searched for intervals which have begun and are not settled yet.
+MAX_SCHEDULE_COUNT: Final = 16
+
+
+class SettledInterval(NamedTuple):
+    height: int
+    summary: BillsSummary
+    # None unless the gateway has a site's key.
+    bill: Bill | None
+
+
+@dataclass(frozen=True)
+class LoadedSchedule:
+    schedule: Schedule
+    # The sum over the sites that draw, without the grid connection, as a bills' summary has it.
+    draw_w: Int64Array
+
+    @classmethod
+    def create(cls, genesis: Genesis, schedule: Schedule) -> "LoadedSchedule":
+        grid_sites = {site for site, card in enumerate(genesis.sites) if card.is_grid_connection}
+        rows_w = [decode_vector32(row.power_w) for row in schedule.rows if row.site not in grid_sites]
+        return cls(schedule, np.maximum(np.array(rows_w, np.int64), 0).sum(axis=0))
+
+
+@dataclass(frozen=True)
+class Documents:
+    header: Header
+    # By height, the newest first. The first is the schedule in force.
+    schedules: dict[int, LoadedSchedule] = field(default_factory=dict)
+    # The oldest first.
+    settled: list[SettledInterval] = field(default_factory=list)
+    # By unsettled interval: the schedule that binds it.
+    planned: dict[int, LoadedSchedule] = field(default_factory=dict)
+
+    @property
+    def schedule(self) -> Schedule | None:
+        return next((loaded.schedule for loaded in self.schedules.values()), None)
+
+
+class DocumentLoader:
+    def __init__(self, genesis: Genesis, reader: VerifyingReader, site: int | None) -> None:
+        self._genesis, self._reader, self._site = genesis, reader, site
+        self._schedules: dict[int, LoadedSchedule] = {}
+        self._settled: dict[int, SettledInterval] = {}
+
+    async def load(self, header: Header, previous: Documents | None) -> Documents:
+        """Raises ReadError. What was read until then is kept for the next call."""
+        new, old = header.outcome, previous.header.outcome if previous else None
+        if previous and old and (new.schedule, new.bills) == (old.schedule, old.bills):
+            return Documents(header, previous.schedules, previous.settled, previous.planned)
+        documents = Documents(header)
+        await self._load_schedules(documents)
+        await self._load_bills(documents)
+        self._schedules = dict(documents.schedules)
+        self._settled = {interval.height: interval for interval in documents.settled}
+        return documents
+
+    async def _load_schedules(self, documents: Documents) -> None:
+        outcome = documents.header.outcome
+        first_unsettled = outcome.bills.interval + 1 if outcome.bills else self._genesis.first_interval
+        while (reference := outcome.schedule) and len(documents.schedules) < MAX_SCHEDULE_COUNT:
+            if reference.height not in self._schedules:
+                if (schedule := (await self._reader.read_schedule(reference.height)).value) is None:
+                    return
+                self._schedules[reference.height] = LoadedSchedule.create(self._genesis, schedule)
+            loaded = documents.schedules[reference.height] = self._schedules[reference.height]
+            first_interval = loaded.schedule.summary.first_interval
+            binding_interval = reference.binding_interval or first_interval
+            for interval in range(max(binding_interval, first_unsettled), first_interval + HORIZON):
+                documents.planned.setdefault(interval, loaded)
+            if binding_interval <= first_unsettled or reference.height == 1:
+                return
+            outcome = (await self._reader.read_header(reference.height - 1)).value.outcome
+
+    async def _load_bills(self, documents: Documents) -> None:
+        height = reference.height if (reference := documents.header.outcome.bills) else 0
+        while height and len(documents.settled) < MAX_SETTLED_INTERVAL_COUNT:
+            if (settled := self._settled.get(height) or await self._read_settled(height)) is None:
+                return
+            self._settled[height] = settled
+            documents.settled.insert(0, settled)
+            height = settled.summary.previous_height
+
+    async def _read_settled(self, height: int) -> SettledInterval | None:
+        if self._site is None:
+            summary = (await self._reader.read_bills_summary(height)).value
+            return None if summary is None else SettledInterval(height, summary, None)
+        own = (await self._reader.read_own_bill(height)).value
+        return None if own is None else SettledInterval(height, *own)

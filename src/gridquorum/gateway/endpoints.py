@@ -1,0 +1,183 @@
+"""The API's endpoints. Their annotations and docstrings also produce the OpenAPI document."""
+
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from http import HTTPStatus
+from typing import Annotated, Any, Final, Literal
+
+from msgspec import Meta, Struct
+
+from gridquorum.audit.statement.collection import Collector
+from gridquorum.audit.statement.table import create_statement
+from gridquorum.client import Schedule, Verified
+from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.gateway import models, views
+from gridquorum.gateway.documents import MAX_SETTLED_INTERVAL_COUNT, Documents
+from gridquorum.gateway.follower import Follower
+from gridquorum.gateway.timeline import MAX_SOLVE_COUNT
+from gridquorum.protocol.client_messages import Query
+from gridquorum.protocol.encoding import encode
+from gridquorum.validator.reads import find_denial_cause
+
+# Of requests that need reads from a validator. More would delay the gateway's own reads.
+MAX_PENDING_READ_COUNT: Final = 8
+
+
+class ApiError(Exception):
+    def __init__(self, status: HTTPStatus, message: str) -> None:
+        super().__init__(message)
+        self.status = status
+
+
+class NoParameters(Struct, forbid_unknown_fields=True):
+    pass
+
+
+class HeightParameters(NoParameters):
+    height: Annotated[int, Meta(ge=1, description="By default the latest.")] | None = None
+
+
+class SolvesParameters(NoParameters):
+    count: Annotated[int, Meta(ge=1, le=MAX_SOLVE_COUNT, description="The number of solves.")] = 16
+
+
+class StatementParameters(NoParameters):
+    count: Annotated[
+        int, Meta(ge=1, le=MAX_SETTLED_INTERVAL_COUNT, description="The number of settled intervals.")
+    ] = 4
+
+
+class ProofParameters(HeightParameters, kw_only=True):
+    query: Literal[
+        "header", "headers", "schedule", "bills_summary", "own_bill", "own_row", "own_entries", "block"
+    ]
+
+
+class Endpoints:
+    def __init__(self, follower: Follower) -> None:
+        self._follower, self._genesis = follower, follower.genesis
+        self._pending_read_count = 0
+
+    async def get_district(self, parameters: NoParameters) -> models.DistrictAnswer:
+        """The district, its latest block and the gateway's site."""
+        follower, genesis, header = self._follower, self._genesis, self._follower.timeline.header
+        return models.DistrictAnswer(
+            follower.timeline.height,
+            views.convert_time(header.context.time_ms) if header else None,
+            genesis.name,
+            format_fingerprint(genesis.fingerprint),
+            len(genesis.sites),
+            None if follower.site is None else genesis.sites[follower.site].site_id,
+            genesis.parameters.balance_tolerance_w / 1000,
+            follower.is_live,
+        )
+
+    async def get_prices(self, parameters: HeightParameters) -> models.PricesAnswer:
+        """The prices of the schedule in force."""
+        return views.describe_prices(*await self._find_schedule(parameters.height))
+
+    async def get_schedule(self, parameters: HeightParameters) -> models.ScheduleAnswer:
+        """Every site's row of the schedule in force."""
+        return views.describe_schedule(self._genesis, *await self._find_schedule(parameters.height))
+
+    async def get_plan(self, parameters: NoParameters) -> models.PlanAnswer:
+        """The district's scheduled and metered draw, prices and demand response, by interval."""
+        return views.describe_plan(self._get_documents())
+
+    async def get_solves(self, parameters: SolvesParameters) -> models.SolvesAnswer:
+        """The latest solves, with the imbalance after each round."""
+        return views.describe_solves(self._follower.timeline, parameters.count)
+
+    async def get_validators(self, parameters: NoParameters) -> models.ValidatorsAnswer:
+        """Each validator's condition, and how many more may fail."""
+        follower = self._follower
+        return models.ValidatorsAnswer(
+            follower.timeline.height,
+            follower.verifier.committee.quorum,
+            follower.health.count_tolerable_failures(),
+            views.describe_validators(self._genesis, follower.health),
+        )
+
+    async def get_flags(self, parameters: NoParameters) -> models.FlagsAnswer:
+        """Flags with their evidence."""
+        return views.describe_flags(self._genesis, self._follower.timeline)
+
+    async def get_site(self, parameters: NoParameters) -> models.SiteAnswer:
+        """The schedule and the bills of the gateway's site."""
+        site = self._get_own_site()
+        return views.describe_site(self._genesis, self._get_documents(), site)
+
+    async def get_statement(self, parameters: StatementParameters) -> models.StatementAnswer:
+        """The site's latest bills, recomputed from its verified rows and readings."""
+        site, bills = self._get_own_site(), self._get_documents().header.outcome.bills
+        if bills is None:
+            raise ApiError(HTTPStatus.NOT_FOUND, "no interval has been settled yet")
+        period = range(bills.interval + 1 - parameters.count, bills.interval + 1)
+        with self._admit_read(None):
+            collector = Collector(self._follower.reader, self._genesis, site, lambda _: None)
+            records = await collector.collect_records(period)
+        statement = create_statement(self._genesis, site, records, period)
+        total = views.format_money(statement.total_micros)
+        return models.StatementAnswer(records.height, total, statement.differing_row_count, statement.rows)
+
+    async def get_proof(self, parameters: ProofParameters) -> models.ProofAnswer:
+        """A validator's answer with its proof, for a client that verifies it against the genesis."""
+        query, reader = Query[parameters.query.upper()], self._follower.reader
+        self._check_permission(query)
+        read: Callable[[int | None], Awaitable[Verified[Any]]] = getattr(reader, f"read_{parameters.query}")
+        with self._admit_read(parameters.height):
+            verified = await read(parameters.height)
+        return models.ProofAnswer(verified.height, encode(verified.result))
+
+    def _get_documents(self) -> Documents:
+        if self._follower.documents is None:
+            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway has not read a block yet; retry")
+        return self._follower.documents
+
+    def _get_own_site(self) -> int:
+        if self._follower.site is None:
+            raise ApiError(HTTPStatus.FORBIDDEN, "the gateway's key is not a site's owner or bidding key")
+        return self._follower.site
+
+    def _check_permission(self, query: Query) -> None:
+        if cause := find_denial_cause(query, self._follower.public_key, self._genesis.sites, self._genesis):
+            raise ApiError(HTTPStatus.FORBIDDEN, cause)
+
+    async def _find_schedule(self, height: int | None) -> tuple[int, Schedule]:
+        if height is None:
+            documents = self._get_documents()
+            height, schedule = documents.header.context.height, documents.schedule
+        else:
+            with self._admit_read(height):
+                schedule = (await self._follower.reader.read_schedule(height)).value
+        if schedule is None:
+            raise ApiError(HTTPStatus.NOT_FOUND, f"no schedule has been published up to height {height}")
+        return height, schedule
+
+    @contextmanager
+    def _admit_read(self, height: int | None) -> Iterator[None]:
+        # Otherwise the reader would ask every validator in turn.
+        if (height or 1) > self._follower.timeline.height:
+            raise ApiError(HTTPStatus.NOT_FOUND, f"height {height or 1} is not finalized here yet")
+        if self._pending_read_count >= MAX_PENDING_READ_COUNT:
+            message = f"{MAX_PENDING_READ_COUNT} requests already await the validators; retry"
+            raise ApiError(HTTPStatus.TOO_MANY_REQUESTS, message)
+        self._pending_read_count += 1
+        try:
+            yield
+        finally:
+            self._pending_read_count -= 1
+
+
+ROUTES: Final[dict[str, Callable[[Endpoints, Any], Awaitable[models.Answer]]]] = {
+    "/v1/district": Endpoints.get_district,
+    "/v1/prices": Endpoints.get_prices,
+    "/v1/schedule": Endpoints.get_schedule,
+    "/v1/plan": Endpoints.get_plan,
+    "/v1/solves": Endpoints.get_solves,
+    "/v1/validators": Endpoints.get_validators,
+    "/v1/flags": Endpoints.get_flags,
+    "/v1/site": Endpoints.get_site,
+    "/v1/statement": Endpoints.get_statement,
+    "/v1/proof": Endpoints.get_proof,
+}

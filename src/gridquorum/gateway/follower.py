@@ -1,0 +1,101 @@
+"""Keeps the verified state from which the gateway answers."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import closing
+from typing import Final
+
+from gridquorum.client import Observer, Reader, ReadError, Verifier
+from gridquorum.config.client_config import Credentials
+from gridquorum.gateway.documents import DocumentLoader, Documents
+from gridquorum.gateway.health import HealthMonitor
+from gridquorum.gateway.throttle import Throttle
+from gridquorum.gateway.timeline import SolveRecord, Timeline
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.client_messages import find_own_site
+
+# About one day of solves and idle blocks.
+HISTORY_BLOCK_COUNT: Final = 50_000
+RETRY_DELAY_S: Final = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class Follower:
+    """Unless `is_live`, `reader` has the ledger of a district that is not running."""
+
+    def __init__(self, credentials: Credentials, reader: Reader, is_live: bool) -> None:
+        self.genesis, self._key = credentials
+        self.public_key = self._key.public_key
+        self.site = find_own_site(self.public_key, self.genesis.sites)
+        self.reader, self.is_live = reader, is_live
+        self.verifier = Verifier(self.genesis)
+        self.timeline = Timeline()
+        # Lags the timeline while a new schedule or bill is being read.
+        self.documents: Documents | None = None
+        self.health = HealthMonitor(self.verifier.committee, lambda: self.timeline.height)
+        self.throttle = Throttle(self._is_solve_open)
+        # Gets each header that is finalized from now on, with the solve that it ends.
+        self.on_header: Callable[[Header, SolveRecord | None], None] | None = None
+        self._has_new_header = asyncio.Event()
+        self._has_header = asyncio.Event()
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        with closing(self.reader):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._load_documents())
+                if self.is_live:
+                    self.reader.throttle = self.throttle.wait_for_turn
+                    tasks.create_task(self._observe())
+                    for validator in range(self.verifier.committee.size):
+                        tasks.create_task(self.health.poll_validator(self.reader, validator))
+                    await self._has_header.wait()
+                else:
+                    self._handle_header((await self.reader.read_header()).value)
+                await self._load_history()
+
+    def _is_solve_open(self) -> bool:
+        return self.timeline.header is not None and self.timeline.header.outcome.open_solve is not None
+
+    async def _observe(self) -> None:
+        with closing(Observer(self.verifier, self._key, self._handle_header)):
+            await asyncio.Future()
+
+    def _handle_header(self, header: Header) -> None:
+        ended_solve = self.timeline.add_header(header)
+        if self.on_header and self.is_live:
+            self.on_header(header, ended_solve)
+        self._has_header.set()
+        self._has_new_header.set()
+
+    async def _load_documents(self) -> None:
+        loader = DocumentLoader(self.genesis, self.reader, self.site)
+        while await self._has_new_header.wait() and (header := self.timeline.header):
+            self._has_new_header.clear()
+            try:
+                self.documents = await loader.load(header, self.documents)
+            except ReadError as error:
+                logger.warning("cannot read the documents of height %d: %s", header.context.height, error)
+                self._has_new_header.set()
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _load_history(self) -> None:
+        """Build a longer timeline, which replaces the first once it has caught up."""
+        history, first_height = Timeline(), max(self.timeline.height - HISTORY_BLOCK_COUNT, 1)
+        while history.height < self.timeline.height:
+            height = max(history.height + 1, first_height)
+            try:
+                page = await self.reader.read_headers(height)
+            except ReadError as error:
+                logger.warning("cannot read the headers from height %d: %s", height, error)
+                await asyncio.sleep(RETRY_DELAY_S)
+                if not history.height:  # The validators may have moved their oldest segments away.
+                    first_height = (first_height + self.timeline.height + 1) // 2
+                continue
+            # A later header is left to the observer, so that `on_header` gets the solve that it ends.
+            for header in page.value[: self.timeline.height - height + 1]:
+                history.add_header(header)
+            await asyncio.sleep(0)
+        self.timeline = history

@@ -1,0 +1,73 @@
+"""The validators' reports about themselves, and how many more of them may fail."""
+
+import asyncio
+from collections.abc import Callable
+from enum import StrEnum
+from typing import Final, NamedTuple
+
+from gridquorum.client import Reader, ReadError
+from gridquorum.protocol.client_messages import StatusReport
+from gridquorum.protocol.votes import Committee
+
+POLL_INTERVAL_S: Final = 1.0
+STATUS_TIMEOUT_S: Final = 2.0
+# A solve finalizes dozens of blocks a second, so a validator is often a few behind.
+MAX_HEALTHY_LAG_BLOCK_COUNT: Final = 32
+
+
+class Condition(StrEnum):
+    HEALTHY = "healthy"
+    LAGGING = "lagging"
+    # It has too few peers for a quorum.
+    ISOLATED = "isolated"
+    NOT_VOTING = "not_voting"
+    UNREACHABLE = "unreachable"
+    # It has not been asked yet, or the district is not running.
+    UNKNOWN = "unknown"
+
+
+class ValidatorHealth(NamedTuple):
+    condition: Condition
+    report: StatusReport | None = None
+    error: str | None = None
+
+
+def assess_report(report: StatusReport, verified_height: int, quorum: int) -> Condition:
+    if not report.is_voting:
+        return Condition.NOT_VOTING
+    if report.connected_peer_count + 1 < quorum:
+        return Condition.ISOLATED
+    is_lagging = verified_height - report.height > MAX_HEALTHY_LAG_BLOCK_COUNT
+    return Condition.LAGGING if is_lagging else Condition.HEALTHY
+
+
+class HealthMonitor:
+    def __init__(self, committee: Committee, get_height: Callable[[], int]) -> None:
+        self.validators = [ValidatorHealth(Condition.UNKNOWN)] * committee.size
+        self._committee, self._get_height = committee, get_height
+
+    def count_tolerable_failures(self) -> int | None:
+        """Negative without a quorum; None while a condition is unknown."""
+        conditions = [validator.condition for validator in self.validators]
+        if Condition.UNKNOWN in conditions:
+            return None
+        return conditions.count(Condition.HEALTHY) - self._committee.quorum
+
+    def find_leader(self) -> int | None:
+        """Return the leader that f + 1 validators name, since one of those is honest."""
+        leaders = [validator.report.leader for validator in self.validators if validator.report]
+        leader = max(leaders, key=leaders.count, default=-1)
+        return leader if leaders.count(leader) > self._committee.max_faulty else None
+
+    async def poll_validator(self, reader: Reader, validator: int) -> None:
+        """Run until cancelled."""
+        while True:
+            height = self._get_height()
+            try:
+                report = await asyncio.wait_for(reader.read_status(validator), STATUS_TIMEOUT_S)
+            except (ReadError, TimeoutError) as error:
+                health = ValidatorHealth(Condition.UNREACHABLE, error=str(error) or "timed out")
+            else:
+                health = ValidatorHealth(assess_report(report, height, self._committee.quorum), report)
+            self.validators[validator] = health
+            await asyncio.sleep(POLL_INTERVAL_S)

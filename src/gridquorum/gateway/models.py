@@ -1,0 +1,230 @@
+"""The API's JSON answers. Power is in kW, and money and prices are in the district's currency.
+
+A positive power is drawn, and a positive amount is paid by the site.
+"""
+
+from datetime import datetime
+from typing import Generic, TypeVar
+
+from msgspec import Struct
+
+from gridquorum.gateway.health import Condition
+
+T = TypeVar("T")
+
+
+class ByMarket(Struct, Generic[T]):
+    electricity: T
+    heat: T
+
+
+class Answer(Struct):
+    """The finalized height that the answer holds for; 0 before the first block."""
+
+    height: int
+
+
+class ErrorAnswer(Answer):
+    error: str
+
+
+class DistrictAnswer(Answer):
+    """`time` is that of the block. `site_id` is null unless the gateway has a site's key."""
+
+    time: datetime | None
+    name: str
+    fingerprint: str
+    site_count: int
+    site_id: str | None
+    balance_tolerance_kw: float
+    is_live: bool
+
+
+class PricesAnswer(Answer):
+    """The prices of the schedule in force, for 96 intervals of 15 minutes from `start`."""
+
+    solve: int
+    start: datetime
+    prices_per_kwh: ByMarket[list[float]]
+
+
+class Row(Struct):
+    """A held site did not bid in the solve."""
+
+    site_id: str
+    is_held: bool
+    power_kw: ByMarket[list[float]]
+
+
+class ScheduleAnswer(PricesAnswer):
+    """The rows sum to `shift_kw`, the demand response, within the tolerance."""
+
+    shift_kw: ByMarket[list[float]]
+    rows: list[Row]
+
+
+class Totals(Struct):
+    """The sum over the sites that draw, without the grid connection. `metered_kw` is null until settled."""
+
+    scheduled_kw: float
+    metered_kw: float | None
+    shift_kw: float
+    price_per_kwh: float
+
+
+class IntervalTotals(Struct):
+    start: datetime
+    markets: ByMarket[Totals]
+
+
+class BalancingAccount(Struct):
+    """drift = repaid + scheduled + carried + written_off. Positive is excess draw."""
+
+    drift_kwh: float
+    repaid_kwh: float
+    scheduled_kwh: float
+    carried_kwh: float
+    written_off_kwh: float
+    grid_repaid_kwh: float
+
+
+class PlanAnswer(Answer):
+    """Up to 96 settled intervals, and every scheduled one after them."""
+
+    intervals: list[IntervalTotals]
+    balancing_account: ByMarket[BalancingAccount] | None
+
+
+class Failure(Struct):
+    cause: str
+    market: str
+    start: datetime
+    imbalance_kw: float
+
+
+class Solve(Struct):
+    """`outcome` is open, published, retried or failed. `imbalances_kw` has one value for each of `rounds`."""
+
+    solve: int
+    trigger: str
+    outcome: str
+    start: datetime | None
+    duration_seconds: float | None
+    submission_count: int | None
+    rounds: list[int]
+    imbalances_kw: list[float]
+    failure: Failure | None
+
+
+class OpenPrices(Struct):
+    """The open solve's current prices, which bind nobody."""
+
+    start: datetime
+    prices_per_kwh: ByMarket[list[float]]
+
+
+class SolvesAnswer(Answer):
+    """The newest solve is first."""
+
+    solves: list[Solve]
+    open_prices: OpenPrices | None
+
+
+class Validator(Struct):
+    """The numbers are the validator's own claims, and null while it is unreachable."""
+
+    name: str
+    condition: Condition
+    is_leader: bool
+    error: str | None
+    reported_height: int | None = None
+    view: int | None = None
+    connected_peer_count: int | None = None
+    disk_free_bytes: int | None = None
+
+
+class ValidatorsAnswer(Answer):
+    """`tolerable_failure_count` is the number of healthy validators minus `quorum`; null if unknown."""
+
+    quorum: int
+    tolerable_failure_count: int | None
+    validators: list[Validator]
+
+
+class RejectedEntry(Struct):
+    entry_index: int
+    reason: str
+
+
+class Finding(Struct):
+    """A flag with its evidence. `case` is null if it holds no money, and `closed_height` while it lasts."""
+
+    rule: str
+    site_id: str | None
+    feeder: str | None
+    validator: str | None
+    raised_height: int
+    time: datetime
+    numbers: dict[str, int]
+    evidence_heights: tuple[int, int]
+    rejected_entries: list[RejectedEntry]
+    clears_by: str
+    case: int | None
+    closed_height: int | None
+
+
+class FlagsAnswer(Answer):
+    """The flags that were raised from `first_height` on; open cases first, and then the newest."""
+
+    first_height: int
+    flags: list[Finding]
+
+
+class BillLine(Struct):
+    """`amount` is an exact decimal."""
+
+    kind: str
+    market: str | None
+    amount: str
+
+
+class SiteBill(Struct):
+    """`held` and `deposit` are the escrow balances after this bill. All three amounts are exact decimals."""
+
+    billed_height: int
+    is_estimated: bool
+    lines: list[BillLine]
+    total: str
+    held: str
+    deposit: str
+
+
+class SiteInterval(Struct):
+    start: datetime
+    scheduled_kw: ByMarket[float]
+    metered_kw: ByMarket[float] | None
+    bill: SiteBill | None
+
+
+class SiteAnswer(Answer):
+    """`totals` sums the bills of `intervals` by kind of line, and `total` sums all of them."""
+
+    site_id: str
+    is_held: bool
+    intervals: list[SiteInterval]
+    totals: dict[str, str]
+    total: str
+
+
+class StatementAnswer(Answer):
+    """The rows of `gridquorum statement`: each billed line beside its recomputed amount."""
+
+    total: str
+    differing_row_count: int
+    rows: list[dict[str, str]]
+
+
+class ProofAnswer(Answer):
+    """`result` is a validator's answer with its proof: MessagePack in base64."""
+
+    result: bytes

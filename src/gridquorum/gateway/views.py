@@ -1,0 +1,216 @@
+"""Converts verified ledger values to the API's answers."""
+
+from collections import Counter
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from typing import Any, Final, TypeVar
+
+from msgspec import structs
+
+from gridquorum.audit.formatting import format_decimal
+from gridquorum.audit.statement.collection import RaisedFlag
+from gridquorum.client import Schedule
+from gridquorum.gateway import models
+from gridquorum.gateway.documents import Documents
+from gridquorum.gateway.health import HealthMonitor
+from gridquorum.gateway.timeline import SolveRecord, Timeline
+from gridquorum.market.arithmetic import QWH_PER_WH
+from gridquorum.market.positions import QWH_PER_KWH
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY, Bill, DriftAccount
+from gridquorum.protocol.encoding import decode_vector32, decode_vector64
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS, PRICE_SCALE
+
+T = TypeVar("T")
+
+PRICE_DIGIT_COUNT: Final = 6
+
+
+def convert_time(time_ms: int) -> datetime:
+    return datetime.fromtimestamp(time_ms / 1000, UTC)
+
+
+def format_money(micros: int) -> str:
+    return format_decimal(micros, 6)
+
+
+def describe_prices(height: int, schedule: Schedule) -> models.PricesAnswer:
+    summary = schedule.summary
+    return models.PricesAnswer(
+        height, summary.solve, _get_start(summary.first_interval), _convert_prices(summary.prices)
+    )
+
+
+def describe_schedule(genesis: Genesis, height: int, schedule: Schedule) -> models.ScheduleAnswer:
+    rows = [
+        models.Row(genesis.sites[row.site].site_id, row.round == 0, _convert_power(row.power_w))
+        for row in schedule.rows
+    ]
+    return models.ScheduleAnswer(
+        **structs.asdict(describe_prices(height, schedule)),
+        shift_kw=_convert_power(schedule.summary.shift_w),
+        rows=rows,
+    )
+
+
+def describe_plan(documents: Documents) -> models.PlanAnswer:
+    intervals = []
+    for _, summary, _ in documents.settled:
+        settled = _by_market(
+            models.Totals(
+                summary.scheduled_draw_w[market] / 1000,
+                _convert_to_mean_kw(summary.metered_draw_wh[market]),
+                summary.shift_w[market] / 1000,
+                summary.prices_micros_per_kwh[market] / MICROS_PER_CURRENCY,
+            )
+            for market in range(len(MARKETS))
+        )
+        intervals.append(models.IntervalTotals(_get_start(summary.interval), settled))
+    for interval, loaded in sorted(documents.planned.items()):
+        plan = loaded.schedule.summary
+        column = interval - plan.first_interval
+        vectors = (loaded.draw_w, decode_vector32(plan.shift_w), decode_vector64(plan.prices))
+        planned = _by_market(
+            models.Totals(draw_w / 1000, None, shift_w / 1000, round(price / PRICE_SCALE, PRICE_DIGIT_COUNT))
+            for draw_w, shift_w, price in zip(
+                *(vector[:, column].tolist() for vector in vectors), strict=True
+            )
+        )
+        intervals.append(models.IntervalTotals(_get_start(interval), planned))
+    drift = documents.header.outcome.drift
+    account = _by_market(map(describe_account, drift)) if drift else None
+    return models.PlanAnswer(documents.header.context.height, intervals, account)
+
+
+def describe_account(account: DriftAccount) -> models.BalancingAccount:
+    totals_qwh = structs.asdict(account).items()
+    return models.BalancingAccount(
+        **{name.replace("_qwh", "_kwh"): qwh / QWH_PER_KWH for name, qwh in totals_qwh}
+    )
+
+
+def describe_solves(timeline: Timeline, solve_count: int) -> models.SolvesAnswer:
+    open_prices = None
+    if timeline.header and (solve := timeline.header.outcome.open_solve):
+        prices = _convert_prices(timeline.header.outcome.prices)
+        open_prices = models.OpenPrices(_get_start(solve.first_interval), prices)
+    records = list(reversed(timeline.solves))[:solve_count]
+    return models.SolvesAnswer(timeline.height, list(map(_describe_solve, records)), open_prices)
+
+
+def describe_validators(genesis: Genesis, health: HealthMonitor) -> list[models.Validator]:
+    leader, validators = health.find_leader(), []
+    for index, (condition, report, error) in enumerate(health.validators):
+        numbers = (
+            (report.height, report.view, report.connected_peer_count, report.disk_free_bytes)
+            if report
+            else ()
+        )
+        name = genesis.validators[index].name
+        validators.append(models.Validator(name, condition, index == leader, error, *numbers))
+    return validators
+
+
+def describe_flags(genesis: Genesis, timeline: Timeline) -> models.FlagsAnswer:
+    flags = [
+        _describe_flag(genesis, raised)
+        for group in (timeline.open_cases.values(), timeline.other_flags)
+        for raised in sorted(group, key=lambda raised: -raised.height)
+    ]
+    return models.FlagsAnswer(timeline.height, timeline.first_height, flags)
+
+
+def describe_site(genesis: Genesis, documents: Documents, site: int) -> models.SiteAnswer:
+    intervals = []
+    totals_micros: Counter[str] = Counter()
+    for height, _, bill in documents.settled:
+        if bill is not None:
+            scheduled_kw = _by_market(power_w / 1000 for power_w in bill.scheduled_w)
+            metered_kw = _by_market(map(_convert_to_mean_kw, bill.metered_wh))
+            start = _get_start(bill.interval)
+            intervals.append(
+                models.SiteInterval(start, scheduled_kw, metered_kw, _describe_bill(height, bill))
+            )
+            for line in bill.lines:
+                totals_micros[line.kind.name.lower()] += line.amount_micros
+    for interval, loaded in sorted(documents.planned.items()):
+        row = loaded.schedule.rows[site]
+        power_kw = (decode_vector32(row.power_w)[:, interval - row.first_interval] / 1000).tolist()
+        intervals.append(models.SiteInterval(_get_start(interval), _by_market(power_kw), None, None))
+    return models.SiteAnswer(
+        documents.header.context.height,
+        genesis.sites[site].site_id,
+        documents.schedule is not None and documents.schedule.rows[site].round == 0,
+        intervals,
+        {kind: format_money(micros) for kind, micros in totals_micros.items()},
+        format_money(totals_micros.total()),
+    )
+
+
+def _describe_bill(height: int, bill: Bill) -> models.SiteBill:
+    lines = [
+        models.BillLine(
+            line.kind.name.lower(),
+            None if line.market is None else MARKETS[line.market],
+            format_money(line.amount_micros),
+        )
+        for line in bill.lines
+    ]
+    amounts = map(format_money, (bill.total_micros, bill.held_micros, bill.deposit_micros))
+    return models.SiteBill(height, bill.is_estimated, lines, *amounts)
+
+
+def _describe_solve(record: SolveRecord) -> models.Solve:
+    described_failure = None
+    if record.end and (failure := record.end.failure):
+        cause, start = failure.cause.name.lower(), _get_start(failure.interval)
+        described_failure = models.Failure(cause, MARKETS[failure.market], start, failure.imbalance_w / 1000)
+    return models.Solve(
+        record.solve,
+        record.trigger.name.lower(),
+        record.outcome,
+        None if record.start_ms is None else convert_time(record.start_ms),
+        record.duration_s,
+        record.end.submission_count if record.end else None,
+        list(record.imbalances_w),
+        [imbalance_w / 1000 for imbalance_w in record.imbalances_w.values()],
+        described_failure,
+    )
+
+
+def _describe_flag(genesis: Genesis, raised: RaisedFlag) -> models.Finding:
+    flag = raised.flag
+    return models.Finding(
+        flag.rule,
+        None if flag.site is None else genesis.sites[flag.site].site_id,
+        None if flag.feeder is None else genesis.feeders[flag.feeder].feeder,
+        None if flag.validator is None else genesis.validators[flag.validator].name,
+        raised.height,
+        convert_time(raised.time_ms),
+        dict(flag.numbers),
+        flag.heights or (raised.height, raised.height),
+        [models.RejectedEntry(item.entry_index, item.reason.name.lower()) for item in raised.rejections],
+        flag.clearance.name.lower(),
+        flag.case or None,
+        raised.closed_height,
+    )
+
+
+def _by_market(values: Iterable[T]) -> models.ByMarket[T]:
+    return models.ByMarket(*values)
+
+
+def _get_start(interval: int) -> datetime:
+    return convert_time(interval * INTERVAL_MS)
+
+
+def _convert_to_mean_kw(interval_energy_wh: int) -> float:
+    return QWH_PER_WH * interval_energy_wh / 1000
+
+
+def _convert_power(power_w: bytes) -> models.ByMarket[Any]:
+    return _by_market((decode_vector32(power_w) / 1000).tolist())
+
+
+def _convert_prices(prices: bytes) -> models.ByMarket[Any]:
+    return _by_market((decode_vector64(prices) / PRICE_SCALE).round(PRICE_DIGIT_COUNT).tolist())
