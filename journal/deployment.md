@@ -59,6 +59,12 @@ A first version of the district test started the validators with no site. A solv
 for its whole timeout and publishes nothing. So a site also asks when it has no row, not only when it is held, and
 the guide starts the sites first.
 
+## A forecast is planned before it is stored
+
+An ambient temperature of 1e9 passed the file checks, was stored, and then defeated the solver at every start, so no
+better forecast could be sent. The agent now computes one plan from a forecast first, and refuses temperatures such
+as -999.
+
 ## Receipt timeout
 
 The first timeout was 1 s, and a leader may hold an entry for 2 s between solves. The simulator skips idle time, so

@@ -24,8 +24,10 @@ from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.optimizer import load_optimizer
 from gridquorum.site.live.records import Commitment
 from gridquorum.site.live.site import LiveSite
+from gridquorum.site.planner import SitePlanner
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command, sign_reading
+from tests.network.support import wait_until
 
 START = int(time.time()) // INTERVAL_S + 8
 START_MS = START * INTERVAL_MS
@@ -92,6 +94,23 @@ def test_last_good_forecast_survives_a_bad_one_and_a_restart(setup):
         assert current == ("local", {"power_kw": 120})
 
 
+def test_forecast_that_cannot_be_planned_is_not_stored(setup, monkeypatch):
+    def fail_solver(planner, first_interval):
+        raise ArithmeticError("diverged")
+
+    devices = founders.STORE_DEVICES.replace('"base"', "0.5").replace("ambient_c = 10", 'ambient_c = "base"')
+    (setup.config_path.parent / "devices.toml").write_text(devices)
+    setup = load_site_setup(setup.config_path)
+    forecasts = ForecastStore(setup, START)
+    forecasts.accept("test", create_forecast(START, 12), START)
+    with pytest.raises(InputError, match="test, line 3, column 'base': -999 is not between"):
+        forecasts.accept("test", create_forecast(START, -999), START)
+    monkeypatch.setattr(SitePlanner, "compute_fallback", fail_solver)
+    with pytest.raises(InputError, match="no plan can be computed"):
+        forecasts.accept("test", create_forecast(START, 13), START)
+    assert ForecastStore(setup, START).forecast.get_series("base", START + 1, 1) == [12]
+
+
 def test_schedule_and_state_survive_a_restart_until_the_schedule_ends(setup):
     controller = create_controller(setup, START)
     power_w = np.zeros(VECTOR_SHAPE, np.int32)
@@ -121,6 +140,20 @@ def test_schedule_and_state_survive_a_restart_until_the_schedule_ends(setup):
     set_points = restarted.compute_set_points(START_MS + 101 * INTERVAL_MS)
     [freezer] = set_points.devices["freezer"]
     assert (freezer.source, freezer.controls_kw, set_points.schedule) == ("local", {"power_kw": 300}, [])
+
+
+def test_running_site_moves_to_the_next_interval(setup):
+    async def check(site):
+        site.accept_input(InputKind.FORECAST, "test", create_forecast(START, 0.5))
+        site.accept_input(InputKind.FORECAST, "test", create_forecast(START + 1, 0.25))
+        assert get_current(site, "lights") == ("local", {"power_kw": 120})
+        task = asyncio.create_task(site.keep_time())
+        site._clock.time_ms += INTERVAL_MS
+        await wait_until(lambda: site.set_points.devices["lights"][0].start != NOW)
+        task.cancel()
+        assert get_current(site, "lights") == ("local", {"power_kw": 60})
+
+    run_with_site(setup, check)
 
 
 def test_override_outranks_the_hard_limit_and_both_expire(setup):
@@ -244,6 +277,7 @@ def test_config_errors(root):
     for old, new, expected in (
         ("900", "950", "differs from the card"),
         ('"battery"', '"lights"', "both called"),
+        ("battery", "a/b", "must not contain"),
     ):
         (config.parent / "devices.toml").write_text(founders.STORE_DEVICES.replace(old, new))
         assert expected in run_command("site", "init", config, exit_code=2)

@@ -8,6 +8,7 @@ from msgspec import structs
 from numpy.testing import assert_array_equal
 
 from gridquorum.client import Verifier
+from gridquorum.protocol.client_messages import ReadFailure, ReadResult
 from gridquorum.protocol.encoding import decode, decode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.outcome import Request, ScheduleRow
@@ -17,6 +18,7 @@ from gridquorum.site import specification as spec
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import FileSolveStore, MemorySolveStore
+from gridquorum.site.live.agent import ConfirmingAgent
 from gridquorum.site.problem import LocalProblem
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
 from tests.network.support import run_in_loop, wait_until
@@ -240,3 +242,42 @@ def test_schedule_does_not_bind_intervals_that_began_before_its_finality(ledger,
     )
     draws_kw = [get_draw_kw(core, FIRST_INTERVAL + offset) for offset in range(4)]
     assert draws_kw == pytest.approx([100, 100, 30, 30], abs=0.01)
+
+
+@run_in_loop
+async def test_live_agent_skips_an_old_row_and_adopts_a_new_one_only_once_it_binds():
+    cluster = await FakeCluster.start()
+    ledger, adopted, read_heights = cluster.ledger, [], []
+
+    def answer_read(read, key):
+        read_heights.append(read.height)
+        proof = ledger.read_proof(read.height)
+        return (
+            ReadResult(read.request_id, proof) if proof else ReadFailure(read.request_id, ledger.height, "")
+        )
+
+    def confirm_schedule(binding_interval):
+        ledger.schedule_reference = structs.replace(
+            ledger.schedule_reference, binding_interval=binding_interval
+        )
+        ledger.finalize()
+
+    for validator in cluster.validators:
+        validator.answer_read = answer_read
+    ledger.open_round()
+    ledger.publish()
+    confirm_schedule(FIRST_INTERVAL)
+    core = create_core(ledger)
+    agent = ConfirmingAgent(core, Verifier(cluster.genesis), adopted.append, min_height=5)
+    await wait_until(lambda: agent.client.row and cluster.get_subscription_count() == 2)
+    ledger.open_round()
+    ledger.publish()
+    cluster.announce()
+    await wait_until(lambda: read_heights)
+    assert (adopted, read_heights[0]) == ([], 6)
+    confirm_schedule(FIRST_INTERVAL + 1)
+    await wait_until(lambda: adopted)
+    assert [get_draw_kw(core, FIRST_INTERVAL + offset) for offset in (0, 1)] == pytest.approx(
+        [100, 2], abs=0.01
+    )
+    agent.close()

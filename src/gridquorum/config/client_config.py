@@ -1,7 +1,7 @@
 """What every party's config holds: its district and its key."""
 
 from pathlib import Path
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -10,6 +10,8 @@ from gridquorum.config.key_files import KeyRole, read_key_file
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
+
+PathText = Annotated[str, msgspec.Meta(min_length=1)]
 
 
 class Credentials(NamedTuple):
@@ -20,8 +22,8 @@ class Credentials(NamedTuple):
 class ClientConfig(msgspec.Struct, frozen=True, kw_only=True):
     """Ignores other keys, so a site's config also serves as a client's."""
 
-    genesis: str
-    key: str
+    genesis: PathText
+    key: PathText
     fingerprint: str | None = None
 
     def load_credentials(self, config_path: Path, role: KeyRole | None = None) -> Credentials:

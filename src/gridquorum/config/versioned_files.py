@@ -40,8 +40,8 @@ def encode_versioned_file(kind: str, content: Any) -> bytes:
 
 
 def read_versioned_file(path: Path, *kinds: str) -> VersionedFile:
-    """Read a file of one of `kinds`, such as "genesis"."""
-    expected = " or ".join(kinds)
+    """Read a file of one of `kinds`. If there are several, they share their last word, such as "card"."""
+    expected = kinds[0] if len(kinds) == 1 else kinds[0].split()[-1]
     try:
         envelope = msgspec.json.decode(read_text(path, MAX_FILE_MIB, errors="replace"), type=_Envelope)
     except (msgspec.MsgspecError, RecursionError) as error:

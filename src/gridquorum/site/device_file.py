@@ -57,6 +57,12 @@ def list_device_names(path: Path, site: SiteSpecification) -> list[str]:
     """A device's default name is its type, never its index, which an edit of the file would shift."""
     names = [device.name or device.type_name for device in site.devices]
     for index, name in enumerate(names):
+        # The name becomes one level of an MQTT topic.
+        if not name.isprintable() or name != name.strip() or set(name) & set("/+#"):
+            raise InputError(
+                f"{path}, device {index + 1}: `name` = {name!r} must not contain / + # or a control "
+                "character, or begin or end with a space"
+            )
         if name in names[:index]:
             raise InputError(
                 f"{path}: devices {names.index(name) + 1} and {index + 1} are both called {name!r}; "

@@ -26,8 +26,8 @@ Series = Number | Name
 
 
 class _Device(msgspec.Struct, frozen=True, kw_only=True, tag_field="type", forbid_unknown_fields=True):
-    # Identifies the device in a live agent's inputs and set-points, and so in MQTT topics.
-    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_-]{1,64}\Z")] | None = None
+    # Identifies the device in a live agent's inputs and set-points.
+    name: Name | None = None
 
     @property
     def type_name(self) -> str:

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from gridquorum.config.client_config import ClientConfig, resolve_path
+from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, read_key_file
 from gridquorum.config.toml_files import read_toml
@@ -15,8 +15,8 @@ from gridquorum.protocol.keys import SigningKey
 class ValidatorConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """`key` is the signing key. The port is the one on the validator's card."""
 
-    tls_key: str
-    data_directory: str
+    tls_key: PathText
+    data_directory: PathText
     listen_host: str = "0.0.0.0"
 
 

@@ -7,7 +7,9 @@ from gridquorum.client import Reader, ReadError, VerifiedRow, Verifier
 from gridquorum.site.agent import RowCallback, SiteAgent
 from gridquorum.site.agent_core import AgentCore
 
-CONFIRMATION_POLL_S: Final = 0.25
+MIN_CONFIRMATION_DELAY_S: Final = 0.25
+# During a halt, every site asks every validator at this interval.
+MAX_CONFIRMATION_DELAY_S: Final = 4.0
 CONFIRMATION_READ_TIMEOUT_S: Final = 1.0
 
 
@@ -41,8 +43,10 @@ class ConfirmingAgent(SiteAgent):
             self._confirmation = self._loop.create_task(self._confirm_row(row))
 
     async def _confirm_row(self, row: VerifiedRow) -> None:
+        delay_s = MIN_CONFIRMATION_DELAY_S
         while True:
-            await asyncio.sleep(CONFIRMATION_POLL_S)
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, MAX_CONFIRMATION_DELAY_S)
             try:
                 header = (await self._reader.read_header(row.header.context.height + 1)).value
             except ReadError:

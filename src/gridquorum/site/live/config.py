@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Meta
 
 from gridquorum.config.cards import read_meter_card
-from gridquorum.config.client_config import ClientConfig, resolve_path
+from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, check_private_file
 from gridquorum.config.times import load_timezone
@@ -30,14 +30,14 @@ class _Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
 
 class FilesConfig(_Table, frozen=True, kw_only=True):
-    directory: str
+    directory: PathText
 
 
 class HttpConfig(_Table, frozen=True, kw_only=True):
     host: str = "127.0.0.1"
     port: Port = 7410
-    certificate: str | None = None
-    private_key: str | None = None
+    certificate: PathText | None = None
+    private_key: PathText | None = None
 
     def __post_init__(self) -> None:
         if (self.certificate is None) != (self.private_key is None):
@@ -53,9 +53,9 @@ class MqttConfig(_Table, frozen=True, kw_only=True):
     # By default 8883 with TLS and 1883 without; and TLS unless `host` is loopback.
     port: Port | None = None
     tls: bool | None = None
-    ca_file: str | None = None
+    ca_file: PathText | None = None
     username: str | None = None
-    password_file: str | None = None
+    password_file: PathText | None = None
     topic_prefix: Annotated[str, Meta(pattern=r"^[^+#\x00]*[^+#\x00/]\Z")] = "gridquorum"
 
     @property
@@ -66,11 +66,11 @@ class MqttConfig(_Table, frozen=True, kw_only=True):
 class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """`key` is the bidding key."""
 
-    devices: str
+    devices: PathText
     timezone: str
-    state_directory: str
+    state_directory: PathText
     # Of a meter that replaced the one in the genesis.
-    meter_card: str | None = None
+    meter_card: PathText | None = None
     # "module:function", which returns an Optimizer.
     optimizer: str | None = None
     files: FilesConfig | None = None

@@ -15,7 +15,10 @@ from gridquorum.protocol.units import HORIZON
 from gridquorum.site.forecast import FloatArray, Forecast
 from gridquorum.site.input_checks import SiteChecker, list_column_names
 from gridquorum.site.live.config import SiteSetup
-from gridquorum.site.profiles import read_profiles
+from gridquorum.site.live.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
+from gridquorum.site.planner import SitePlanner
+from gridquorum.site.profiles import Profiles, read_profiles
+from gridquorum.site.specification import SiteSpecification, ThermalZone
 
 MAX_STORED_INTERVAL_COUNT: Final = 14 * HORIZON
 # A smaller change in the next interval, per a column's largest magnitude, waits for the next roll.
@@ -77,6 +80,11 @@ class ForecastStore:
                 new = self._check_devices([path], interval)
             except InputError as error:
                 raise InputError(str(error).replace(str(path), source)) from error
+        try:
+            # Once stored, a forecast that defeats the solver would stop the agent at every start.
+            SitePlanner(self._setup.specification, new, interval + 1).compute_fallback(interval + 1)
+        except ArithmeticError as error:
+            raise InputError(f"{source}: no plan can be computed from these values ({error})") from error
         old = self.forecast
         columns, is_material = {}, old is None
         for name in self._column_names:
@@ -94,6 +102,7 @@ class ForecastStore:
         profiles = read_profiles(paths, self._column_names, setup.timezone, interval + 1, HORIZON)
         checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles)
         checker.check_site(setup.specification)
+        _check_temperatures(setup.specification, profiles)
         for warning in checker.warnings:
             _logger.warning("%s", warning)
         return profiles.forecast
@@ -102,3 +111,17 @@ class ForecastStore:
         columns = {name: np.array(values) for name, values in stored.columns.items()}
         self.forecast = RepeatingForecast(stored.first_interval, columns, self._setup.timezone)
         self.end_interval = stored.end_interval
+
+
+def _check_temperatures(site: SiteSpecification, profiles: Profiles) -> None:
+    """Weather services mark a missing value as -999 or 9999, and some report kelvins."""
+    forecast = profiles.forecast
+    for device in site.devices:
+        if isinstance(device, ThermalZone) and isinstance(name := device.ambient_c, str):
+            values = forecast.columns[name]
+            if (indexes := np.flatnonzero((values < MIN_TEMPERATURE_C) | (values > MAX_TEMPERATURE_C))).size:
+                cell = profiles.describe_cell(name, forecast.first_interval + int(indexes[0]))
+                raise InputError(
+                    f"{cell}: {values[indexes[0]]:g} is not between {MIN_TEMPERATURE_C:g} and "
+                    f"{MAX_TEMPERATURE_C:g} degrees Celsius"
+                )
