@@ -20,6 +20,7 @@ from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.collection import Collection
 from gridquorum.validator.limits import BoundedMap, Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
+from gridquorum.validator.packing import pack_batch
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.pool import BatchPool, PooledBatch, find_bidders, get_batch_size
 from gridquorum.validator.relay import RelayedBatch
@@ -72,19 +73,24 @@ class Dissemination:
         return any(count >= CENSORSHIP_BLOCK_COUNT for count in self._obligations.values())
 
     def publish(self, relayed: RelayedBatch, state: market.State, now_ms: float) -> None:
+        packed_batch = pack_batch(relayed.batch)
         for peer in list_peers(self._index, self._committee.size):
             tags = b"".join([get_tag(authenticator, peer) for authenticator in relayed.authenticators])
-            self._transport.send(peer, BatchMessage(relayed.batch, tags))
+            self._transport.send(peer, BatchMessage(packed_batch, tags))
         self._add(relayed.batch, self._index, True, state, now_ms)
 
     def receive(
         self, sender: int, message: BatchMessage, state: market.State, now_ms: float, tick: float
     ) -> None:
-        batch = message.batch
-        is_pushed = batch.relay == sender and self._budgets[sender].try_spend(len(batch.entry_bytes), tick)
-        if not (is_pushed or self._request_times_ms):
+        budget = self._budgets[sender]
+        has_budget = budget.get_level(tick) > 0
+        if not (has_budget or self._request_times_ms):
             return
+        batch = message.batch
+        is_pushed = has_budget and batch.relay == sender
         is_requested = self._request_times_ms.pop(batch.digest, None) is not None
+        if has_budget and not is_requested:
+            budget.charge(len(batch.entry_bytes))
         if batch.digest in self.pool.batches or not (is_requested or is_pushed):
             return
         if is_requested or not self.pool.is_known(batch.digest):
@@ -115,14 +121,14 @@ class Dissemination:
         available = self._proposed_batches | self.pool.batches
         held = [available[digest] for digest in dict.fromkeys(request.digests) if digest in available]
         for pooled in held:
-            self._transport.send(peer, BatchMessage(pooled.batch))
+            self._transport.send(peer, BatchMessage.pack(pooled.batch))
         return sum(pooled.size for pooled in held)
 
     def resend(self, peer: int, leader: int) -> None:
         """Repeat what a peer missed while it was disconnected."""
         for pooled in self.pool.batches.values():
             if pooled.source == self._index:
-                self._transport.send(peer, BatchMessage(pooled.batch))
+                self._transport.send(peer, BatchMessage.pack(pooled.batch))
         if reported := [digest for digest in self.pool.batches if self._is_reported(digest)]:
             self._transport.send(peer, Omission(tuple(reported[:MAX_BLOCK_BATCH_COUNT])))
         if peer == leader:

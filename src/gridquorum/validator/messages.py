@@ -1,5 +1,6 @@
 """Messages between validators. The connection authenticates the sender."""
 
+from functools import cached_property
 from typing import Annotated, Final, Protocol
 
 from msgspec import Meta
@@ -15,6 +16,7 @@ from gridquorum.protocol.blocks import (
 )
 from gridquorum.protocol.encoding import Counter, Digest, Record
 from gridquorum.protocol.votes import Certificate, Vote
+from gridquorum.validator.packing import MAX_BATCH_SIZE, pack_batch, unpack_batch
 
 MAX_SYNC_BLOCK_COUNT: Final = 1024
 MAX_SYNC_CERTIFICATE_COUNT: Final = 64
@@ -45,12 +47,21 @@ class Status(Record, frozen=True, tag=11):
     time_ms: Counter = 0
 
 
-class BatchMessage(Record, frozen=True, tag=12):
+class BatchMessage(Record, frozen=True, tag=12, dict=True):
     """A relay's own batch, or the answer to a BatchRequest."""
 
-    batch: Batch
+    packed_batch: Annotated[bytes, Meta(max_length=2 * MAX_BATCH_SIZE)]
     # The receiver's tag from each entry's authenticator; or empty.
     tags: Annotated[bytes, Meta(max_length=TAG_SIZE * MAX_BATCH_ENTRY_COUNT)] = b""
+
+    @classmethod
+    def pack(cls, batch: Batch, tags: bytes = b"") -> "BatchMessage":
+        return cls(pack_batch(batch), tags)
+
+    @cached_property
+    def batch(self) -> Batch:
+        """Raises DecodeError."""
+        return unpack_batch(self.packed_batch)
 
 
 class BatchRequest(Record, frozen=True, tag=13):
