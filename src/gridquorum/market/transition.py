@@ -71,6 +71,11 @@ def get_open_round(state: State) -> OpenRound | None:
     return None if solve is None else OpenRound(solve.number, solve.round, solve.awaited_sites)
 
 
+def get_heard_rounds(state: State) -> list[int]:
+    """Return each site's latest round of the open solve with a bid on the ledger; 0 if it has none."""
+    return [] if state.solve is None else state.solve.attendance.heard_rounds.tolist()
+
+
 def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
     if state.schedule is not None and not state.schedule.is_confirmed:

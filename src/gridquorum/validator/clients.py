@@ -28,13 +28,15 @@ from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.limits import BoundedMap
-from gridquorum.validator.pool import find_bidders
 from gridquorum.validator.reads import answer_read
 from gridquorum.validator.relay import Relay
 from gridquorum.validator.timer import Timer
 
 # A standby gives a site's relay this long to deliver a schedule.
 STANDBY_DELAY_MS: Final = 150.0
+# A site that has missed more rounds than it takes to change relay is silent, and gets fewer updates.
+FAILOVER_ROUND_COUNT: Final = 16
+SILENT_SITE_UPDATE_SPACING: Final = 4
 MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
 
 
@@ -51,6 +53,28 @@ class _Session:
     awaited_digests: BoundedMap[Digest, None] = field(
         default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
     )
+
+    def take_receipts(self, executed: ExecutedBlock, entry_indexes: dict[Digest, int]) -> tuple[Receipt, ...]:
+        digests = [digest for digest in self.awaited_digests if digest in entry_indexes]
+        for digest in digests:
+            del self.awaited_digests[digest]
+        return tuple(
+            Receipt(digest, executed.block.entry_tree.get_path(entry_indexes[digest])) for digest in digests
+        )
+
+
+def _find_unserved_sites(executed: ExecutedBlock) -> set[int]:
+    """Return the sites whose relay may be withholding the requests, so that their standbys step in."""
+    solve = executed.header.outcome.open_solve
+    if solve is None:
+        return set()
+    return {
+        site
+        for site, heard_round in enumerate(market.get_heard_rounds(executed.state))
+        # One late bid is no sign of that, and f more updates for each would amplify an overload.
+        if ((missed_count := solve.round - 1 - heard_round) > 1 or heard_round == 0)
+        and (missed_count <= FAILOVER_ROUND_COUNT or missed_count % SILENT_SITE_UPDATE_SPACING == 0)
+    }
 
 
 class ClientService:
@@ -125,30 +149,17 @@ class ClientService:
         entry_indexes = {
             entry.digest: index for index, entry in reversed(list(enumerate(executed.block.entries)))
         }
-        standbys = []
+        unserved_sites = _find_unserved_sites(executed) if closes_round else set()
         for client, session in list(self._sessions.items()):
-            digests = [digest for digest in session.awaited_digests if digest in entry_indexes]
-            for digest in digests:
-                del session.awaited_digests[digest]
-            receipts = tuple(
-                Receipt(digest, executed.block.entry_tree.get_path(entry_indexes[digest]))
-                for digest in digests
-            )
+            receipts = session.take_receipts(executed, entry_indexes) if session.awaited_digests else ()
             subscription = session.subscription
-            if receipts or (
-                subscription and subscription.is_relay and (is_news or subscription.site is None)
-            ):
+            is_due = subscription is not None and (
+                (is_news or subscription.site is None)
+                if subscription.is_relay
+                else subscription.site in unserved_sites
+            )
+            if receipts or is_due:
                 self._push(client, executed, proof, receipts)
-            elif subscription and not subscription.is_relay:
-                standbys.append((client, subscription.site))
-        if closes_round and outcome.open_solve and standbys:
-            closed_round = (outcome.open_solve.solve, outcome.open_solve.round - 1)
-            heard_sites: set[int] = set()
-            for batch in executed.block.batches:
-                heard_sites.update(find_bidders(batch, executed.state).get(closed_round, ()))
-            for client, site in standbys:
-                if site not in heard_sites:
-                    self._push(client, executed, proof, ())
 
     def _push_tip(self, clients: Sequence[Client]) -> None:
         if clients and self._chain.height and (proof := self._store.read_proof(self._chain.height)):
