@@ -29,7 +29,7 @@ def map_site_blocks(
     for start in range(0, site_count, BLOCK_SITE_COUNT):
         sites = slice(start, start + BLOCK_SITE_COUNT)
         blocks = compute(sites)
-        results = results or [np.empty((site_count, *block.shape[1:]), np.int64) for block in blocks]
+        results = results or [np.empty((site_count, *block.shape[1:]), block.dtype) for block in blocks]
         for result, block in zip(results, blocks, strict=True):
             result[sites] = block
     return results
