@@ -56,6 +56,8 @@ def test_flagged_site_reads_its_statement_and_disputes_and_a_quorum_rules(tmp_pa
             ]
             assert "only validators" in run_command("read", "block", *site_options, exit_code=1).stderr
 
+            deposit = re.search(r"(\d+)\.\d+ deposited", statement.stderr)[1]
+            penalty = f"{int(deposit) // 2}.250000"
             ruling = (
                 "--case",
                 case,
@@ -64,7 +66,7 @@ def test_flagged_site_reads_its_statement_and_disputes_and_a_quorum_rules(tmp_pa
                 "--liable-site",
                 site_id,
                 "--penalty",
-                "1.25",
+                penalty,
             )
             votes = [
                 run_command("ruling", genesis, "--key", keys / f"validator-0{i}.key", *ruling)
@@ -74,7 +76,7 @@ def test_flagged_site_reads_its_statement_and_disputes_and_a_quorum_rules(tmp_pa
             while ",penalty," not in (statement := run_command("statement", *site_options)).stdout:
                 assert process.poll() is None
             assert [row["amount"] for row in parse_rows(statement.stdout) if row["line"] == "penalty"] == [
-                "1.250000"
+                penalty
             ]
             assert f"case {case}, closed at height" in statement.stderr
 
