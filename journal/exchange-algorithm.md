@@ -20,14 +20,97 @@ Rounds are median/maximum. Rows marked * rest on 6 districts, the others on 12.
 | Adaptive weights, closing with decay 3/4 (1 of 94 solves missed the cost, at 0.36%) | 48/69 | 22/46 | 16/29 |
 | Adaptive weights, closing with decay 7/8 (all 94 within 0.054%) | 57/77 | 28/45 | 24/35 |
 
-The last row is the first version of `market/exchange.py`.
+The last row is the first version of `market/exchange.py`, which the tag `baseline` has.
 
-## Own results
-A floating-point model of that version with the real local solver, on 8 generated 100-site districts (all
-seasons, 56 solves, tolerance scaled to 2.5 kW), against a central solve by Clarabel. Median/maximum:
+## Result
+The integer code with the real planners (`benchmarks/rounds.py`), on districts not used for tuning. Rounds are
+median/maximum. The change is commit cab7450.
 
-| Scheme | Cold | Roll | Drift | Worst warm gap |
-| --- | --- | --- | --- | --- |
-| First version | 57.5/61 | 22.5/31 | 27.5/38 | 0.032% |
-| Decay 3/4 | 49.5/56 | 17/24 | 17.5/28 | 0.048% |
-| The new last interval starts from the one before it, not from the same time yesterday | 57.5/61 | 18/27 | 26/34 | 0.018% |
+| Districts | Version | Cold | Roll and drift | Outage | Worst gap |
+| --- | --- | --- | --- | --- | --- |
+| 4 generated, 400 sites, 48 solves | `baseline` | 54/56 | 20/33 | 48/49 | not measured |
+| | now | 30/33 | 9/17 | 30/32 | 0.020% |
+| winter-400 and summer-400 (another generator), 22 solves | `baseline` | 59/60 | 22/35 | | not measured |
+| | now | 32/34 | 10/16 | | 0.021% |
+| 48 generated, 12 to 24 sites, 672 solves | now | 31/44 | 6/24 | 28/43 | 0.064% |
+| 4 generated, 40 sites, 99 solves in a row each | now* | 30/31 | 6/31 | | 0.045% |
+
+(*) Before the limit on a late answer's pull. The gap does not accumulate over 70 rolls. The two reference
+districts were used once to choose between four designs, but not to tune constants.
+
+## How the options were compared
+A floating-point model with the real local solver and cached central optima, on 8 generated 100-site districts
+with the tolerance scaled to 2.5 kW, 14 solves each. It needs more rounds than the table above, probably because
+its sites start each solve from the central optimum's states, not from their own last plan. Its gap is relative to
+an estimate of the cost terms. The price error is the mean distance from the optimum's multipliers, per kWh.
+
+Each row removes one change from the final design. Rounds are means.
+
+| Without | Cold | Roll | Drift | Outage | Worst warm gap | Price error |
+| --- | --- | --- | --- | --- | --- | --- |
+| (nothing) | 32.5 | 12.5 | 14.5 | 29.4 | 0.049% | 0.0007 |
+| Closing decay 5/8 (7/8 instead) | 44.0 | 19.1 | 22.2 | 38.9 | 0.023% | 0.0003 |
+| Weights from the site's own change in power and marginal cost | 65.6 | 17.8 | 20.5 | 51.8 | 0.068% | 0.0008 |
+| The new last interval starting from the old last one | 32.5 | 15.3 | 14.5 | 29.6 | 0.050% | 0.0007 |
+| The price as the mean marginal cost under the new steps | 36.1 | 13.4 | 15.8 | 32.4 | 0.037% | 0.0006 |
+| Over-relaxation by 1/2 before closing | 34.9 | 12.5 | 14.2 | 32.1 | 0.043% | 0.0007 |
+| Shares that sum to 5/4 of the imbalance | 33.1 | 13.2 | 14.5 | 30.4 | 0.048% | 0.0007 |
+| Faster, wider weights (gain 3, memory 1/2, maximum 4 instead) | 36.9 | 11.5 | 12.8 | 32.6 | 0.048% | 0.0007 |
+| Limiting the warm weights | 32.5 | 12.6 | 13.8 | 30.3 | 0.049% | 0.0007 |
+| Closing on the predicted saving (the prototype's test instead) | 30.1 | 11.6 | 11.3 | 28.1 | **0.190%** | 0.0010 |
+| The imbalance term in that test | 32.4 | 12.5 | 12.1 | 28.6 | 0.061% | 0.0010 |
+| Publishing, and starting from, the mean price of closing | 32.5 | 13.5 | 14.8 | 29.3 | 0.049% | **0.0017** |
+
+The faster weights pay in cold solves and outages, which set the tail, and cost a round elsewhere. Limiting the
+warm weights is within the noise.
+
+## What the traces showed
+- **In closing, the imbalance falls at exactly the rate of the steps.** Sites still slide along flat faces of
+  their costs, by their step times their cost difference, and every change of a weight or an active set turns
+  some of that into imbalance. So the decay sets the length of closing, and all else only makes a fast decay
+  safe. Decay 1/2 saved another 1.5 rounds and doubled the price error; 0.45 under the prototype's closing
+  test missed the cost, at 0.118%.
+- **The prototype's closing test weights the cost difference by power, not by freedom to move.** It fires while
+  a large store is still far from its optimum. The sum of step x difference^2 is the next round's saving, and
+  with it the worst gap fell from 0.188% to 0.044% for the same warm rounds.
+- **In a 12-site district the tolerance itself broke the cost target**: 10 kW in every interval was worth
+  0.100%. Refining until the imbalance's value is negligible cost up to 2 rounds in the median, and the worst
+  gap of those districts fell to 0.029%.
+- **A real shortage raised the price linearly**, by 0.4 a round, so winter-400 without its CHP failed only in
+  round 73. With steps that shrink above 1 per kWh it fails in round 27. Forcing closing at a high price would
+  also do that, but would spoil the cost of a feasible emergency.
+
+## What failed
+Each was compared with the design of its time, on 56 solves.
+
+| Option | Result |
+| --- | --- |
+| Newton gain 1 / (the responsive share of the steps), capped at 2 / at 4 | 10-18% more warm rounds / diverges, gap 11%. The share changes faster than it can be measured. |
+| Weights from the site's own response alone, with the prototype's closing | No warm gain (24.0 against 23.6 rounds). I expected this to be the main gain; it pays only with fast decay. |
+| Minimum weight 1/256; maximum weight 16 | 8-12% more rounds; 16-25% more. |
+| A level per interval that falls while its imbalance stagnates | Gap 0.51%. |
+| Slower decay for balanced intervals; smoothing weights over neighbouring intervals | No gain. |
+| Cancelling each site's cost difference in closing by a private price offset | 1-3 rounds fewer, for 1.5 times the gap and up to 2.5 times the price error. Faster decay does the same more simply. |
+| A separate gain for the price's integral term; a gain that grows while the imbalance keeps its sign | Within a round on 100 sites. Combined with the offset, twice the rounds on the reference districts. |
+| Frozen weights during closing | 2 more rounds per roll. |
+| Moving the last 4 intervals' prices and weights with the horizon | No gain over moving only the last. |
+| An evolution strategy over 18 constants, about 30 generations | It suggested gain 4, memory 1/4 and decay 5/8. Its exact optimum was no better than the rounded constants. |
+
+The prototype found that averaging prices does not help. That holds for decay 7/8 only. Anderson acceleration
+was not tried again: it failed in the prototype with missing sites, and a 9-round solve leaves it no history.
+
+## CPU per round
+`benchmarks/execute_block.py`, fastest repeat on a shared machine, both versions in one run: 11.0 ms before and
+5.4 ms after for 400 sites, and 187 and 52 ms for 4,000. The target of 3 ms is missed.
+
+- Rows are no longer gathered and scattered, and the convexity history moves on without copies.
+- Signed floor division of mixed signs takes 481 us per 67,000 values, and unsigned division 144 us.
+- `clip` takes 40 us and `max` 6 us, so limits that rarely bind are tested first.
+- The convexity check tries the plain product first. That alone was not enough: rounding by 1 W makes it
+  negative for up to 40% of the sites, so the cheap allowance is tried before the exact check.
+
+Shares of what remains: the request tree 27% (SHA-256 of its 0.93 MB alone takes 0.83 ms), admission 29%, the
+update 25%, and Python per entry 4%. The array work is about 100 passes of 15-40 us and two divisions, so 3 ms
+needs fewer bytes, not better loops. Steps now fit int32, which would make the requests a third smaller.
+Working in cache-sized chunks cannot gain much: a site costs 12 us in a district of 100, and 13 to 15 us in
+one of 400.

@@ -35,3 +35,32 @@ Median rounds of the chosen rule, cold / roll / drift, with decay 3/4:
 - **A round waits only for sites that were punctual in the last 4 rounds.** Every 8th round also waits for
   late sites, because a site that is one round behind otherwise never catches up.
 - **Only a site's newest bid in a block is used.** An older one would move its reference backwards.
+
+## Own results
+`benchmarks/rounds.py` with the oracle, on 4 districts of 40 and 100 sites, 32 solves per fault. Every solve was
+published. Warm rounds are median/maximum; the gap and the lost opportunity are the worst of all solves.
+
+| Fault | Warm rounds, `baseline` | Now | Gap now | Lost opportunity, `baseline` | Now |
+| --- | --- | --- | --- | --- | --- |
+| 20% of bids lost | 19/29 | 10/23 | 0.041% | 1.0% | 0.19% |
+| 10% of sites silent | 16/26 | 10/17 | 0.028% | 0.11% | 0.16% |
+| 10% and the energy centre 1-3 rounds late | 41/62 | 14/21 | 0.026% | 3.1% | 0.07% |
+| The grid missing for 12 of every 30 rounds | 26/60 | 18/29 | 0.032% | 1.7% | 0.47% |
+
+Options for a missing site under the new update, in the floating-point model of `exchange-algorithm.md`. Mean
+rounds of a roll, and the worst warm gap:
+
+| Assume | 20% lost | Late | Grid missing |
+| --- | --- | --- | --- |
+| **It is at its reference and agrees with the price** | 16.1, 0.035% | 22.9, 0.046% | 23.1, 0.18% |
+| Its last vector and marginal cost still hold | 15.3, 0.024% | 26.1, 0.034% | 23.9, 0.38% |
+| Its last vector holds and it agrees with the price | 15.5, 0.022% | 26.7, 0.048% | 24.9, 0.19% |
+| It is at its reference and takes no share | 20.0, 0.039% | 75.8, 2.1% | 28.9, 0.12% |
+| The first, and closing pauses whenever 10% of the steps are missing | 20.2, 0.017% | 37.9, 0.014% | 23.2, 0.08% |
+
+I expected the last marginal cost to be the better guess, since it is a true point of the site's cost curve. It
+is worse when the site is large. Pausing repairs the cost when the grid is missing, but pausing on every missed
+round made a solve with late sites take up to 98 rounds, so closing pauses only from the fourth missed round.
+
+A late answer is weighted by the site's current step, which can have grown 192-fold since its request. Its pull
+on the price is therefore limited to 4 widths. That changed the medians above by at most one round.
