@@ -2,6 +2,7 @@
 
 import argparse
 import logging
+import signal
 import sys
 import time
 import traceback
@@ -13,16 +14,26 @@ from multiprocessing import Pool
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.run import run_seed
 
+# Times the square of the validator count: about a hundred times a typical seed.
+CPU_LIMIT_SECONDS = 3
+
+
+def raise_timeout(*_):
+    raise TimeoutError("the seed exceeded its CPU limit, as an endless loop does")
+
 
 def try_seed(validator_count, planted_bug, seed):
     """Return the seed, its coverage counts, and its traceback if it failed."""
     logging.disable()
     start_seconds = time.process_time()
+    signal.signal(signal.SIGVTALRM, raise_timeout)
+    signal.setitimer(signal.ITIMER_VIRTUAL, CPU_LIMIT_SECONDS * max(validator_count, 4) ** 2)
     try:
         with PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext():
             coverage, failure = run_seed(seed, validator_count).count_coverage(), None
     except Exception:
         coverage, failure = Counter(), traceback.format_exc(limit=-6)
+    signal.setitimer(signal.ITIMER_VIRTUAL, 0)
     coverage["cpu_ms"] = round(1000 * (time.process_time() - start_seconds))
     return seed, coverage, failure
 
