@@ -37,7 +37,7 @@ class Collection:
         self.missing_sites -= pooled.bidders[self.round_id]
         heard_count = len(self.awaited_sites) - len(self.missing_sites)
         for share, factor in _SHARES_AND_FACTORS:
-            if heard_count > share * len(self.awaited_sites):
+            if heard_count >= share * len(self.awaited_sites):
                 window_end_ms = now_ms + factor * (now_ms - self.opened_ms) + SLACK_MS
                 self.window_end_ms = min(self.window_end_ms, window_end_ms)
 

@@ -111,9 +111,9 @@ class Proposer:
         if len(batches) == len(self._dissemination.pool.batches):
             return timer.has_passed(collection.window_end_ms)
         # With most bids unacknowledged it is the followers that are slow, and the round would be wasted.
-        has_majority = 2 * missing_count < len(collection.awaited_sites)
+        has_half = 2 * missing_count <= len(collection.awaited_sites)
         return timer.has_passed(
-            collection.proposal_deadline_ms + (0 if has_majority else SLOW_FOLLOWER_DELAY_MS)
+            collection.proposal_deadline_ms + (0 if has_half else SLOW_FOLLOWER_DELAY_MS)
         )
 
     def _is_market_due(self, timer: Timer) -> bool:
