@@ -52,7 +52,7 @@ can hold.
 
 **Timeouts come from a yardstick that the leader does not control:** the validator's own execution and sync
 time, and its round trip to the nearest quorum. Doubling per failed leader would cost 1,023 timeouts for ten in a
-row; the scale doubles only after more than f failed terms, when one of the leaders must have been honest.
+row; the scale doubles only after more than f different leaders have timed out, one of whom must be honest.
 Comparing with the best pace of earlier leaders, as Aardvark does, was rejected on paper: the pace changes with the
 block size and the machine's load, and a slow first leader sets the record.
 
