@@ -112,9 +112,7 @@ class Proposer:
             return timer.has_passed(collection.window_end_ms)
         # With most bids unacknowledged it is the followers that are slow, and the round would be wasted.
         has_half = 2 * missing_count <= len(collection.awaited_sites)
-        return timer.has_passed(
-            collection.proposal_deadline_ms + (0 if has_half else SLOW_FOLLOWER_DELAY_MS)
-        )
+        return timer.has_passed(collection.proposal_deadline_ms + (0 if has_half else SLOW_FOLLOWER_DELAY_MS))
 
     def _is_market_due(self, timer: Timer) -> bool:
         return timer.has_time_passed(market.get_due_time_ms(self._chain.tip.state))
