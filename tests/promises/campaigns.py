@@ -65,6 +65,9 @@ class Plan:
             # From before the first bid, which would otherwise get the sites into the schedule.
             keys |= {"at_solve": self.solve_count - 1, "at_round": AFTER_LAST_ROUND}
             keys |= {"sites": tuple(self.site_ids[1 : 1 + CENSORED_SITE_COUNT])}
+        if mode == "corrupt_tags":
+            # At the start each validator is the relay of one of these.
+            keys |= {"sites": tuple(self.site_ids[: self.validator_count])}
         self.events.append(ValidatorFault(mode=mode, **keys))
 
 
@@ -89,7 +92,7 @@ def plan_halts(plan):
 
 
 def plan_byzantine(plan):
-    for mode in ("delay", "censor", "withhold", "forge", "equivocate"):
+    for mode in ("corrupt_tags", "delay", "censor", "withhold", "forge", "equivocate"):
         plan.add_step(mode)
 
 
@@ -98,7 +101,7 @@ def plan_mixed(plan):
     plan.add_step("withhold", "delay", "forge")
     plan.add_step("censor", "pause", "delay")
     plan.add_step("delay", "wipe", "withhold", "crash")
-    plan.add_step("forge", "rollback", "wipe")
+    plan.add_step("forge", "rollback", "corrupt_tags", "wipe")
     plan.add_step("equivocate", "partition", "crash", "withhold", "pause")
 
 

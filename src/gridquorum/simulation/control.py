@@ -123,6 +123,8 @@ class StartFault(Message, frozen=True):
     validators: tuple[int, ...] = ()
     # If set, the validator waits at this phase for the launcher to apply `mode`.
     phase: str | None = None
+    # The bidding keys of `sites`, if they collude.
+    site_seeds: tuple[bytes, ...] = ()
 
 
 class StartEvent(Message, frozen=True):

@@ -47,6 +47,7 @@ ValidatorFaultMode = Literal[
     "censor",
     "delay",
     "forge",
+    "corrupt_tags",
 ]
 Phase = Literal["collect", "propose", "notarize", "finalize", "announce"]
 

@@ -8,7 +8,8 @@ from tests.promises.checker import wire
 
 UNREACHABLE_MODES = {"crash", "pause", "partition", "wipe", "rollback"}
 BYZANTINE_MODES = {"equivocate", "withhold", "censor", "delay", "forge", "corrupt_tags"}
-HARMLESS_SITE_MODES = {"load_step", "device_outage"}
+# The sites that these name are honest.
+HARMLESS_SITE_MODES = {"load_step", "device_outage", "censor"}
 # These excuse a site only while they last; an attacker may stay in quarantine.
 UNRESPONSIVE_SITE_MODES = {"site_silent", "site_slow"}
 # The longest that a fault takes to reach its validators after the launcher has recorded it.
@@ -48,7 +49,7 @@ class Timeline:
         return {
             site
             for fault in self.list_faults(-math.inf, end_ms)
-            if not fault.validators and fault.mode not in HARMLESS_SITE_MODES
+            if fault.mode not in HARMLESS_SITE_MODES
             if fault.mode not in UNRESPONSIVE_SITE_MODES or start_ms < fault.end_ms
             for site in fault.sites
         }

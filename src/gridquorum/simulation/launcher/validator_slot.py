@@ -57,6 +57,9 @@ class ValidatorSlot:
         remote.send_clock()
 
     def start_fault(self, fault: control.StartFault) -> None:
+        if fault.mode == "corrupt_tags":
+            seeds = tuple(self._district.keys.sites[site].bidding.seed for site in fault.sites)
+            fault = structs.replace(fault, site_seeds=seeds)
         self.faults[fault.event] = fault
         if fault.phase or fault.mode not in PROCESS_FAULT_MODES:
             if self.remote:

@@ -8,6 +8,7 @@ from gridquorum.simulation.byzantine.censor import Censor
 from gridquorum.simulation.byzantine.delayer import Delayer
 from gridquorum.simulation.byzantine.equivocator import Equivocator
 from gridquorum.simulation.byzantine.forger import Forger
+from gridquorum.simulation.byzantine.tag_corrupter import TagCorrupter
 from gridquorum.simulation.byzantine.withholder import Withholder
 from gridquorum.simulation.worker.message_fault import MessageFault
 
@@ -47,4 +48,5 @@ FAULT_BY_MODE: Final[dict[str, type[MessageFault]]] = {
     "censor": Censor,
     "delay": Delayer,
     "forge": Forger,
+    "corrupt_tags": TagCorrupter,
 }

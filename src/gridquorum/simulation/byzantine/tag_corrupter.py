@@ -1,0 +1,58 @@
+"""`corrupt_tags`: makes bids pass authentication at some validators only.
+
+The event's sites collude, so the relay has their keys: it gives their bids an invalid signature and MACs
+that are valid for chosen validators. It garbles the tags of every other bid, whose signature is valid.
+"""
+
+from msgspec import structs
+
+from gridquorum.protocol.authenticators import TAG_SIZE, MacKey
+from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import Bid
+from gridquorum.simulation.byzantine.colluder import Colluder
+from gridquorum.simulation.worker.message_fault import FaultContext
+from gridquorum.validator.collection import Collection
+from gridquorum.validator.relay import RelayedBatch
+from gridquorum.validator.timer import Timer
+
+
+class TagCorrupter(Colluder):
+    def __init__(self, context: FaultContext) -> None:
+        super().__init__(context)
+        committee = self.committee
+        self._mac_keys = {
+            key.public_key: [MacKey(key, card.signing_key, committee.district) for card in committee.cards]
+            for key in map(SigningKey, context.request.site_seeds)
+        }
+        self._relay_honestly = self.node.relay.take_batch
+        self.override_method(self.node.relay, "take_batch", self._take_batch)
+
+    def _take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
+        if (relayed := self._relay_honestly(collection, timer, tick)) is None:
+            return None
+        entries = [
+            _break_signature(item) if self._is_colluding(item) else item for item in relayed.batch.entries
+        ]
+        batch = structs.replace(relayed.batch, entry_bytes=tuple(entry.data for entry in entries))
+        # Just enough validators to attest the batch, one too few, or all of them.
+        attesting_count = self.committee.quorum - len(self.colluders)
+        count = (attesting_count, attesting_count - 1, len(self.honest_peers))[batch.sequence % 3]
+        convinced = {*self.colluders, *self.honest_peers[:count]}
+        return RelayedBatch(batch, [self._create_authenticator(entry, convinced) for entry in entries])
+
+    def _create_authenticator(self, entry: Entry, convinced: set[int]) -> bytes:
+        if not self._is_colluding(entry):
+            return bytes(TAG_SIZE * self.committee.size)
+        return b"".join(
+            mac_key.compute_tag(entry.digest) if validator in convinced else bytes(TAG_SIZE)
+            for validator, mac_key in enumerate(self._mac_keys[entry.public_key])
+        )
+
+    def _is_colluding(self, entry: Entry) -> bool:
+        return isinstance(entry.payload, Bid) and entry.public_key in self._mac_keys
+
+
+def _break_signature(entry: Entry) -> Entry:
+    offset = len(entry.public_key)
+    return parse_entry(entry.data[:offset] + bytes([entry.data[offset] ^ 1]) + entry.data[offset + 1 :])

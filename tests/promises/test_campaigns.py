@@ -1,0 +1,62 @@
+"""Fault campaigns on real processes keep every promise."""
+
+import pytest
+
+from gridquorum.simulation.history import HISTORY_FILE_NAME
+from tests.district.support import FULL, Size
+from tests.promises.campaigns import run_campaigns
+from tests.promises.checker.records import read_history
+from tests.promises.checker.verdict import PROMISES, judge_history
+
+pytestmark = pytest.mark.district
+
+
+def run_and_judge(directory, size, *names):
+    report, problems = run_campaigns(names, directory, *size)
+    verdict = judge_history(read_history(directory / HISTORY_FILE_NAME))
+    print(*verdict.describe(), sep="\n")
+    assert (problems, verdict.violations) == ([], {})
+    assert {promise for promise in PROMISES if not verdict.counts[promise]} <= {"halt"}
+    return report, verdict
+
+
+def list_flags(report):
+    return {(flag.rule, flag.validator) for flag in report.flags}
+
+
+def test_leaders_crash_and_pause_at_each_phase_and_lose_their_disks(tmp_path):
+    report, verdict = run_and_judge(tmp_path, Size(12, 4), "phases", "outages")
+    assert [len(event.struck_validators) for event in report.events[:10]] == [1] * 10
+    assert verdict.counts["balanced"] == 17
+    assert list_flags(report) == set()
+
+
+def test_ledger_halts_without_a_quorum_and_loses_nothing(tmp_path):
+    report, verdict = run_and_judge(tmp_path, Size(12, 5), "halts")
+    assert verdict.counts["halt"] >= 3
+    assert [solve.failure.cause for solve in report.solves if solve.failure] == ["interrupted"]
+    assert report.simulated_minutes > 180
+
+
+def test_byzantine_validators_alone_and_mixed(tmp_path):
+    report, verdict = run_and_judge(tmp_path, Size(16, 7), "byzantine", "mixed")
+    assert verdict.counts["balanced"] == 12
+    assert verdict.counts["false replies refused"] > 0
+    assert ("bad_signature", None) in list_flags(report)
+    modes = ("corrupt_tags", "delay", "censor", "withhold", "forge", "equivocate")
+    equivocators = report.events[modes.index("equivocate")].validators + report.events[-2].validators
+    accused = {validator for rule, validator in list_flags(report) if rule == "vote_equivocation"}
+    assert set() < accused <= set(equivocators)
+
+
+def test_floods_are_refused_while_solves_go_on(tmp_path):
+    _, verdict = run_and_judge(tmp_path, Size(12, 4), "floods")
+    assert verdict.counts["balanced"] == 14
+
+
+@pytest.mark.many_cores
+def test_full_size_district_under_the_hardest_steps(tmp_path):
+    _, verdict = run_and_judge(
+        tmp_path, FULL, "corrupt_tags", "censor", "withhold", "equivocate+forge+wipe+delay", "halts"
+    )
+    assert (verdict.counts["balanced"], verdict.counts["failed solves"]) == (9, 1)
