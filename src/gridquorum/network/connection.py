@@ -49,6 +49,8 @@ class TlsConnection(asyncio.Protocol):
         self.session = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
         self._handler = handshake
         self._rate_limiter = RateLimiter(HANDSHAKE_LIMITS)
+        self.max_frame_size = HANDSHAKE_LIMITS.max_frame_size
+        self._requested_pause_s = 0.0
         self._plaintext = bytearray()
         self._handshake_size = 0
         self._is_tls_up = self._is_paused = self._is_closed = False
@@ -58,7 +60,11 @@ class TlsConnection(asyncio.Protocol):
         """End the handshake and pass the connection to `handler`."""
         self._cancel_timer()
         self.remote_key, self._rate_limiter, self._handler = remote_key, rate_limiter, handler
+        self.max_frame_size = rate_limiter.limits.max_frame_size
         handler.handle_connect(self)
+
+    def pause_reading(self, duration_s: float) -> None:
+        self._requested_pause_s = duration_s
 
     def send(self, frame: bytes) -> None:
         transport = self._transport
@@ -165,14 +171,15 @@ class TlsConnection(asyncio.Protocol):
         buffer, pause_s = self._plaintext, 0.0
         while len(buffer) >= _LENGTH.size and not (pause_s or self._is_closed):
             (frame_size,) = _LENGTH.unpack_from(buffer)
-            if frame_size > (max_frame_size := self._rate_limiter.limits.max_frame_size):
+            if frame_size > (max_frame_size := self.max_frame_size):
                 raise DecodeError(f"a frame has {frame_size} bytes; `max_frame_size` is {max_frame_size}")
             if len(buffer) < (end := _LENGTH.size + frame_size):
                 break
             frame = bytes(buffer[_LENGTH.size : end])
             del buffer[:end]
             self._handler.handle_frame(self, frame)
-            pause_s = self._rate_limiter.consume(0, 1)
+            pause_s = max(self._rate_limiter.consume(0, 1), self._requested_pause_s)
+            self._requested_pause_s = 0.0
         return pause_s
 
     def _cancel_timer(self) -> None:

@@ -16,10 +16,16 @@ class Limits(NamedTuple):
 
 
 class Connection(Protocol):
-    """Neither method calls the handler or raises, and both do nothing on a closed connection."""
+    """No method calls the handler or raises, and all do nothing on a closed connection."""
 
     # On a dialed connection, the validator's `tls_key`; on an accepted one, the key that the dialer proved.
     remote_key: PublicKey
+
+    # Of received frames. It starts as that of the connection's `Limits`.
+    max_frame_size: int
+
+    def pause_reading(self, duration_s: float) -> None:
+        """Call from `handle_frame` to delay the next frame."""
 
     def send(self, frame: bytes) -> None: ...
 

@@ -4,6 +4,8 @@ import asyncio
 import logging
 import os
 import shutil
+import time
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -25,13 +27,25 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store
 from gridquorum.validator.clients import Client
-from gridquorum.validator.messages import PeerMessage
+from gridquorum.validator.messages import (
+    HistoryRequest,
+    HistoryResponse,
+    PeerMessage,
+    SyncRequest,
+    SyncResponse,
+)
 from gridquorum.validator.node import Node, NodeStatus
 from gridquorum.validator.peers import list_peers
+from gridquorum.validator.reads import may_read_blocks
 from gridquorum.validator.runtime import tune_runtime
+from gridquorum.validator.throttle import ALL_PEERS_CPU_SHARE, CLIENT_CPU_SHARE, Throttle
 
 PEER_BYTES_PER_SECOND: Final = 128 << 20
 PEER_FRAMES_PER_SECOND: Final = 1000
+# Holds the largest batch. A larger frame is read only from a peer that owes a response.
+MAX_UNREQUESTED_FRAME_BYTES: Final = 2 << 20
+# Between solves an auditor may take this many times a client's share, to read the whole ledger.
+AUDITOR_SHARE_FACTOR: Final = 20
 CLIENT_BYTES_PER_SECOND: Final = 2 << 20
 CLIENT_FRAMES_PER_SECOND: Final = 4000
 CLIENT_SEND_BUFFER_BYTES: Final = 16 << 20
@@ -84,6 +98,10 @@ class ValidatorProcess:
         self._listen_host = listen_host
         self._peer_connections: dict[int, Connection] = {}
         self._client_connections: set[Connection] = set()
+        self._owed_response_counts: Counter[int] = Counter()
+        peer_share = ALL_PEERS_CPU_SHARE / self.node.committee.size
+        self._peer_throttles = [Throttle(peer_share) for _ in self.node.committee.cards]
+        self._client_throttles = defaultdict[PublicKey, Throttle](lambda: Throttle(CLIENT_CPU_SHARE))
         self._sent_bytes = self._received_bytes = 0
         self._is_step_queued = False
         self._wake_ms = float("inf")
@@ -91,7 +109,7 @@ class ValidatorProcess:
         self._failure: asyncio.Future[None] | None = None
         frame_bytes = self.node.limits.max_peer_frame_bytes
         self._peer_limits = network.Limits(
-            frame_bytes, PEER_BYTES_PER_SECOND, PEER_FRAMES_PER_SECOND, frame_bytes
+            MAX_UNREQUESTED_FRAME_BYTES, PEER_BYTES_PER_SECOND, PEER_FRAMES_PER_SECOND, frame_bytes
         )
 
     def create_node(self, genesis: Genesis, index: int, key: SigningKey, store: Store, clock: Clock) -> Node:
@@ -141,6 +159,8 @@ class ValidatorProcess:
     # The node's transport.
 
     def send(self, peer: int, message: PeerMessage) -> None:
+        if isinstance(message, SyncRequest | HistoryRequest):
+            self._set_owed_count(peer, self._owed_response_counts[peer] + 1)
         self.send_to_peer(peer, encode(message))
 
     def broadcast(self, message: PeerMessage) -> None:
@@ -159,8 +179,11 @@ class ValidatorProcess:
         connection.send(frame)
 
     def receive_from_peer(self, peer: int, frame: bytes) -> None:
+        message = decode_union(frame, PeerMessage)
+        if isinstance(message, SyncResponse | HistoryResponse):
+            self._set_owed_count(peer, max(self._owed_response_counts[peer] - 1, 0))
         try:
-            self.node.receive_from_peer(peer, decode_union(frame, PeerMessage))
+            self.node.receive_from_peer(peer, message)
         except VerificationError as error:
             logger.warning("validator %d sent invalid data: %s", peer, error)
 
@@ -190,6 +213,12 @@ class ValidatorProcess:
 
     # Connections.
 
+    def _set_owed_count(self, peer: int, count: int) -> None:
+        self._owed_response_counts[peer] = count
+        if connection := self._peer_connections.get(peer):
+            max_bytes = self.node.limits.max_peer_frame_bytes
+            connection.max_frame_size = max_bytes if count else MAX_UNREQUESTED_FRAME_BYTES
+
     def _authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
         node = self.node
         for peer, card in enumerate(node.committee.cards):
@@ -210,6 +239,7 @@ class ValidatorProcess:
             if previous := self._peer_connections.get(peer):
                 previous.close()
             self._peer_connections[peer] = connection
+            self._set_owed_count(peer, 0)
             if self._is_running:
                 self.node.connect_peer(peer)
                 self._queue_step()
@@ -218,7 +248,7 @@ class ValidatorProcess:
             if self._is_running:
                 self._received_bytes += len(frame)
                 self._queue_step()
-                self.receive_from_peer(peer, frame)
+                self._handle_peer_frame(peer, connection, frame)
 
         def disconnect(connection: Connection) -> None:
             if self._peer_connections.get(peer) is connection:
@@ -227,6 +257,16 @@ class ValidatorProcess:
                 self._queue_step()
 
         return _Callbacks(connect, handle_frame, disconnect)
+
+    def _handle_peer_frame(self, peer: int, connection: Connection, frame: bytes) -> None:
+        node, is_owing = self.node, self._owed_response_counts[peer]
+        position, start_cpu_s = is_owing and (node.chain.height, node.store.get_gap()), time.thread_time()
+        try:
+            self.receive_from_peer(peer, frame)
+        finally:
+            # Executing the blocks that this validator asked for is not the peer's cost.
+            if not is_owing or position == (node.chain.height, node.store.get_gap()):
+                self._peer_throttles[peer].charge(connection, frame, start_cpu_s)
 
     def _connect_client(self, connection: Connection) -> None:
         if self.node.recovery.is_ready:
@@ -238,7 +278,13 @@ class ValidatorProcess:
         if self._is_running and connection in self._client_connections:
             self._received_bytes += len(frame)
             self._queue_step()
+            key, start_cpu_s = connection.remote_key, time.thread_time()
             self.receive_from_client(connection, frame)
+            is_auditing = self.node.dissemination.collection is None and may_read_blocks(
+                key, self.node.genesis
+            )
+            weight = 1 / AUDITOR_SHARE_FACTOR if is_auditing else 1
+            self._client_throttles[key].charge(connection, frame, start_cpu_s, weight)
 
     def _disconnect_client(self, connection: Connection) -> None:
         self._client_connections.discard(connection)

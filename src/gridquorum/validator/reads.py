@@ -57,14 +57,14 @@ def find_denial_cause(
     query: Query, reader_key: PublicKey, sites: Iterable[SiteCard], genesis: Genesis
 ) -> str | None:
     """Return None if the member may make this query."""
-    if query is Query.BLOCK and not _may_read_blocks(reader_key, genesis):
+    if query is Query.BLOCK and not may_read_blocks(reader_key, genesis):
         return "only validators and auditors may read blocks"
     if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, sites) is None:
         return "only a site's owner or bidding key may read its bill or its own row"
     return None
 
 
-def _may_read_blocks(key: PublicKey, genesis: Genesis) -> bool:
+def may_read_blocks(key: PublicKey, genesis: Genesis) -> bool:
     """Blocks hold every site's bids, from which its marginal costs can be inferred."""
     return key in genesis.auditor_keys or any(
         key in (card.owner_key, card.signing_key) for card in genesis.validators
