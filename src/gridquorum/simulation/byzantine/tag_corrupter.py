@@ -4,6 +4,9 @@ The event's sites collude, so the relay has their keys: it gives their bids an i
 that are valid for chosen validators. It garbles the tags of every other bid, whose signature is valid.
 """
 
+import itertools
+from typing import Final
+
 from msgspec import structs
 
 from gridquorum.protocol.authenticators import TAG_SIZE, MacKey
@@ -16,6 +19,9 @@ from gridquorum.validator.collection import Collection
 from gridquorum.validator.relay import RelayedBatch
 from gridquorum.validator.timer import Timer
 
+# Rare enough that the sites keep this relay, so that their forged bids reach the publication check.
+LOSS_PERIOD: Final = 16
+
 
 class TagCorrupter(Colluder):
     def __init__(self, context: FaultContext) -> None:
@@ -25,6 +31,7 @@ class TagCorrupter(Colluder):
             key.public_key: [MacKey(key, card.signing_key, committee.district) for card in committee.cards]
             for key in map(SigningKey, context.request.site_seeds)
         }
+        self._batch_numbers = itertools.count(1)
         self._relay_honestly = self.node.relay.take_batch
         self.override_method(self.node.relay, "take_batch", self._take_batch)
 
@@ -35,10 +42,10 @@ class TagCorrupter(Colluder):
             _break_signature(item) if self._is_colluding(item) else item for item in relayed.batch.entries
         ]
         batch = structs.replace(relayed.batch, entry_bytes=tuple(entry.data for entry in entries))
-        # Just enough validators to attest the batch, one too few, or all of them.
-        attesting_count = self.committee.quorum - len(self.colluders)
-        count = (attesting_count, attesting_count - 1, len(self.honest_peers))[batch.sequence % 3]
-        convinced = {*self.colluders, *self.honest_peers[:count]}
+        # Just enough validators to attest the batch, the leader among them; now and then one too few.
+        count = self.committee.quorum - len(self.colluders) - (next(self._batch_numbers) % LOSS_PERIOD == 0)
+        honest_peers = sorted(self.honest_peers, key=lambda peer: peer != self.node.simplex.leader)
+        convinced = {*self.colluders, *honest_peers[:count]}
         return RelayedBatch(batch, [self._create_authenticator(entry, convinced) for entry in entries])
 
     def _create_authenticator(self, entry: Entry, convinced: set[int]) -> bytes:
