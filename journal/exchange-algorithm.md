@@ -112,5 +112,7 @@ was not tried again: it failed in the prototype with missing sites, and a 9-roun
 Shares of what remains: the request tree 27% (SHA-256 of its 0.93 MB alone takes 0.83 ms), admission 29%, the
 update 25%, and Python per entry 4%. The array work is about 100 passes of 15-40 us and two divisions, so 3 ms
 needs fewer bytes, not better loops. Steps now fit int32, which would make the requests a third smaller.
-Working in cache-sized chunks cannot gain much: a site costs 12 us in a district of 100, and 13 to 15 us in
-one of 400.
+In this one-process benchmark a site costs 12 us in a district of 100, and 13 to 15 us in one of 400, so
+cache-sized blocks have little to gain. Commit b63cf47 introduced them to relieve main memory. In two noisy
+alternating runs, the medians were 6.4 and 7.5 ms before it and 7.9 and 7.8 ms after (52-65 and 81-91 ms for
+4,000 sites). This benchmark does not show 31 validators competing for one cache.
