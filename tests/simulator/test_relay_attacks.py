@@ -2,13 +2,15 @@
 
 import pytest
 
-from gridquorum.protocol.votes import VoteKind
+from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator import pool
+from gridquorum.validator.dissemination import MAX_FETCH_COUNT
+from gridquorum.validator.messages import BatchRequest, Omission
 from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.checkers.progress import wait_until
-from tests.simulator.scripting import run_to_height
+from tests.simulator.scripting import drop_messages, record_messages, run_to_height
 
 
 def check_first_leader_publishes(cluster, timeout_ms=4000):
@@ -87,3 +89,15 @@ def test_relay_cannot_retract_a_mac_by_evicting_its_batch(create_cluster):
     wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
     assert evicted_digests
     assert follower.node.simplex.term == 0
+
+
+def test_leader_stops_requesting_a_reported_batch_that_nobody_holds(create_cluster):
+    cluster = create_cluster()
+    wait_until(cluster, "the first schedule", 4000, lambda: cluster.ledger.schedules)
+    drop_messages(cluster, lambda _, __, message: type(message) is Vote)
+    transmissions = record_messages(cluster)
+    for host in cluster.hosts[1:3]:
+        host.send(0, Omission((bytes(32),)))
+    cluster.scheduler.run_for(5000)
+    requests = [message for _, _, message in transmissions if message == BatchRequest((bytes(32),))]
+    assert 2 <= len(requests) <= 2 * 2 * MAX_FETCH_COUNT

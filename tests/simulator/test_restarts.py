@@ -146,3 +146,19 @@ def test_disk_error_stops_the_node_before_another_vote(create_cluster, fault, me
     setattr(host.disk.device, fault, False)
     host.crash()
     check_recovery(cluster)
+
+
+def test_power_loss_keeps_a_rejoined_validator_in_the_term_from_which_it_votes(create_cluster):
+    cluster = create_cluster()
+    host = cluster.hosts[3]
+    wait_until(cluster, "the first schedule", 5000, lambda: cluster.ledger.schedules)
+    host.crash(restart_delay_ms=0)
+    host.disk.wipe()
+    # Without a proposal in the next term, no vote syncs the nullification by the way.
+    drop_messages(cluster, lambda sender, _, message: sender.index == 1 and type(message) is Proposal)
+    wait_until(cluster, "the rejoin", 20_000, lambda: host.node and host.node.simplex.is_voting)
+    cluster.scheduler.run_for(5)
+    host.disk.device.crash(surviving_bytes=0)
+    host.crash()
+    host.boot()
+    assert host.node.simplex.view >= host.node.store.voting_floor == cluster.committee.term_length

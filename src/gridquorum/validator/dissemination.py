@@ -22,7 +22,13 @@ from gridquorum.validator.limits import BoundedMap, Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
 from gridquorum.validator.packing import pack_batch
 from gridquorum.validator.peers import list_peers
-from gridquorum.validator.pool import BatchPool, PooledBatch, find_bidders, get_batch_size
+from gridquorum.validator.pool import (
+    MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
+    BatchPool,
+    PooledBatch,
+    find_bidders,
+    get_batch_size,
+)
 from gridquorum.validator.relay import RelayedBatch
 from gridquorum.validator.timer import Timer
 
@@ -30,6 +36,8 @@ from gridquorum.validator.timer import Timer
 REPORT_BLOCK_COUNT: Final = 2
 CENSORSHIP_BLOCK_COUNT: Final = 3
 EXPIRY_BLOCK_COUNT: Final = 8
+# Per reported batch and block. During a long halt, reports outlive their batches in every pool.
+MAX_FETCH_COUNT: Final = 3
 # Without an open round, acknowledgements wait this long to share a message.
 ACKNOWLEDGEMENT_DELAY_MS: Final = 2.0
 
@@ -61,6 +69,9 @@ class Dissemination:
         self._unacknowledged: list[Digest] = []
         self._acknowledgement_deadline_ms = 0.0
         self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
+        self._fetch_counts: BoundedMap[Digest, int] = BoundedMap(
+            committee.size * MAX_WITNESSED_DIGESTS_PER_VALIDATOR
+        )
         # Batches that a quorum has reported, with the blocks finalized since in this term.
         self._obligations: dict[Digest, int] = {}
 
@@ -101,7 +112,8 @@ class Dissemination:
             if is_authentic or is_requested:
                 self._add(batch, None if is_requested else sender, is_authentic, state, now_ms)
 
-    def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> None:
+    def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> bool:
+        """Return whether any of the digests was due to be requested."""
         due_digests = tuple(
             digest
             for digest in digests
@@ -112,6 +124,7 @@ class Dissemination:
             self._request_times_ms.put(digest, timer.now_ms)
         for peer in peers if due_digests else ():
             self._transport.send(peer, BatchRequest(due_digests))
+        return bool(due_digests)
 
     def retain_proposed(self, batches: Iterable[PooledBatch]) -> None:
         self._proposed_batches = {pooled.batch.digest: pooled for pooled in batches}
@@ -135,12 +148,14 @@ class Dissemination:
             self._repeat_acknowledgements()
 
     def start_term(self) -> None:
+        self._fetch_counts.clear()
         self._obligations = dict.fromkeys(self._obligations, 0)
         self._repeat_acknowledgements()
 
     def record_block(self, batches: Sequence[Batch]) -> None:
         self.pool.record_block(batches)
         self._request_times_ms.clear()
+        self._fetch_counts.clear()
         for digest, pooled in list(self.pool.batches.items()):
             if pooled.omission_count >= EXPIRY_BLOCK_COUNT and digest not in self.pool.omissions.attested:
                 self.pool.remove(digest)
@@ -197,9 +212,11 @@ class Dissemination:
 
     def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
         for digest in self.pool.omissions.attested:
-            if digest not in self.pool.batches:
+            fetch_count = self._fetch_counts.get(digest, 0)
+            if digest not in self.pool.batches and fetch_count < MAX_FETCH_COUNT:
                 reporters = sorted(self.pool.omissions.get_validators(digest) - {self._index})
-                self.request([digest], reporters, retry_ms, timer)
+                if self.request([digest], reporters, retry_ms, timer):
+                    self._fetch_counts.put(digest, fetch_count + 1)
 
     def select_batches(self) -> list[PooledBatch]:
         """What the leader can name now, within a block's limits; reported batches come first."""

@@ -94,7 +94,7 @@ class Node:
         )
         self._serving_budgets = [Budget(rate, burst) for _ in range(committee.size)]
         self._commit_count = 0
-        self._term = simplex.term
+        self._term = self.durable_term = simplex.term
         self._complaint_term: int | None = None
         self._status_deadline_ms = 0.0
         self._votes_at_last_status: list[Vote] = []
@@ -242,9 +242,11 @@ class Node:
             for peer in self.peers.list_fetching(self._clock.get_monotonic_ms()):
                 for certificate in output.certificates:
                     self._transport.send(peer, certificate)
-        if output.votes:
+        # A power loss must not put a rejoined validator back into a term in which it cannot vote.
+        if output.votes or self.durable_term != self.simplex.term:
             with self.stage_times.measure_work():
                 self.store.sync()
+            self.durable_term = self.simplex.term
         for vote in output.votes:
             self._transport.broadcast(vote)
             self.simplex.add_vote(vote)
