@@ -16,9 +16,11 @@ def test_latest_state_is_served_without_a_validator(site_api, monkeypatch):
     async def refuse_read():
         raise AssertionError("the gateway asked a validator")
 
+    site_api.get_json("v1/statement")
     monkeypatch.setattr(site_api.follower.reader, "throttle", refuse_read)
     statuses = {path: site_api.request(path[1:])[0] for path in (*ROUTES, "/metrics") if path != "/v1/proof"}
-    assert {path: status for path, status in statuses.items() if status != 200} == {"/v1/statement": 500}
+    assert set(statuses.values()) == {200}
+    assert site_api.request("v1/statement?count=1")[0] == 500
 
 
 def test_reads_beyond_the_limit_are_refused_while_the_rest_wait(site_api, monkeypatch):

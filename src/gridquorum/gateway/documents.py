@@ -1,11 +1,12 @@
 """The schedules and bills that one header refers to. Each is read from a validator once."""
 
+import logging
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.client import Schedule, VerifyingReader
+from gridquorum.client import ReadError, Schedule, VerifyingReader
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import decode_vector32
@@ -15,6 +16,8 @@ from gridquorum.protocol.units import HORIZON, Int64Array
 MAX_SETTLED_INTERVAL_COUNT: Final = 96
 # The schedules that are searched for intervals which have begun and are not settled yet.
 MAX_SCHEDULE_COUNT: Final = 16
+
+logger = logging.getLogger(__name__)
 
 
 class SettledInterval(NamedTuple):
@@ -59,13 +62,21 @@ class DocumentLoader:
         self._settled: dict[int, SettledInterval] = {}
 
     async def load(self, header: Header, previous: Documents | None) -> Documents:
-        """Raises ReadError. What was read until then is kept for the next call."""
+        """Raises ReadError without the latest schedule and bills. Older ones may have been moved away."""
         new, old = header.outcome, previous.header.outcome if previous else None
         if previous and old and (new.schedule, new.bills) == (old.schedule, old.bills):
             return Documents(header, previous.schedules, previous.settled, previous.planned)
         documents = Documents(header)
-        await self._load_schedules(documents)
-        await self._load_bills(documents)
+        for load, loaded in (
+            (self._load_schedules, documents.schedules),
+            (self._load_bills, documents.settled),
+        ):
+            try:
+                await load(documents)
+            except ReadError as error:
+                if not loaded:
+                    raise
+                logger.warning("cannot read an older schedule or bill: %s", error)
         self._schedules = dict(documents.schedules)
         self._settled = {interval.height: interval for interval in documents.settled}
         return documents

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from http import HTTPStatus
 from typing import Annotated, Any, Final, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Raw, Struct
 
 from gridquorum.audit.statement.collection import Collector
 from gridquorum.audit.statement.table import create_statement
@@ -57,6 +57,9 @@ class Endpoints:
     def __init__(self, follower: Follower) -> None:
         self._follower, self._genesis = follower, follower.genesis
         self._pending_read_count = 0
+        # The last of each costly answer, by solve and by period.
+        self._encoded_rows: dict[int, Raw] = {}
+        self._statements: dict[range, models.StatementAnswer] = {}
 
     async def get_district(self, parameters: NoParameters) -> models.DistrictAnswer:
         """The district, its latest block and the gateway's site."""
@@ -78,7 +81,10 @@ class Endpoints:
 
     async def get_schedule(self, parameters: HeightParameters) -> models.ScheduleAnswer:
         """Every site's row of the schedule in force."""
-        return views.describe_schedule(self._genesis, *await self._find_schedule(parameters.height))
+        height, schedule = await self._find_schedule(parameters.height)
+        if (solve := schedule.summary.solve) not in self._encoded_rows:
+            self._encoded_rows = {solve: views.encode_rows(self._genesis, schedule)}
+        return views.describe_schedule(height, schedule, self._encoded_rows[solve])
 
     async def get_plan(self, parameters: NoParameters) -> models.PlanAnswer:
         """The district's scheduled and metered draw, prices and demand response, by interval."""
@@ -113,12 +119,16 @@ class Endpoints:
         if bills is None:
             raise ApiError(HTTPStatus.NOT_FOUND, "no interval has been settled yet")
         period = range(bills.interval + 1 - parameters.count, bills.interval + 1)
+        if period in self._statements:
+            return self._statements[period]
         with self._admit_read(None):
             collector = Collector(self._follower.reader, self._genesis, site, lambda _: None)
             records = await collector.collect_records(period)
         statement = create_statement(self._genesis, site, records, period)
         total = views.format_money(statement.total_micros)
-        return models.StatementAnswer(records.height, total, statement.differing_row_count, statement.rows)
+        answer = models.StatementAnswer(records.height, total, statement.differing_row_count, statement.rows)
+        self._statements = {period: answer}
+        return answer
 
     async def get_proof(self, parameters: ProofParameters) -> models.ProofAnswer:
         """A validator's answer with its proof, for a client that verifies it against the genesis."""

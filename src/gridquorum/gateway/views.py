@@ -3,9 +3,9 @@
 from collections import Counter
 from collections.abc import Iterable
 from datetime import UTC, datetime
-from typing import Any, Final, TypeVar
+from typing import Any, Final, TypeVar, cast
 
-from msgspec import structs
+from msgspec import Raw, json, structs
 
 from gridquorum.audit.formatting import format_decimal
 from gridquorum.audit.statement.collection import RaisedFlag
@@ -41,15 +41,19 @@ def describe_prices(height: int, schedule: Schedule) -> models.PricesAnswer:
     )
 
 
-def describe_schedule(genesis: Genesis, height: int, schedule: Schedule) -> models.ScheduleAnswer:
+def encode_rows(genesis: Genesis, schedule: Schedule) -> Raw:
     rows = [
         models.Row(genesis.sites[row.site].site_id, row.round == 0, _convert_power(row.power_w))
         for row in schedule.rows
     ]
+    return Raw(json.encode(rows))
+
+
+def describe_schedule(height: int, schedule: Schedule, encoded_rows: Raw) -> models.ScheduleAnswer:
     return models.ScheduleAnswer(
         **structs.asdict(describe_prices(height, schedule)),
         shift_kw=_convert_power(schedule.summary.shift_w),
-        rows=rows,
+        rows=cast("list[models.Row]", encoded_rows),
     )
 
 

@@ -55,7 +55,7 @@ function drawChart(container, options, width) {
 
 function drawSeries({ kind, points }, { toX, toY, zeroY }) {
   if (kind === "dots") {
-    return points.map(([x, y]) => svg("circle", { class: "mark", cx: toX(x + INTERVAL_MS / 2), cy: toY(y), r: 3 }));
+    return points.map(([x, y]) => svg("circle", { class: "mark", cx: toX(x + INTERVAL_MS / 2), cy: toY(y), r: 2.8 }));
   }
   if (kind === "bars") {
     return points.map(([x, y]) => {

@@ -42,14 +42,19 @@ export function renderMarket(market, intervals, openPrices, nowMs, range) {
     { label: "Metered", tone: "ink", kind: "dots", points: listPoints("metered_kw") },
   ];
   const prices = [{ label: "Price per kWh", tone: "accent", kind: "steps", points: listPoints("price_per_kwh") }];
-  const legend = createLegend([...draw, ...prices]);
   if (openPrices) {
     const getPrice = ({ startMs }) => openPrices.prices_per_kwh[market][(startMs - Date.parse(openPrices.start)) / INTERVAL_MS];
-    prices.push({ label: "In the open solve", tone: "neutral dashed", kind: "steps", points: period.listPoints(getPrice) });
+    prices.unshift({ label: "Open solve", tone: "neutral dashed", kind: "steps", points: period.listPoints(getPrice) });
   }
   return [
-    createHeading(title, legend),
-    period.createChart(draw, { title: `Planned and metered ${market}`, height: 160, stepCount: 5, hidesX: true }),
+    createHeading(title, createLegend([...draw, ...prices])),
+    period.createChart(draw, {
+      title: `Planned and metered ${market}`,
+      height: 160,
+      hasZero: range === "day",
+      stepCount: 5,
+      hidesX: true,
+    }),
     period.createChart(prices, {
       title: `Price of ${market}`,
       height: 92,
@@ -66,7 +71,7 @@ export function renderResponse({ intervals, balancing_account: account }, nowMs)
   const period = new Period(intervals, nowMs, "near");
   if (!period.intervals.length || !account) return [createHeading(title), createPlaceholder(NO_SCHEDULE)];
   const series = MARKETS.map((market, index) => ({
-    label: formatName(market),
+    label: `${formatName(market)} cut`,
     tone: market,
     kind: index ? "steps" : "bars",
     // A negative shift of the balance target is a cut in draw.
@@ -123,7 +128,7 @@ function createBill(site) {
     "div",
     {},
     createTable([`Bill for ${formatCount(bills.length, "interval")}`, "Amount"], rows, "totals"),
-    createNote(`In escrow: ${formatNumber(deposit, 2)} deposited, ${formatNumber(held, 2)} held.`),
+    createNote(`Deposit ${formatNumber(deposit, 2)} · held ${formatNumber(held, 2)}`),
     estimatedCount > 0 && createNote(`${formatCount(estimatedCount, "interval")} estimated.`),
   );
 }

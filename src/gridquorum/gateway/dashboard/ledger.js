@@ -47,9 +47,9 @@ export function renderFigures(solves, account, health, flags, toleranceKw) {
         )
       : createFigure("Last solve", "–", "None has ended yet"),
     createFigure(
-      "Schedule's largest imbalance",
+      "Largest imbalance",
       published ? formatPower(published.imbalances_kw.at(-1)) : "–",
-      `The tolerance is ${formatPower(toleranceKw)}`,
+      `In the schedule; tolerance ${formatPower(toleranceKw)}`,
     ),
     createFigure(
       "Electricity drift repaid",
@@ -59,7 +59,7 @@ export function renderFigures(solves, account, health, flags, toleranceKw) {
     createFigure(
       "Active flags",
       String(countActive(flags)),
-      `${formatCount(caseCount, "open case")}`,
+      formatCount(caseCount, "open case"),
       countActive(flags) ? "warning" : "ink",
     ),
   ];
@@ -120,6 +120,11 @@ export function renderValidators({ validators, quorum, tolerable_failure_count: 
   const healthyCount = countHealthy(validators);
   const leader = validators.find((validator) => validator.is_leader);
   const problems = validators.filter(({ condition }) => condition !== "healthy" && condition !== "unknown");
+  const rows = [...problems, ...validators.filter((validator) => !problems.includes(validator))].map((validator) => [
+    validator.name,
+    ...[validator.reported_height, validator.connected_peer_count].map((value) => (value === null ? "–" : formatNumber(value))),
+    [formatName(validator.condition), getConditionTone(validator)],
+  ]);
   const getShareClass = (index) => (index >= healthyCount ? "bad" : index < quorum ? "neutral needed" : "good");
   const shares = [
     { label: `${quorum} needed`, tone: "neutral" },
@@ -131,15 +136,7 @@ export function renderValidators({ validators, quorum, tolerable_failure_count: 
     html("div", "seats", validators.map(createSeat)),
     spareCount !== null && html("div", "quorum", validators.map((_, index) => html("span", getShareClass(index)))),
     spareCount !== null && createLegend(shares),
-    problems.length > 0 &&
-      html(
-        "div",
-        "problems",
-        createTable(
-          ["Validator", "Condition"],
-          problems.map((validator) => [validator.name, [formatName(validator.condition), getConditionTone(validator)]]),
-        ),
-      ),
+    html("div", "scrolling", createTable(["Validator", "Height", "Peers", "Condition"], rows)),
   ];
 }
 
@@ -168,7 +165,7 @@ export function renderFlags({ flags, first_height: firstHeight }) {
   return [
     createHeading("Flags", firstHeight > 0 && createNote(`${cutOff}since height ${formatNumber(firstHeight)}`)),
     flags.length
-      ? html("div", "findings", flags.slice(0, MAX_SHOWN_FLAG_COUNT).map(createFinding))
+      ? html("div", "scrolling findings", flags.slice(0, MAX_SHOWN_FLAG_COUNT).map(createFinding))
       : createPlaceholder("No site, meter or validator has been flagged."),
   ];
 }

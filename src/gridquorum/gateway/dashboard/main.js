@@ -43,8 +43,11 @@ function updateCard(id, renderCard, ...inputs) {
   const key = JSON.stringify(inputs);
   if (renderedInputs.get(id) === key) return;
   renderedInputs.set(id, key);
-  releaseCharts(find(`#${id}`));
-  find(`#${id}`).replaceChildren(...renderCard(...inputs).filter(Boolean));
+  const card = find(`#${id}`);
+  const scrollTop = card.querySelector(".scrolling")?.scrollTop ?? 0;
+  releaseCharts(card);
+  card.replaceChildren(...renderCard(...inputs).filter(Boolean));
+  card.querySelector(".scrolling")?.scrollTo(0, scrollTop);
 }
 
 function showConnection(text, tone, isStale) {
