@@ -66,8 +66,8 @@ class Plan:
             keys |= {"at_solve": self.solve_count - 1, "at_round": AFTER_LAST_ROUND}
             keys |= {"sites": tuple(self.site_ids[1 : 1 + CENSORED_SITE_COUNT])}
         if mode == "corrupt_tags":
-            # At the start each validator is the relay of one of these.
-            keys |= {"sites": tuple(self.site_ids[: self.validator_count])}
+            # At the start each validator is the relay of at least one of these.
+            keys |= {"sites": tuple(self.site_ids[: max(self.validator_count, len(self.site_ids) // 4)])}
         self.events.append(ValidatorFault(mode=mode, **keys))
 
 

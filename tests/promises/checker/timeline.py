@@ -11,7 +11,7 @@ BYZANTINE_MODES = {"equivocate", "withhold", "censor", "delay", "forge", "corrup
 # The sites that these name are honest.
 HARMLESS_SITE_MODES = {"load_step", "device_outage", "censor"}
 # These excuse a site only while they last; an attacker may stay in quarantine.
-UNRESPONSIVE_SITE_MODES = {"site_silent", "site_slow"}
+TEMPORARY_SITE_MODES = {"site_silent", "site_slow", "corrupt_tags"}
 # The longest that a fault takes to reach its validators after the launcher has recorded it.
 FAULT_DELAY_MS = 2000
 
@@ -50,7 +50,7 @@ class Timeline:
             site
             for fault in self.list_faults(-math.inf, end_ms)
             if fault.mode not in HARMLESS_SITE_MODES
-            if fault.mode not in UNRESPONSIVE_SITE_MODES or start_ms < fault.end_ms
+            if fault.mode not in TEMPORARY_SITE_MODES or start_ms < fault.end_ms
             for site in fault.sites
         }
 

@@ -1,7 +1,8 @@
 """`corrupt_tags`: makes bids pass authentication at some validators only.
 
-The event's sites collude, so the relay has their keys: it gives their bids an invalid signature and MACs
-that are valid for chosen validators. It garbles the tags of every other bid, whose signature is valid.
+The event's sites collude, so the relay has their keys: it gives a bid an invalid signature and MACs
+that are valid for chosen validators. The colluders forge one bid per round between them, so each failed
+publication check exposes only one site. The tags of honest sites' bids are garbled.
 """
 
 import itertools
@@ -38,9 +39,10 @@ class TagCorrupter(Colluder):
     def _take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
         if (relayed := self._relay_honestly(collection, timer, tick)) is None:
             return None
-        entries = [
-            _break_signature(item) if self._is_colluding(item) else item for item in relayed.batch.entries
-        ]
+        entries = list(relayed.batch.entries)
+        if collection and self.colluders[collection.round_id[1] % len(self.colluders)] == self.node.index:
+            for index in [index for index, entry in enumerate(entries) if self._may_forge(entry)][:1]:
+                entries[index] = _break_signature(entries[index])
         batch = structs.replace(relayed.batch, entry_bytes=tuple(entry.data for entry in entries))
         # Just enough validators to attest the batch, the leader among them; now and then one too few.
         count = self.committee.quorum - len(self.colluders) - (next(self._batch_numbers) % LOSS_PERIOD == 0)
@@ -55,6 +57,12 @@ class TagCorrupter(Colluder):
             mac_key.compute_tag(entry.digest) if validator in convinced else bytes(TAG_SIZE)
             for validator, mac_key in enumerate(self._mac_keys[entry.public_key])
         )
+
+    def _may_forge(self, entry: Entry) -> bool:
+        solve, bid = self.node.chain.tip.state.solve, entry.payload
+        if solve is None or not isinstance(bid, Bid) or not self._is_colluding(entry):
+            return False
+        return not solve.register.is_contained[bid.site]
 
     def _is_colluding(self, entry: Entry) -> bool:
         return isinstance(entry.payload, Bid) and entry.public_key in self._mac_keys

@@ -1,0 +1,39 @@
+"""A running validator whose writes fail stops with one message, and comes back once they succeed."""
+
+import resource
+from contextlib import ExitStack
+
+import pytest
+
+from tests.deployment import founders
+from tests.deployment.founders import run_command
+from tests.deployment.processes import TIMEOUT_S, Service
+
+pytestmark = pytest.mark.district
+
+
+def test_validator_stops_when_its_files_cannot_grow(tmp_path):
+    founders.create_cards(tmp_path)
+    founders.create_genesis(tmp_path)
+    validators = [Service("validator", tmp_path / f"validator-{index}") for index in range(4)]
+    with ExitStack() as stack:
+        for validator in validators:
+            stack.callback(validator.kill)
+            run_command("validator", "init", validator.config)
+            validator.start()
+        for validator in validators:
+            run_command("validator", "status", validator.config, "--wait", TIMEOUT_S)
+
+        # The first solve has no sites, so it writes a block every few seconds. The text log stays smaller.
+        victim, log_path = validators[3], tmp_path / "validator-3" / "log"
+        max_file_size = log_path.stat().st_size + 2048
+        resource.prlimit(victim.process.pid, resource.RLIMIT_FSIZE, (max_file_size, max_file_size))
+        assert victim.process.wait(TIMEOUT_S) == 1
+        last_record = victim.read_log()[-1]
+        assert (last_record["level"], "exception" in last_record) == ("error", False)
+        assert "cannot write" in last_record["message"]
+        assert "File too large" in last_record["message"]
+
+        victim.start()
+        run_command("validator", "status", victim.config, "--wait", TIMEOUT_S)
+        assert not any("rejoin" in record["message"] for record in victim.read_log())
