@@ -142,6 +142,16 @@ def test_vector_with_an_invalid_signature_is_never_published(district):
     assert np.abs(district.get_schedule_w().sum(0)).max() <= 10_000
 
 
+def test_every_signature_is_checked_after_a_failed_publication_check(district):
+    def commit_forgery(site):
+        forgery = break_signature(district.create_bid(site))
+        return district.commit([*district.create_bids(excluded=[site]), forgery])
+
+    while not commit_forgery(2).flags:
+        pass
+    assert get_reasons(commit_forgery(1)) == [Reason.CONTAINED, Reason.BAD_SIGNATURE]
+
+
 def test_bid_is_pending_until_it_or_a_newer_one_is_committed(district):
     first_bid = district.create_bid(0)
     assert market.is_pending(district.state, first_bid)

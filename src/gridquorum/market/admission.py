@@ -244,6 +244,19 @@ class Admission:
         self._findings.reject(submission.entry_index, submission.bid.site, reason)
 
 
+def reject_forgeries(
+    submissions: Sequence[Submission], district: Digest, findings: Findings
+) -> list[Submission]:
+    """Return the submissions whose signatures are valid."""
+    signed = []
+    for submission in submissions:
+        if submission.entry.is_signature_valid(district):
+            signed.append(submission)
+        else:
+            findings.reject(submission.entry_index, submission.bid.site, Reason.BAD_SIGNATURE)
+    return signed
+
+
 def find_forgers(register: Register, district: Digest) -> list[int]:
     """Return the sites whose last accepted vector lacks a valid signature."""
     return [

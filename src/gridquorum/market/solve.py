@@ -7,7 +7,14 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, structs
 
-from gridquorum.market.admission import Admission, Register, Submission, find_forgers, is_round_answerable
+from gridquorum.market.admission import (
+    Admission,
+    Register,
+    Submission,
+    find_forgers,
+    is_round_answerable,
+    reject_forgeries,
+)
 from gridquorum.market.arrays import Mask, split_rows
 from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT, Attendance
 from gridquorum.market.block import BlockInput, Findings
@@ -77,6 +84,8 @@ class Solve(Struct, frozen=True, dict=True):
     submission_count: int = 0
     closing: Closing = Closing()
     is_interrupted: bool = False
+    # Set by a failed publication check. Otherwise each further forger could restart closing once more.
+    checks_signatures: bool = False
     # Set when the vectors balance and the solve ends.
     final_prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
@@ -208,6 +217,8 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
 
 
 def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster, findings: Findings) -> Solve:
+    if solve.checks_signatures:
+        submissions = reject_forgeries(submissions, roster.district, findings)
     admission = Admission(solve.register, solve.round, solve.is_closing, roster.district, findings)
     rejection_count = len(findings.rejections)
     heard_rounds = admission.admit(submissions, solve.exchange.requests, solve.attendance.heard_rounds)
@@ -297,7 +308,9 @@ def _is_price_exhausted(solve: Solve, parameters: MarketParameters) -> bool:
 def _reopen_without(solve: Solve, forgers: Sequence[int], roster: Roster, findings: Findings) -> Solve:
     admission = Admission(solve.register, solve.round, solve.is_closing, roster.district, findings)
     admission.contain_forgers(forgers)
-    return structs.replace(solve, register=admission.build_register(), closing=Closing())
+    return structs.replace(
+        solve, register=admission.build_register(), closing=Closing(), checks_signatures=True
+    )
 
 
 def _get_forced_closing_time_ms(parameters: MarketParameters, task: Task) -> int:
