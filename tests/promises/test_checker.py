@@ -97,6 +97,7 @@ def test_real_history_passes_and_exercises_the_checks(history):
         ("ReceiptAccepted", {"height": 10_000}, "saved"),
         ("ReceiptAccepted", {"rejection": 5}, "saved"),
         ("BidSigned", {"header_digest": bytes(32)}, "no_invention"),
+        ("BidSigned", {"entry_digest": bytes(32)}, "signed"),
         ("HeaderAccepted", {"header_digest": bytes(32)}, "no_invention"),
         ("RowAccepted", {"row": b"invented"}, "no_invention"),
     ],

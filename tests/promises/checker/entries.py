@@ -1,7 +1,18 @@
-"""An entry with a receipt is on the ledger at the receipt's position, whatever failed afterwards."""
+"""What clients submitted."""
+
+
+def check_single_bids(history, verdict):
+    """An honest agent signs one vector per round, whatever relays and leaders tell it."""
+    digests = {}
+    for bid in history["BidSigned"]:
+        if digests.setdefault((bid.site, bid.solve, bid.round), bid.entry_digest) != bid.entry_digest:
+            verdict.fail(
+                "signed", f"site {bid.site} signed two bids in round {bid.round} of solve {bid.solve}"
+            )
 
 
 def check_receipts(history, ledger, verdict):
+    """An entry with a receipt is on the ledger at the receipt's position, whatever failed afterwards."""
     for receipt in history["ReceiptAccepted"]:
         verdict.count("saved")
         block, index = ledger.blocks.get(receipt.height), receipt.entry_index
