@@ -44,7 +44,7 @@ liveness and bounds. A seed number holds only for the commit before its fix, sin
 | `MacSplitter` | A follower delayed its fetch by half of the round so far. A withholding relay thereby made an honest leader late in every round, and removed it within six. | No delay past the collection window's end. |
 | Crashes after every count of writes | A quorum that kept failing raised the timeout to 19 s, and it stayed for the next faulty leader. | The scale ends at 16, and drops to 4 with the first block that needed none. |
 | n = 7, seeds 53, 60 | With exactly half of the awaited sites heard, every round waited the full 2 s, and the solve timed out. | Half is enough to start the window. |
-| n = 4, seed 981 | A rejoined validator entered its first term by an unsynced nullification. Another was wiped, and a power loss on all erased the nullification: two could not vote, for good. | Sync the log on entering a term. |
+| n = 4, seeds 981, 1915 | A rejoined validator entered its first term by an unsynced nullification. Another was wiped, and a power loss on all erased the nullification: two could not vote, for good. | Sync the log on entering a term. |
 | The same halt | The leader requested each reported batch that every pool had evicted, every 150 ms for the whole halt. | Three attempts per block. |
 
 ## Wrong guesses and errors of the simulator

@@ -66,7 +66,8 @@ def draw_settings(random, validator_count):
         # The protocol allows 2 s between two clocks.
         max_clock_skew_ms=random.choice([0, 50, 900]),
         latency_ms=random.choice([1.0, 3.0, 10.0]),
-        step_delay_ms=random.choice([0.2, 1.0, 3.0]),
+        # A node with more peers reads more messages between two steps.
+        step_delay_ms=max(random.choice([0.2, 1.0, 3.0]), validator_count / 20),
         adversaries={index: random.choice(kinds) for index in indexes},
     )
 

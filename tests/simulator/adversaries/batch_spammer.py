@@ -17,6 +17,8 @@ class BatchSpammer(Adversary):
         return [] if isinstance(message, Vote) else [message]
 
     def act(self):
+        # A burst costs the simulator as much as hundreds of views, so bursts become rarer.
+        self.action_interval_ms *= 4
         committee, leader = self.cluster.committee, self.node.simplex.leader
         followers = [host.index for host in self.cluster.honest_hosts if host.index != leader]
         spam = self.send_spam([leader, *followers[: committee.quorum - committee.max_faulty - 1]])
