@@ -14,7 +14,7 @@ adversaries go on. One seeded generator feeds everything, `os.urandom` included.
 
 | Choice | Alternative | Why |
 | --- | --- | --- |
-| The whole `Node` | `Simplex` alone, with a model of blocks | Every bug below is outside `simplex.py`. |
+| The whole `Node` | `Simplex` alone, with a model of blocks | Every bug below is outside the voting rules. |
 | Check each vote against the voting rules | Check only for forks | A wrong vote forks only if the rest of the schedule cooperates. The planted finalize after nullify fails 33 of 64 seeds by the rule. |
 | 2 to 6 kinds of fault per seed | All kinds in every seed | A few kinds meet each other often. Not measured against the alternative. |
 | A connection that lost a frame is reset by the time the network heals | Silent loss for good | TLS cannot lose a frame and stay open, and greetings are sent once per connection. |
@@ -22,7 +22,7 @@ adversaries go on. One seeded generator feeds everything, `os.urandom` included.
 | A keyed hash for Ed25519 | Real signatures | A view at n = 31 has 1,860 signature checks. MACs are real. |
 | Hand the last solve to an adversary as leader | Whoever leads after the faults | The planted tolerance of censorship passed all 64 seeds, because the censor had lost its term long before. |
 
-A seed costs about 0.7 s of CPU at n = 4, 1.5 s at n = 7 and 20 s at n = 31, on a loaded 32-core virtual machine.
+A seed costs about 0.7 s of CPU at n = 4, 1.5 s at n = 7 and 16 s (at most 45 s) at n = 31, on a loaded 32-core virtual machine.
 
 ## Bugs found
 
@@ -46,6 +46,7 @@ liveness and bounds. A seed number holds only for the commit before its fix, sin
 | n = 7, seeds 53, 60 | With exactly half of the awaited sites heard, every round waited the full 2 s, and the solve timed out. | Half is enough to start the window. |
 | n = 4, seeds 981, 1915 | A rejoined validator entered its first term by an unsynced nullification. Another was wiped, and a power loss on all erased the nullification: two could not vote, for good. | Sync the log on entering a term. |
 | The same halt | The leader requested each reported batch that every pool had evicted, every 150 ms for the whole halt. | Three attempts per block. |
+| n = 4, seed 2053 | A vote that completed a certificate skipped the tally's eviction. | Evict in both cases. |
 
 ## Wrong guesses and errors of the simulator
 

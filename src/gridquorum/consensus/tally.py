@@ -38,15 +38,16 @@ class Tally:
         self.note_latest(vote)
         signatures = self._signatures.setdefault(statement, {})
         signatures[vote.signer] = vote.signature
+        certificate = None
         if len(signatures) >= self._committee.quorum:
             signers = tuple(sorted(signatures)[: self._committee.quorum])
-            return Certificate(statement, signers, tuple(signatures[signer] for signer in signers))
+            certificate = Certificate(statement, signers, tuple(signatures[signer] for signer in signers))
         while len(votes) > MAX_VOTES_PER_SIGNER:
             evicted = votes.pop(min(votes))
             del self._signatures[evicted.statement][evicted.signer]
             if not self._signatures[evicted.statement]:
                 del self._signatures[evicted.statement]
-        return None
+        return certificate
 
     def note_latest(self, vote: Vote) -> None:
         latest = self._latest[vote.statement.kind]

@@ -27,6 +27,11 @@ class LyingPeer(Adversary):
         finalized = blocks[index]
         block, header = finalized.block, finalized.block.header
         later_header = replace(header, context=replace(header.context, time_ms=header.context.time_ms + 1))
+        if finalized.certificate and self.random.random() < 0.4:
+            statement = replace(finalized.certificate.statement, block_digest=later_header.digest)
+            certificate = replace(finalized.certificate, statement=statement)
+            invented = replace(finalized, block=replace(block, header=later_header), certificate=certificate)
+            return (*blocks[:index], invented)
         replacement = self.random.choice(
             [
                 replace(finalized, block=replace(block, header=later_header)),
