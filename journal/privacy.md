@@ -69,3 +69,7 @@ One private factor within 5% on a site's demand costs, on by default from 100 si
 0.004% (3 districts of 100 sites and 3 of 400, normal and with cheap curtailment; with the cut limit, the three of
 100 and one of 400, since that limit made one of the others infeasible). It is a weak defence: 5% is precise enough for most
 uses that a competitor has. Of these options, only secure aggregation would keep the costs from the operators.
+
+The tables above predate the shorter warm solves. With those, 49 solves in four runs took 448 rounds without the
+default and 442 with it, and the attack found as much as before. In six solves on real processes, the largest total
+gap was 0.023% without it and 0.020% with it, though that run took 70 rounds against 64.
