@@ -5,7 +5,7 @@ INSTALLED := .venv/.installed
 # pytest exits with 5 when a marker selects no test.
 ALLOW_NO_TESTS := || [ $$? -eq 5 ]
 
-.PHONY: install demo test lint lock
+.PHONY: install demo test lint lock replay-matrix
 
 install: $(INSTALLED)
 
@@ -21,6 +21,17 @@ lint: $(INSTALLED)
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+# Replays the pinned ledger under each Python, with an old and the newest numpy.
+REPLAY_PYTHONS ?= 3.11 3.12 3.13
+replay-matrix:
+	@set -e; seed=0; for python in $(REPLAY_PYTHONS); do \
+		for numpy in "--with numpy==2.1.0" "--with numpy"; do \
+			seed=$$((seed + 1)); \
+			PYTHONPATH=src PYTHONHASHSEED=$$seed $(UV) run --quiet --no-project --isolated --python $$python \
+				$$numpy --with msgspec --with pynacl --with zstandard python -m tests.golden.transition; \
+		done; \
+	done
 
 # Run after changing the dependencies in pyproject.toml. Existing pins stay as they are.
 lock:
