@@ -49,6 +49,14 @@ class BatchAuthenticator:
         )
         return forged_indexes == batch.forged_indexes
 
+    def are_tagged_entries_signed(self, batch: Batch, tags: bytes) -> bool:
+        """Complete the signature checks of a batch that was authentic with these tags."""
+        return all(
+            entry.is_signature_valid(self._district)
+            for index, entry in enumerate(batch.entries)
+            if index not in batch.forged_indexes and self._has_valid_tag(entry, get_tag(tags, index))
+        )
+
     def _has_valid_tag(self, entry: Entry, tag: bytes) -> bool:
         mac_key = self._mac_keys.get(entry.public_key)
         return (

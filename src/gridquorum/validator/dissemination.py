@@ -110,7 +110,8 @@ class Dissemination:
             if is_authentic and is_pushed:
                 self._authentic_digests[sender].put(batch.digest, None)
             if is_authentic or is_requested:
-                self._add(batch, None if is_requested else sender, is_authentic, state, now_ms)
+                pooled = self._add(batch, None if is_requested else sender, is_authentic, state, now_ms)
+                pooled.tags = message.tags if is_authentic and not was_authentic else None
 
     def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> bool:
         """Return whether any of the digests was due to be requested."""
@@ -202,7 +203,7 @@ class Dissemination:
                 )
             ):
                 if pooled.has_valid_signatures is None:
-                    pooled.has_valid_signatures = self._authenticator.is_authentic(pooled.batch)
+                    pooled.has_valid_signatures = self._check_signatures(pooled)
                 if pooled.has_valid_signatures:
                     overdue.append(digest)
         if overdue := overdue[:MAX_BLOCK_BATCH_COUNT]:
@@ -230,7 +231,7 @@ class Dissemination:
 
     def _add(
         self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float
-    ) -> None:
+    ) -> PooledBatch:
         pooled = PooledBatch(
             batch, source, get_batch_size(batch), is_authentic, find_bidders(batch, state), now_ms
         )
@@ -244,6 +245,13 @@ class Dissemination:
             # A validator that is rejoining acknowledges nothing, while batches leave the pool.
             if len(self._unacknowledged) > len(self.pool.batches):
                 self._repeat_acknowledgements()
+        return pooled
+
+    def _check_signatures(self, pooled: PooledBatch) -> bool:
+        """No throttle counts this work against the relay, so it does not repeat what was done on arrival."""
+        if pooled.tags is None:
+            return self._authenticator.is_authentic(pooled.batch)
+        return self._authenticator.are_tagged_entries_signed(pooled.batch, pooled.tags)
 
     def _repeat_acknowledgements(self) -> None:
         self._unacknowledged = [digest for digest, pooled in self.pool.batches.items() if pooled.is_authentic]

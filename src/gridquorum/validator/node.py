@@ -108,6 +108,13 @@ class Node:
             self.chain.height, simplex.view, simplex.leader, simplex.is_voting, is_serving, peer_count
         )
 
+    def get_max_response_bytes(self) -> int:
+        """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
+        ahead = self.peers.list_ahead(self.chain.height + messages.MAX_SYNC_DIGEST_COUNT)
+        if len(ahead) > self.committee.max_faulty:
+            return self.limits.max_peer_frame_bytes
+        return (messages.MAX_SYNC_DIGEST_COUNT + 2) * self.limits.max_block_bytes
+
     def connect_peer(self, peer: int) -> None:
         self.peers.by_index[peer].is_connected = True
         self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()

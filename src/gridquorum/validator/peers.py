@@ -69,7 +69,7 @@ class Peers:
             return False
         return sum(map(is_up, self.by_index.values())) >= self._committee.quorum - 1
 
-    def list_ahead(self, height: int, view: int) -> list[int]:
+    def list_ahead(self, height: int, view: float = float("inf")) -> list[int]:
         return [
             index
             for index, peer in self.by_index.items()

@@ -35,6 +35,8 @@ class PooledBatch:
     omission_count: int = 0
     # None while some entries have passed by their MAC alone.
     has_valid_signatures: bool | None = None
+    # Those with which it was found authentic, if they are known.
+    tags: bytes | None = None
 
 
 def find_bidders(batch: Batch, state: market.State) -> dict[RoundId, set[int]]:

@@ -216,7 +216,7 @@ class ValidatorProcess:
     def _set_owed_count(self, peer: int, count: int) -> None:
         self._owed_response_counts[peer] = count
         if connection := self._peer_connections.get(peer):
-            max_bytes = self.node.limits.max_peer_frame_bytes
+            max_bytes = self.node.get_max_response_bytes()
             connection.max_frame_size = max_bytes if count else MAX_UNREQUESTED_FRAME_BYTES
 
     def _authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
