@@ -58,18 +58,18 @@ class Api:
 
 
 @contextmanager
-def serve_follower(follower):
-    with closing(BackgroundGateway(follower, TOKEN, Binding())) as gateway:
+def serve_follower(follower, tls_context):
+    with closing(BackgroundGateway(follower, TOKEN, Binding(tls_context=tls_context))) as gateway:
         api = Api(gateway.binding.url)
         api.follower = follower
         yield api
 
 
 @contextmanager
-def serve_recording(directory, key):
+def serve_recording(directory, key, tls_context=None):
     genesis = get_ledger().genesis
     reader = CopyReader(Verifier(genesis), key, {0: directory})
-    with serve_follower(Follower(Credentials(genesis, key), reader, is_live=False)) as api:
+    with serve_follower(Follower(Credentials(genesis, key), reader, is_live=False), tls_context) as api:
         wait_until(lambda: api.follower.documents and api.follower.timeline.first_height == 1)
         yield api
 

@@ -43,9 +43,11 @@ function drawChart(container, options, width) {
     { width, height },
     y.ticks.flatMap((tick) => [
       svg("line", { class: "gridline", x1: left, x2: right, y1: toY(tick), y2: toY(tick) }),
-      svg("text", { x: left - 8, y: toY(tick) + 4, "text-anchor": "end" }, y.format(tick)),
+      svg("text", { x: left - 8, y: toY(tick) + 4, "text-anchor": "end" }, tick ? y.format(tick) : "0"),
     ]),
-    xTicks.map((tick) => svg("text", { x: toX(tick), y: height - 3, "text-anchor": "middle" }, x.format(tick))),
+    xTicks.map((tick) =>
+      svg("text", { x: toX(tick), y: height - 3, "text-anchor": "middle" }, x.format(tick)),
+    ),
     series.filter(({ points }) => points.length).map((item) => svg("g", item.tone, drawSeries(item, frame))),
     rules.map((rule) => drawRule(rule, frame)),
   );
@@ -55,13 +57,22 @@ function drawChart(container, options, width) {
 
 function drawSeries({ kind, points }, { toX, toY, zeroY }) {
   if (kind === "dots") {
-    return points.map(([x, y]) => svg("circle", { class: "mark", cx: toX(x + INTERVAL_MS / 2), cy: toY(y), r: 2.8 }));
+    const r = Math.min(Math.max(0.4 * (toX(INTERVAL_MS) - toX(0)), 1.5), 3);
+    return points.map(([x, y]) =>
+      svg("circle", { class: "mark", cx: toX(x + INTERVAL_MS / 2), cy: toY(y), r }),
+    );
   }
   if (kind === "bars") {
     return points.map(([x, y]) => {
       const width = toX(x + INTERVAL_MS) - toX(x);
       const vertical = { y: Math.min(toY(y), zeroY), height: Math.abs(toY(y) - zeroY) };
-      return svg("rect", { class: "mark", x: toX(x) + width * 0.12, width: width * 0.76, rx: 1.5, ...vertical });
+      return svg("rect", {
+        class: "mark",
+        x: toX(x) + width * 0.12,
+        width: width * 0.76,
+        rx: 1.5,
+        ...vertical,
+      });
     });
   }
   if (kind === "line") {
@@ -73,7 +84,9 @@ function drawSeries({ kind, points }, { toX, toY, zeroY }) {
   }
   // An interval without a value interrupts the line.
   const isJoined = (index) => points[index - 1]?.[0] === points[index][0] - INTERVAL_MS;
-  const steps = points.map(([x, y], index) => `${isJoined(index) ? "L" : "M"}${toX(x)},${toY(y)}H${toX(x + INTERVAL_MS)}`);
+  const steps = points.map(
+    ([x, y], index) => `${isJoined(index) ? "L" : "M"}${toX(x)},${toY(y)}H${toX(x + INTERVAL_MS)}`,
+  );
   const columns = points.map(([x, y]) => `M${toX(x)},${zeroY}V${toY(y)}H${toX(x + INTERVAL_MS)}V${zeroY}Z`);
   return [
     kind === "area" && svg("path", { class: "area", d: columns.join("") }),
@@ -100,7 +113,9 @@ function attachTooltip(container, image, { x, y, series, formatX = x.format }, {
     const nearest = xs.reduce((best, value) => (getDistance(value) < getDistance(best) ? value : best));
     const centerX = toCenter(nearest);
     const rows = labelled.flatMap(({ label, tone, points }) =>
-      points.filter((point) => point[0] === nearest).map((point) => html("span", `key ${tone}`, `${label} ${y.format(point[1])}`)),
+      points
+        .filter((point) => point[0] === nearest)
+        .map((point) => html("span", `key ${tone}`, `${label} ${y.format(point[1])}`)),
     );
     cursor.setAttribute("x1", centerX);
     cursor.setAttribute("x2", centerX);

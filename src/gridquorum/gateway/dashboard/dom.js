@@ -21,7 +21,11 @@ export const createNote = (text) => html("p", "note", text);
 export const createPlaceholder = (text) => html("p", "empty", text);
 
 export function createLegend(keys) {
-  return html("div", "legend", keys.map(({ label, tone, kind }) => html("span", `key ${tone} ${kind ?? ""}`, label)));
+  return html(
+    "div",
+    "legend",
+    keys.map(({ label, tone, kind }) => html("span", `key ${tone} ${kind ?? ""}`, label)),
+  );
 }
 
 // A cell is a string, or a pair of a string and its tone.
@@ -30,7 +34,19 @@ export function createTable(columnNames, rows, className = "") {
   return html(
     "table",
     className,
-    html("thead", {}, html("tr", {}, columnNames.map((name) => html("th", {}, name)))),
-    html("tbody", {}, rows.map((row) => html("tr", {}, row.map(createCell)))),
+    html(
+      "thead",
+      {},
+      html(
+        "tr",
+        {},
+        columnNames.map((name) => html("th", {}, name)),
+      ),
+    ),
+    html(
+      "tbody",
+      {},
+      rows.map((row) => html("tr", {}, row.map(createCell))),
+    ),
   );
 }

@@ -2,9 +2,24 @@
 
 import { createLinearAxis, createTimeAxis } from "./axes.js";
 import { createChart } from "./chart.js";
-import { createBadge, createHeading, createLegend, createNote, createPlaceholder, createTable, html } from "./dom.js";
 import {
-  HOUR_MS, INTERVAL_MS, MARKETS, formatCount, formatEnergy, formatName, formatNumber, formatPower,
+  createBadge,
+  createHeading,
+  createLegend,
+  createNote,
+  createPlaceholder,
+  createTable,
+  html,
+} from "./dom.js";
+import {
+  HOUR_MS,
+  INTERVAL_MS,
+  MARKETS,
+  formatCount,
+  formatEnergy,
+  formatName,
+  formatNumber,
+  formatPower,
 } from "./format.js";
 
 const NEAR_RANGE_MS = 3 * HOUR_MS;
@@ -15,14 +30,18 @@ const ACCOUNT_PARTS = ["drift", "repaid", "scheduled", "carried", "written_off"]
 class Period {
   constructor(intervals, nowMs, range) {
     const all = intervals.map((interval) => ({ ...interval, startMs: Date.parse(interval.start) }));
-    this.intervals = all.filter(({ startMs }) => range === "day" || Math.abs(startMs - nowMs) <= NEAR_RANGE_MS);
+    this.intervals = all.filter(
+      ({ startMs }) => range === "day" || Math.abs(startMs - nowMs) <= NEAR_RANGE_MS,
+    );
     const starts = this.intervals.map(({ startMs }) => startMs);
     this.axis = createTimeAxis(Math.min(nowMs, ...starts), Math.max(nowMs, ...starts) + INTERVAL_MS);
     this.nowRule = { x: nowMs, label: "now", tone: "neutral" };
   }
 
   listPoints(getValue) {
-    return this.intervals.map((interval) => [interval.startMs, getValue(interval)]).filter(([, y]) => y != null);
+    return this.intervals
+      .map((interval) => [interval.startMs, getValue(interval)])
+      .filter(([, y]) => y != null);
   }
 
   createChart(series, { format = formatPower, hasZero, stepCount, minStep, ...options }) {
@@ -41,10 +60,18 @@ export function renderMarket(market, intervals, openPrices, nowMs, range) {
     { label: "Planned draw", tone: market, kind: "area", points: listPoints("scheduled_kw") },
     { label: "Metered", tone: "ink", kind: "dots", points: listPoints("metered_kw") },
   ];
-  const prices = [{ label: "Price per kWh", tone: "accent", kind: "steps", points: listPoints("price_per_kwh") }];
+  const prices = [
+    { label: "Price per kWh", tone: "accent", kind: "steps", points: listPoints("price_per_kwh") },
+  ];
   if (openPrices) {
-    const getPrice = ({ startMs }) => openPrices.prices_per_kwh[market][(startMs - Date.parse(openPrices.start)) / INTERVAL_MS];
-    prices.unshift({ label: "Open solve", tone: "neutral dashed", kind: "steps", points: period.listPoints(getPrice) });
+    const getPrice = ({ startMs }) =>
+      openPrices.prices_per_kwh[market][(startMs - Date.parse(openPrices.start)) / INTERVAL_MS];
+    prices.unshift({
+      label: "Open solve",
+      tone: "neutral dashed",
+      kind: "steps",
+      points: period.listPoints(getPrice),
+    });
   }
   return [
     createHeading(title, createLegend([...draw, ...prices])),
@@ -83,7 +110,12 @@ export function renderResponse({ intervals, balancing_account: account }, nowMs)
   ]);
   return [
     createHeading(title, createLegend(series)),
-    period.createChart(series, { title: "Cut in draw that repays drift", height: 150, hasZero: true, minStep: 10 }),
+    period.createChart(series, {
+      title: "Cut in draw that repays drift",
+      height: 150,
+      hasZero: true,
+      minStep: 10,
+    }),
     createTable(["Balancing account", ...MARKETS.map(formatName)], rows),
   ];
 }
@@ -120,7 +152,10 @@ export function renderSite(site, nowMs, range) {
 function createBill(site) {
   const bills = site.intervals.flatMap(({ bill }) => bill ?? []);
   if (!bills.length) return createPlaceholder("No interval has been billed yet.");
-  const rows = Object.entries(site.totals).map(([kind, amount]) => [formatName(kind), formatNumber(amount, 2)]);
+  const rows = Object.entries(site.totals).map(([kind, amount]) => [
+    formatName(kind),
+    formatNumber(amount, 2),
+  ]);
   rows.push([Number(site.total) < 0 ? "To receive" : "To pay", formatNumber(Math.abs(site.total), 2)]);
   const { held, deposit } = bills.at(-1);
   const estimatedCount = bills.filter((bill) => bill.is_estimated).length;

@@ -5,10 +5,18 @@ export const INTERVAL_MS = 900_000;
 export const HOUR_MS = 3_600_000;
 
 const TIME_FORMAT = new Intl.DateTimeFormat([], { hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
-const CLOCK_FORMAT = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" });
+const CLOCK_FORMAT = new Intl.DateTimeFormat([], {
+  dateStyle: "medium",
+  timeStyle: "long",
+  hourCycle: "h23",
+});
 
 export function formatNumber(value, digitCount = 0) {
-  const options = { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount, signDisplay: "negative" };
+  const options = {
+    minimumFractionDigits: digitCount,
+    maximumFractionDigits: digitCount,
+    signDisplay: "negative",
+  };
   return Number(value).toLocaleString([], options);
 }
 

@@ -2,7 +2,15 @@
 
 import { createLinearAxis, createLogAxis } from "./axes.js";
 import { createChart } from "./chart.js";
-import { createBadge, createHeading, createLegend, createNote, createPlaceholder, createTable, html } from "./dom.js";
+import {
+  createBadge,
+  createHeading,
+  createLegend,
+  createNote,
+  createPlaceholder,
+  createTable,
+  html,
+} from "./dom.js";
 import { formatCount, formatEnergy, formatName, formatNumber, formatPower, formatTime } from "./format.js";
 
 export const SHOWN_SOLVE_COUNT = 5;
@@ -12,7 +20,8 @@ const MAX_SHOWN_FLAG_COUNT = 100;
 const TONE_BY_OUTCOME = { open: "accent", published: "good", retried: "warning", failed: "bad" };
 const TONE_BY_CONDITION = { healthy: "good", unreachable: "bad", unknown: "neutral" };
 
-const formatDuration = ({ duration_seconds: seconds }) => (seconds === null ? "–" : `${formatNumber(seconds, 2)} s`);
+const formatDuration = ({ duration_seconds: seconds }) =>
+  seconds === null ? "–" : `${formatNumber(seconds, 2)} s`;
 const getRoundCount = (solve) => solve.rounds.at(-1) ?? 0;
 const getConditionTone = ({ condition }) => TONE_BY_CONDITION[condition] ?? "warning";
 const getToleranceTone = (count) => (count > 0 ? "good" : count === 0 ? "warning" : "bad");
@@ -20,7 +29,13 @@ const countHealthy = (validators) => validators.filter(({ condition }) => condit
 const countActive = (flags) => flags.filter((flag) => flag.closed_height === null).length;
 
 function createFigure(title, value, note, tone = "ink") {
-  return html("div", `card figure ${tone}`, html("h2", {}, title), html("strong", {}, value), createNote(note));
+  return html(
+    "div",
+    `card figure ${tone}`,
+    html("h2", {}, title),
+    html("strong", {}, value),
+    createNote(note),
+  );
 }
 
 function createToleranceFigure({ tolerable_failure_count: count, quorum, validators }) {
@@ -73,7 +88,10 @@ export function renderSolve(solves, toleranceKw) {
     label: solve === latest && "Largest imbalance",
     tone: solve === latest ? "accent" : "neutral faint",
     kind: "line",
-    points: solve.rounds.map((round, index) => [round, Math.max(solve.imbalances_kw[index], MIN_SHOWN_IMBALANCE_KW)]),
+    points: solve.rounds.map((round, index) => [
+      round,
+      Math.max(solve.imbalances_kw[index], MIN_SHOWN_IMBALANCE_KW),
+    ]),
   }));
   const imbalancesKw = series.flatMap(({ points }) => points.map(([, y]) => y));
   const shownToleranceKw = Math.max(toleranceKw, MIN_SHOWN_IMBALANCE_KW);
@@ -116,16 +134,22 @@ function createSeat(validator, index) {
 
 export function renderValidators({ validators, quorum, tolerable_failure_count: spareCount }, isLive) {
   const title = "Validators";
-  if (!isLive) return [createHeading(title), createPlaceholder("The run has ended, so no validator is running.")];
+  if (!isLive)
+    return [createHeading(title), createPlaceholder("The run has ended, so no validator is running.")];
   const healthyCount = countHealthy(validators);
   const leader = validators.find((validator) => validator.is_leader);
   const problems = validators.filter(({ condition }) => condition !== "healthy" && condition !== "unknown");
-  const rows = [...problems, ...validators.filter((validator) => !problems.includes(validator))].map((validator) => [
-    validator.name,
-    ...[validator.reported_height, validator.connected_peer_count].map((value) => (value === null ? "–" : formatNumber(value))),
-    [formatName(validator.condition), getConditionTone(validator)],
-  ]);
-  const getShareClass = (index) => (index >= healthyCount ? "bad" : index < quorum ? "neutral needed" : "good");
+  const rows = [...problems, ...validators.filter((validator) => !problems.includes(validator))].map(
+    (validator) => [
+      validator.name,
+      ...[validator.reported_height, validator.connected_peer_count].map((value) =>
+        value === null ? "–" : formatNumber(value),
+      ),
+      [formatName(validator.condition), getConditionTone(validator)],
+    ],
+  );
+  const getShareClass = (index) =>
+    index >= healthyCount ? "bad" : index < quorum ? "neutral needed" : "good";
   const shares = [
     { label: `${quorum} needed`, tone: "neutral" },
     { label: `${Math.max(spareCount, 0)} to spare`, tone: "good" },
@@ -134,7 +158,12 @@ export function renderValidators({ validators, quorum, tolerable_failure_count: 
   return [
     createHeading(title, leader && createNote(`Leader: ${leader.name}`)),
     html("div", "seats", validators.map(createSeat)),
-    spareCount !== null && html("div", "quorum", validators.map((_, index) => html("span", getShareClass(index)))),
+    spareCount !== null &&
+      html(
+        "div",
+        "quorum",
+        validators.map((_, index) => html("span", getShareClass(index))),
+      ),
     spareCount !== null && createLegend(shares),
     html("div", "scrolling", createTable(["Validator", "Height", "Peers", "Condition"], rows)),
   ];
@@ -144,26 +173,37 @@ function createFinding(flag) {
   const isActive = flag.closed_height === null;
   const party = flag.site_id ?? flag.validator ?? `Feeder ${flag.feeder}`;
   const [first, last] = flag.evidence_heights.map((height) => formatNumber(height));
-  const status = isActive ? `clears by ${flag.clears_by.replaceAll("_", " ")}` : `cleared at height ${formatNumber(flag.closed_height)}`;
+  const status = isActive
+    ? `clears by ${flag.clears_by.replaceAll("_", " ")}`
+    : `cleared at height ${formatNumber(flag.closed_height)}`;
   const evidence = [
     first === last ? `height ${first}` : `heights ${first} to ${last}`,
     ...Object.entries(flag.numbers).map(([name, value]) => `${name} = ${formatNumber(value)}`),
     ...flag.rejected_entries.map((entry) => `entry ${entry.entry_index} rejected: ${entry.reason}`),
   ];
-  const badge = isActive ? createBadge(flag.case ? `Case ${flag.case}` : "Active", "warning") : createBadge("Cleared", "neutral");
+  const badge = isActive
+    ? createBadge(flag.case ? `Case ${flag.case}` : "Active", "warning")
+    : createBadge("Cleared", "neutral");
   return html(
     "article",
     "finding",
     html("div", "heading", html("strong", {}, formatName(flag.rule)), badge),
     createNote(`${party} · ${formatTime(flag.time)} · ${status}`),
-    html("div", "evidence", evidence.map((text) => html("span", {}, text))),
+    html(
+      "div",
+      "evidence",
+      evidence.map((text) => html("span", {}, text)),
+    ),
   );
 }
 
 export function renderFlags({ flags, first_height: firstHeight }) {
   const cutOff = flags.length > MAX_SHOWN_FLAG_COUNT ? `${MAX_SHOWN_FLAG_COUNT} of ${flags.length} ` : "";
   return [
-    createHeading("Flags", firstHeight > 0 && createNote(`${cutOff}since height ${formatNumber(firstHeight)}`)),
+    createHeading(
+      "Flags",
+      firstHeight > 0 && createNote(`${cutOff}since height ${formatNumber(firstHeight)}`),
+    ),
     flags.length
       ? html("div", "scrolling findings", flags.slice(0, MAX_SHOWN_FLAG_COUNT).map(createFinding))
       : createPlaceholder("No site, meter or validator has been flagged."),

@@ -64,10 +64,19 @@ function renderPage() {
   find("#subtitle").textContent =
     `${formatCount(district.site_count, "site")} · ${formatCount(validators.validators.length, "validator")}` +
     ` · ${district.fingerprint}`;
-  find("#clock").textContent = `${formatClock(district.time)} · verified at height ${formatNumber(district.height)}`;
+  find("#clock").textContent =
+    `${formatClock(district.time)} · verified at height ${formatNumber(district.height)}`;
   find("main").hidden = false;
   find("#site").hidden = !site;
-  updateCard("figures", renderFigures, solves.solves, plan.balancing_account, validators, flags.flags, toleranceKw);
+  updateCard(
+    "figures",
+    renderFigures,
+    solves.solves,
+    plan.balancing_account,
+    validators,
+    flags.flags,
+    toleranceKw,
+  );
   for (const market of MARKETS) {
     updateCard(market, renderMarket, market, plan.intervals, solves.open_prices, nowMs, range);
   }
@@ -84,7 +93,9 @@ async function refresh() {
   if (!district.height) return showConnection("Waiting for the first block", "warning", true);
   const nowMs = performance.now();
   const isFull = nowMs - lastFullPollMs >= FULL_POLL_INTERVAL_MS;
-  const otherPaths = isFull ? ["plan", "validators", "flags", ...(district.site_id === null ? [] : ["site"])] : [];
+  const otherPaths = isFull
+    ? ["plan", "validators", "flags", ...(district.site_id === null ? [] : ["site"])]
+    : [];
   const entries = await Promise.all([`solves?count=${SHOWN_SOLVE_COUNT}`, ...otherPaths].map(fetchAnswer));
   if (isFull) [lastFullPollMs, answers.site] = [nowMs, null];
   Object.assign(answers, { district }, Object.fromEntries(entries));
@@ -132,7 +143,9 @@ find("#range").onclick = ({ target, currentTarget }) => {
   if (answers.district) renderPage();
 };
 find("#theme").onclick = () => {
-  const isDark = localStorage.theme ? localStorage.theme === "dark" : matchMedia("(prefers-color-scheme: dark)").matches;
+  const isDark = localStorage.theme
+    ? localStorage.theme === "dark"
+    : matchMedia("(prefers-color-scheme: dark)").matches;
   document.documentElement.dataset.theme = localStorage.theme = isDark ? "light" : "dark";
 };
 if (localStorage.theme) document.documentElement.dataset.theme = localStorage.theme;
