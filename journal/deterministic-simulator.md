@@ -62,8 +62,9 @@ liveness and bounds. A seed number holds only for the commit before its fix, sin
 ## Limits
 
 - Seed 3051: two honest clocks an hour ahead and a Byzantine voter finalized a block time an hour ahead, and the ledger
-  halted for that hour. Block time cannot go back, so a wrong clock counts as a fault. The simulator no longer puts a
-  whole quorum that far ahead.
+  halted for that hour. Block time cannot go back, so a wrong clock counts as a fault. In seed 5273 one notarized block
+  did the same, with the two clocks wrong at different times. The simulator no longer puts a whole quorum that far
+  ahead in one run.
 - A leader whose clock is more than a timeout behind the others' is late for a roll and loses its term. Waiting for
   the 2 s of allowed skew instead would give a silent leader those 2 s as well.
 - A site can set the pace if it is more than half of the awaited sites.

@@ -48,6 +48,8 @@ class Cluster:
         self.dishonest_keys = set()
         # Hosts that lost synced data, and count as faulty until they have recovered.
         self.damaged_hosts = set()
+        # Validators whose clock has been an hour ahead.
+        self.fast_clock_indexes = set()
         self.genesis = create_genesis(settings)
         self.committee = Committee.from_genesis(self.genesis)
         self.scheduler = Scheduler(START_TIME_MS)

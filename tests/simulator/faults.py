@@ -106,11 +106,12 @@ def pause_host(cluster, duration_ms):
 def skew_clock(cluster, duration_ms):
     host, skew_ms = draw_host(cluster), cluster.random.choice([-HOUR_MS, -5000, -2500, 2500, 5000, HOUR_MS])
     # Block time never decreases, so a quorum that is an hour ahead would halt the ledger for that hour.
-    ahead_indexes = {
-        other.index for other in cluster.hosts if other is host or other.clock.skew_ms == HOUR_MS
-    }
-    if skew_ms == HOUR_MS and len(ahead_indexes | cluster.byzantine_indexes) >= cluster.committee.quorum:
-        return
+    # Its members need not be ahead at the same time, since a proposal waits for their votes.
+    if skew_ms == HOUR_MS:
+        faulty_indexes = cluster.fast_clock_indexes | cluster.byzantine_indexes | {host.index}
+        if len(faulty_indexes) >= cluster.committee.quorum:
+            return
+        cluster.fast_clock_indexes.add(host.index)
     host.clock.skew_ms = skew_ms
     cluster.scheduler.call_later(duration_ms, setattr, host.clock, "skew_ms", cluster.draw_clock_skew_ms())
 
