@@ -16,12 +16,13 @@ from pathlib import Path
 from typing import get_args
 
 import msgspec
+import numpy as np
 
 from gridquorum.simulation.events import AttackMode
 from gridquorum.simulation.scenario import load_scenario
 from tests.attacks.attack_run import INTERVAL_MINUTES, ObservedDistrict
 
-GROUPS = ("centre", "10", "40")
+GROUPS = ("centre", "largest", "10", "40")
 # A number after the colon is the magnitude. Small attacks show what stays undetected.
 MODES = (*get_args(AttackMode), "meter_scale:0.98", "false_cost:1", "phantom_ahead:0.1", "collude:0.3")
 # The central solve takes far longer than a run.
@@ -61,6 +62,7 @@ def play_attack(job):
         "attacker_gain": round(gains[attackers].sum()),
         "flagged_gain": round(gains[flagged].sum()),
         "honest_gain": round(gains.sum() - gains[attackers].sum()),
+        "worst_honest_gain": round(np.delete(gains, attackers).min()),
     }
 
 
@@ -113,7 +115,7 @@ def format_row(mode, results):
         join_values("detection_minutes", ".0f"),
         join_values("attacker_gain", "+,"),
         join_values("honest_gain", "+,"),
-        join_values("failed_count", "d"),
+        f"{min(item['worst_honest_gain'] for item in results):+,}",
         max(item["max_round_count"] for item in results),
     )
     return f"| {' | '.join(map(str, cells))} |"
@@ -150,10 +152,15 @@ def main():
             print(json.dumps(result), file=sys.stderr, flush=True)
             results[result["mode"], result["group"]] = result
     print(f"Attackers: {' / '.join(arguments.groups)}\n")
-    print("| Mode | Rule | Minutes to a flag | Attackers' gain | Others' gain | Failed solves | Rounds |")
+    print("| Mode | Rule | Minutes to a flag | Attackers' gain | Others' gain | Worst other site | Rounds |")
     print("| --- " * 7 + "|")
     for mode in arguments.modes:
         print(format_row(mode, [results[mode, group] for group in arguments.groups]))
+    for key in ("solve_count", "failed_count", "retry_count", "rejecting_round_count"):
+        print(f"\n{key}: {sum(result[key] for result in results.values())}", end="")
+    for key in ("max_duration_s", "honest_suspect_count"):
+        print(f"\n{key}, worst run: {max(result[key] for result in results.values())}", end="")
+    print()
     faults = [fault for result in (honest_result, *results.values()) for fault in list_faults(result)]
     sys.exit("\n".join(faults) or 0)
 

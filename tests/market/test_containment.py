@@ -205,6 +205,15 @@ def test_contained_seller_does_not_gain_from_the_price_that_it_raises():
     assert district.state.accounts.penalties_micros == {SITE: pytest.approx(expected_micros, abs=1000)}
 
 
+def test_quarantined_site_pays_a_fee_for_each_published_solve():
+    district = District()
+    district.open_solve()
+    district.commit([*district.create_bids(), district.create_bid(SITE, 0)])
+    assert district.run_solve().failure is None
+    # One for the equivocation, and one for the solve.
+    assert district.state.accounts.penalties_micros == {SITE: 2 * (DEPOSIT_MICROS // 256)}
+
+
 def test_fallback_that_a_bounds_change_overtakes_is_no_violation():
     district = District()
     fallback = Fallback(SITE, 1, FIRST_INTERVAL, encode_vector32(np.full(VECTOR_SHAPE, 5000, np.int32)))

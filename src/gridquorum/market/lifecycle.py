@@ -13,7 +13,7 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.cases import get_quarantined_sites
 from gridquorum.market.conduct import record_suspects
 from gridquorum.market.exchange import start_exchange
-from gridquorum.market.penalties import reclaim_price_gains
+from gridquorum.market.penalties import charge_quarantine, reclaim_price_gains
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.solve import Solve, Task, advance_time, close_round, compute_grace_end_ms
 from gridquorum.market.state import State
@@ -110,7 +110,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         schedule, document = publish_plan(plan, block.height)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
-        state = reclaim_price_gains(state, solve, plan.prices)
+        state = charge_quarantine(reclaim_price_gains(state, solve, plan.prices))
     elif solve.failure_cause != FailureCause.INTERRUPTED:
         standing_w, tolerance_w = (
             _compute_standing_vectors(state, task),

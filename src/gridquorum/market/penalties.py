@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.block import Findings
+from gridquorum.market.cases import get_quarantined_sites
 from gridquorum.market.conduct import DRAW, SUPPLY, record_violators
 from gridquorum.market.positions import QWH_PER_KWH, convert_prices
 from gridquorum.market.solve import Solve
@@ -44,6 +45,13 @@ def charge_violations(state: State, solve: Solve | None, findings: Findings, tim
         return state
     conduct = record_violators(state.conduct, list(fees_micros), time_ms // INTERVAL_MS)
     return _add_penalties(replace(state, conduct=conduct), fees_micros)
+
+
+def charge_quarantine(state: State) -> State:
+    """Charge one fee per published solve: a quarantined site commits no further violation, but stays held."""
+    deposits_micros = state.roster.topology.required_deposits_micros
+    sites = get_quarantined_sites(state.accounts.cases)
+    return _add_penalties(state, {site: deposits_micros[site] // FEES_PER_DEPOSIT for site in sites})
 
 
 def reclaim_price_gains(state: State, solve: Solve, prices: Int64Array) -> State:
