@@ -178,6 +178,8 @@ def test_retry_does_not_restore_withdrawn_supply():
     district.lower_w[2, 0] = district.upper_w[2, 0] = 50_000
     assert district.run_solve().is_retried
     district.lower_w[2, 0] = district.upper_w[2, 0] = 10_000
+    assert district.run_solve().is_retried
+    assert not district.state.solve.register.held_w[2].any()
     end = district.run_solve()
     assert (end.failure.sites, end.is_retried, district.state.schedule.plan.solve) == ((2,), False, 1)
 

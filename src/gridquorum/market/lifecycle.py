@@ -75,7 +75,8 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         state.roster.topology, state.accounts, state.conduct, bounds_w, planned_w, task.first_interval - 1
     )
     held_w = clip_to_range(standing_w, limits.held_w)
-    held_w[suspects] = clip_to_range(held_w[suspects], limits.plausible_w[suspects])
+    if task.held_w is not None:
+        held_w[suspects] = clip_to_range(task.held_w, limits.held_w)[suspects]
     register = Register.create(lower_w, upper_w, held_w, limits)
     violation_counts = register.violation_counts.copy()
     violation_counts[get_quarantined_sites(state.accounts.cases) + suspects] = MAX_VIOLATION_COUNT
@@ -137,7 +138,9 @@ def _retry_infeasible(state: State, solve: Solve, diagnosis: Diagnosis, block: B
     task = solve.task
     if diagnosis.is_containable:
         conduct = record_suspects(state.conduct, diagnosis.is_implausible, task.first_interval - 1)
-        task = structs.replace(task, suspects=(*task.suspects, *diagnosis.held_sites))
+        task = structs.replace(
+            task, suspects=(*task.suspects, *diagnosis.held_sites), held_w=diagnosis.held_w
+        )
         return _open_solve(structs.replace(state, conduct=conduct), block, task)
     if task.shift_w.any():
         return _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))

@@ -62,8 +62,9 @@ class Task(Struct, frozen=True):
     first_interval: int
     shift_w: Int64Array
     deadline_ms: int
-    # The sites that a retry holds.
+    # The sites that a retry holds, and an array by site with their vectors.
     suspects: tuple[int, ...] = ()
+    held_w: Int64Array | None = None
 
 
 class Solve(Struct, frozen=True, dict=True):

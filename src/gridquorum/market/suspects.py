@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.conduct import Conduct, measure_range
+from gridquorum.market.conduct import DRAW, SUPPLY, Conduct, measure_range
 from gridquorum.market.convexity import find_non_convex
 from gridquorum.market.solve import MAX_STALE_ROUND_COUNT, Solve
 from gridquorum.market.trading_limits import clip_to_range
@@ -24,6 +24,8 @@ class Diagnosis(NamedTuple):
     is_implausible: Mask
     # The sites that add to the imbalance and are violators, unreliable or already limited.
     held_sites: tuple[int, ...]
+    # By site: where the retry would hold it.
+    held_w: Int64Array
     # Whether these measures could restore the balance, and dropping the demand-response shift could not.
     is_containable: bool
     # The suspects and violators, then the sites that moved towards the imbalance, then the silent ones.
@@ -34,7 +36,7 @@ def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tol
     """`standing_w` has the sites' last rows extended by their fallbacks, before any limit."""
     register, imbalance_w = solve.register, solve.imbalance_w
     power_w, plausible_w = register.answers.power_w, register.limits.plausible_w
-    sign = np.sign(imbalance_w) * (np.abs(imbalance_w) > tolerance_w)
+    sign = _find_failing_signs(solve, tolerance_w)
     contained_w = clip_to_range(register.held_w, plausible_w)
     relief_w = ((power_w - contained_w) * sign).clip(0)
     pushing_w = measure_range(np.where(power_w * sign > 0, power_w, 0))
@@ -42,11 +44,15 @@ def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tol
 
     is_violator = register.violation_counts > 0
     is_limited = ((conduct.suspect_end_intervals >= solve.task.first_interval) & (pushing_w > 0)).any((1, 2))
-    has_withdrawn = ((relief_w > 0) & (contained_w * sign < 0)).any((1, 2))
-    is_held = relief_w.any((1, 2)) & (is_violator | _find_unreliable(solve) | (is_limited & ~has_withdrawn))
+    is_disproved = is_violator | _find_unreliable(solve)
+    has_withdrawn = ((relief_w > 0) & (contained_w * sign < 0)).any((1, 2)) & ~is_disproved
+    held_w = np.where(
+        has_withdrawn[:, None, None], _trim_vectors(power_w, contained_w, pushing_w > 0), contained_w
+    )
+    is_held = ((power_w - held_w) * sign > 0).any((1, 2)) & (is_disproved | is_limited)
     is_suspect = is_held | is_implausible.any((1, 2))
     # Otherwise the shortage is real or the shift's, and containing sites would only cost time.
-    can_balance = relief_w[is_suspect].sum() >= (np.abs(imbalance_w) - tolerance_w).clip(0).sum()
+    can_balance = relief_w[is_suspect].sum() >= (imbalance_w * sign - tolerance_w).clip(0).sum()
     exceeds_shift = ((imbalance_w + solve.task.shift_w) * sign > tolerance_w).any()
 
     movement_w = ((power_w - standing_w) * sign).clip(0).sum((1, 2))
@@ -59,9 +65,20 @@ def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tol
     return Diagnosis(
         is_implausible,
         tuple(np.flatnonzero(is_held).tolist()),
+        held_w,
         bool(is_suspect.any() and can_balance and exceeds_shift),
         tuple(named_sites.tolist()),
     )
+
+
+def _find_failing_signs(solve: Solve, tolerance_w: int) -> Int64Array:
+    """Return the imbalance's sign by market and interval, or 0 where it does not cause the failure.
+
+    A solve fails as soon as one price is exhausted, when intervals at ordinary prices have not yet converged.
+    """
+    sign: Int64Array = np.sign(solve.imbalance_w) * (np.abs(solve.imbalance_w) > tolerance_w)
+    is_scarce = solve.exchange.requests.prices * sign >= solve.exchange.scarcity_price
+    return sign * is_scarce if is_scarce.any() else sign
 
 
 def _find_unreliable(solve: Solve) -> Mask:
@@ -74,3 +91,9 @@ def _find_unreliable(solve: Solve) -> Mask:
     if solve.first_answers is not None:
         is_unreliable |= find_non_convex(register.history.slots[0], solve.first_answers)
     return is_unreliable & (register.accepted_rounds > 0)
+
+
+def _trim_vectors(power_w: Int64Array, contained_w: Int64Array, is_pushing: Mask) -> Int64Array:
+    """In each direction that adds to the imbalance, move towards `contained_w`, but not past 0."""
+    is_trimmed = np.where(power_w > 0, is_pushing[..., DRAW, None], is_pushing[..., SUPPLY, None])
+    return np.where(is_trimmed, contained_w.clip(np.minimum(power_w, 0), np.maximum(power_w, 0)), power_w)
