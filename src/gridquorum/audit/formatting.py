@@ -32,7 +32,7 @@ def format_time(time_ms: int) -> str:
 
 
 def format_block(header: Header, entries: Mapping[int, Entry]) -> str:
-    """Return JSON with the header and `entries`, which are keyed by their index in the block."""
+    """Return JSON with the header and `entries`, by their index in the block. Prices are in ledger units."""
     fields = {name: value for name, value in structs.asdict(header).items() if name != "outcome_bytes"}
     items = [
         {

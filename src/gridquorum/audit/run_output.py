@@ -96,7 +96,9 @@ def _check_schedule_files(
         schedule = Schedule.decode(documents[0])
         site_ids = [card.site_id for card in genesis.sites]
         starts = _get_starts(tables[output.PRICES], schedule.summary.first_interval, paths[output.PRICES])
-        expected_tables = output.create_schedule_tables(schedule, site_ids, starts)
+        expected_tables = output.create_schedule_tables(
+            schedule, site_ids, starts, genesis.parameters.account_unit
+        )
     except (IndexError, DecodeError) as error:
         cause = f"the block of height {solve.height} holds no valid schedule"
         raise FaultError(FaultKind.INVALID, None, paths[output.SCHEDULES], cause) from error

@@ -63,7 +63,7 @@ def run_ruling(
     from gridquorum.protocol.cases import Ruling, Verdict
 
     credentials = load_credentials(district_path, fingerprint, key_path)
-    penalty_micros = _parse_penalty_micros(penalty)
+    penalty_micros = _parse_penalty_micros(penalty, credentials.genesis.parameters.account_unit.digit_count)
     if (verdict == "site-liable") != (liable_site_id is not None):
         raise InputError("--verdict site-liable and --liable-site must be given together")
     if penalty_micros and liable_site_id is None:
@@ -77,14 +77,14 @@ def run_ruling(
     typer.echo(f"The vote is saved at height {height}; case {case} {status}")
 
 
-def _parse_penalty_micros(text: str) -> int:
+def _parse_penalty_micros(text: str, digit_count: int) -> int:
     try:
-        micros = Decimal(text).scaleb(6)
-        if 0 <= Decimal(text) <= MAX_PENALTY and micros == int(micros):
+        micros = Decimal(text).scaleb(digit_count)
+        if 0 <= micros <= MAX_PENALTY * 10**6 and micros == int(micros):
             return int(micros)
     except ArithmeticError:
         pass
-    raise InputError(f"--penalty is {text!r}; expected an amount such as 1250.50, with at most 6 decimals")
+    raise InputError(f"--penalty is {text!r}; expected an amount with at most {digit_count} decimals")
 
 
 def _submit(district_path: Path, credentials: "Credentials", payload: "Dispute | Ruling") -> tuple[int, bool]:

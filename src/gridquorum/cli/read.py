@@ -79,7 +79,6 @@ def _create_table(subject: str, genesis: "Genesis", result: "Verified[Any]") -> 
 
     first_interval = result.value.summary.first_interval
     starts = [format_time((first_interval + column) * INTERVAL_MS) for column in range(HORIZON)]
-    tables = create_schedule_tables(
-        result.value, [escape_cell(card.site_id) for card in genesis.sites], starts
-    )
+    site_ids = [escape_cell(card.site_id) for card in genesis.sites]
+    tables = create_schedule_tables(result.value, site_ids, starts, genesis.parameters.account_unit)
     return tables[PRICES if subject == "prices" else SCHEDULES]

@@ -32,7 +32,6 @@ def run_statement(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
-    from gridquorum.audit.formatting import format_decimal
     from gridquorum.audit.statement.collection import Collector
     from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement, describe_flag
     from gridquorum.protocol.client_messages import find_own_site
@@ -53,12 +52,13 @@ def run_statement(
     writer = csv.DictWriter(sys.stdout, COLUMN_NAMES, lineterminator="\n")
     writer.writeheader()
     writer.writerows(statement.rows)
+    unit = genesis.parameters.account_unit
     summary = (
         f"Site {genesis.sites[site].site_id!r} at height {records.height}: {statement.interval_count:,} "
-        f"intervals, {format_decimal(statement.total_micros, 6)} to pay"
+        f"intervals, {unit.format_micros(statement.total_micros)} to pay"
     )
     if bill := statement.last_bill:
-        held, deposit = (format_decimal(micros, 6) for micros in (bill.held_micros, bill.deposit_micros))
+        held, deposit = map(unit.format_micros, (bill.held_micros, bill.deposit_micros))
         summary += f", {held} held, {deposit} deposited"
     typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:

@@ -1,7 +1,7 @@
 """The charter: what founders agree on besides their cards."""
 
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec import structs
@@ -11,6 +11,7 @@ from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
 
@@ -46,6 +47,7 @@ def read_charter(path: Path) -> Charter:
     fields: list[Any] = [
         ("name", str),
         ("start", Timestamp),
+        ("typical_price_per_kwh", Annotated[float, msgspec.Meta(gt=0, le=1e6)] | None, None),
         ("parameters", table_type, table_type()),
     ]
     file: Any = read_toml(path, msgspec.defstruct("CharterFile", fields, forbid_unknown_fields=True))
@@ -53,4 +55,10 @@ def read_charter(path: Path) -> Charter:
     first_interval, remainder_ms = divmod(convert_to_ms(file.start), INTERVAL_MS)
     if remainder_ms or first_interval < 1:
         raise InputError(f"{path}, `start`: {file.start.isoformat()} must be on a 15-minute boundary")
-    return Charter(file.name, first_interval, _convert_table(file.parameters, MarketParameters()))
+    parameters = _convert_table(file.parameters, MarketParameters())
+    if file.typical_price_per_kwh is not None:
+        if parameters.account_unit_exponent:
+            raise InputError(f"{path}: set `typical_price_per_kwh` or `account_unit_exponent`, not both")
+        unit = AccountUnit.from_typical_price(file.typical_price_per_kwh)
+        parameters = structs.replace(parameters, account_unit_exponent=unit.exponent)
+    return Charter(file.name, first_interval, parameters)

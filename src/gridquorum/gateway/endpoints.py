@@ -56,6 +56,7 @@ class ProofParameters(HeightParameters, kw_only=True):
 class Endpoints:
     def __init__(self, follower: Follower) -> None:
         self._follower, self._genesis = follower, follower.genesis
+        self._unit = follower.genesis.parameters.account_unit
         self._pending_read_count = 0
         # The last of each costly answer, by solve and by period.
         self._encoded_rows: dict[int, Raw] = {}
@@ -77,22 +78,22 @@ class Endpoints:
 
     async def get_prices(self, parameters: HeightParameters) -> models.PricesAnswer:
         """The prices of the schedule in force."""
-        return views.describe_prices(*await self._find_schedule(parameters.height))
+        return views.describe_prices(*await self._find_schedule(parameters.height), self._unit)
 
     async def get_schedule(self, parameters: HeightParameters) -> models.ScheduleAnswer:
         """Every site's row of the schedule in force."""
         height, schedule = await self._find_schedule(parameters.height)
         if (solve := schedule.summary.solve) not in self._encoded_rows:
             self._encoded_rows = {solve: views.encode_rows(self._genesis, schedule)}
-        return views.describe_schedule(height, schedule, self._encoded_rows[solve])
+        return views.describe_schedule(height, schedule, self._encoded_rows[solve], self._unit)
 
     async def get_plan(self, parameters: NoParameters) -> models.PlanAnswer:
         """The district's scheduled and metered draw, prices and demand response, by interval."""
-        return views.describe_plan(self._get_documents())
+        return views.describe_plan(self._get_documents(), self._unit)
 
     async def get_solves(self, parameters: SolvesParameters) -> models.SolvesAnswer:
         """The latest solves, with the imbalance after each round."""
-        return views.describe_solves(self._follower.timeline, parameters.count)
+        return views.describe_solves(self._follower.timeline, parameters.count, self._unit)
 
     async def get_validators(self, parameters: NoParameters) -> models.ValidatorsAnswer:
         """Each validator's condition, and how many more may fail."""
@@ -125,7 +126,7 @@ class Endpoints:
             collector = Collector(self._follower.reader, self._genesis, site, lambda _: None)
             records = await collector.collect_records(period)
         statement = create_statement(self._genesis, site, records, period)
-        total = views.format_money(statement.total_micros)
+        total = self._unit.format_micros(statement.total_micros)
         answer = models.StatementAnswer(records.height, total, statement.differing_row_count, statement.rows)
         self._statements = {period: answer}
         return answer

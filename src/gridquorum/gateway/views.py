@@ -3,11 +3,10 @@
 from collections import Counter
 from collections.abc import Iterable
 from datetime import UTC, datetime
-from typing import Any, Final, TypeVar, cast
+from typing import Any, TypeVar, cast
 
 from msgspec import Raw, json, structs
 
-from gridquorum.audit.formatting import format_decimal
 from gridquorum.audit.statement.collection import RaisedFlag
 from gridquorum.client import Schedule
 from gridquorum.gateway import models
@@ -16,28 +15,23 @@ from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.timeline import SolveRecord, Timeline
 from gridquorum.market.arithmetic import QWH_PER_WH
 from gridquorum.market.positions import QWH_PER_KWH
-from gridquorum.protocol.bills import MICROS_PER_CURRENCY, Bill, DriftAccount
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64
+from gridquorum.protocol.bills import Bill, DriftAccount
+from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.units import INTERVAL_MS, MARKETS, PRICE_SCALE
+from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
 T = TypeVar("T")
-
-PRICE_DIGIT_COUNT: Final = 6
 
 
 def convert_time(time_ms: int) -> datetime:
     return datetime.fromtimestamp(time_ms / 1000, UTC)
 
 
-def format_money(micros: int) -> str:
-    return format_decimal(micros, 6)
-
-
-def describe_prices(height: int, schedule: Schedule) -> models.PricesAnswer:
+def describe_prices(height: int, schedule: Schedule, unit: AccountUnit) -> models.PricesAnswer:
     summary = schedule.summary
     return models.PricesAnswer(
-        height, summary.solve, _get_start(summary.first_interval), _convert_prices(summary.prices)
+        height, summary.solve, _get_start(summary.first_interval), _convert_prices(summary.prices, unit)
     )
 
 
@@ -49,15 +43,17 @@ def encode_rows(genesis: Genesis, schedule: Schedule) -> Raw:
     return Raw(json.encode(rows))
 
 
-def describe_schedule(height: int, schedule: Schedule, encoded_rows: Raw) -> models.ScheduleAnswer:
+def describe_schedule(
+    height: int, schedule: Schedule, encoded_rows: Raw, unit: AccountUnit
+) -> models.ScheduleAnswer:
     return models.ScheduleAnswer(
-        **structs.asdict(describe_prices(height, schedule)),
+        **structs.asdict(describe_prices(height, schedule, unit)),
         shift_kw=_convert_power(schedule.summary.shift_w),
         rows=cast("list[models.Row]", encoded_rows),
     )
 
 
-def describe_plan(documents: Documents) -> models.PlanAnswer:
+def describe_plan(documents: Documents, unit: AccountUnit) -> models.PlanAnswer:
     intervals = []
     for _, summary, _ in documents.settled:
         settled = _by_market(
@@ -65,7 +61,7 @@ def describe_plan(documents: Documents) -> models.PlanAnswer:
                 summary.scheduled_draw_w[market] / 1000,
                 _convert_to_mean_kw(summary.metered_draw_wh[market]),
                 summary.shift_w[market] / 1000,
-                summary.prices_micros_per_kwh[market] / MICROS_PER_CURRENCY,
+                float(unit.format_micros(summary.prices_micros_per_kwh[market])),
             )
             for market in range(len(MARKETS))
         )
@@ -73,9 +69,9 @@ def describe_plan(documents: Documents) -> models.PlanAnswer:
     for interval, loaded in sorted(documents.planned.items()):
         plan = loaded.schedule.summary
         column = interval - plan.first_interval
-        vectors = (loaded.draw_w, decode_vector32(plan.shift_w), decode_vector64(plan.prices))
+        vectors = (loaded.draw_w, decode_vector32(plan.shift_w), unit.convert_prices(plan.prices))
         planned = _by_market(
-            models.Totals(draw_w / 1000, None, shift_w / 1000, round(price / PRICE_SCALE, PRICE_DIGIT_COUNT))
+            models.Totals(draw_w / 1000, None, shift_w / 1000, round(price, unit.digit_count))
             for draw_w, shift_w, price in zip(
                 *(vector[:, column].tolist() for vector in vectors), strict=True
             )
@@ -93,10 +89,10 @@ def describe_account(account: DriftAccount) -> models.BalancingAccount:
     )
 
 
-def describe_solves(timeline: Timeline, solve_count: int) -> models.SolvesAnswer:
+def describe_solves(timeline: Timeline, solve_count: int, unit: AccountUnit) -> models.SolvesAnswer:
     open_prices = None
     if timeline.header and (solve := timeline.header.outcome.open_solve):
-        prices = _convert_prices(timeline.header.outcome.prices)
+        prices = _convert_prices(timeline.header.outcome.prices, unit)
         open_prices = models.OpenPrices(_get_start(solve.first_interval), prices)
     records = list(reversed(timeline.solves))[:solve_count]
     return models.SolvesAnswer(timeline.height, list(map(_describe_solve, records)), open_prices)
@@ -125,7 +121,7 @@ def describe_flags(genesis: Genesis, timeline: Timeline) -> models.FlagsAnswer:
 
 
 def describe_site(genesis: Genesis, documents: Documents, site: int) -> models.SiteAnswer:
-    intervals = []
+    intervals, unit = [], genesis.parameters.account_unit
     totals_micros: Counter[str] = Counter()
     for height, _, bill in documents.settled:
         if bill is not None:
@@ -133,7 +129,7 @@ def describe_site(genesis: Genesis, documents: Documents, site: int) -> models.S
             metered_kw = _by_market(map(_convert_to_mean_kw, bill.metered_wh))
             start = _get_start(bill.interval)
             intervals.append(
-                models.SiteInterval(start, scheduled_kw, metered_kw, _describe_bill(height, bill))
+                models.SiteInterval(start, scheduled_kw, metered_kw, _describe_bill(height, bill, unit))
             )
             for line in bill.lines:
                 totals_micros[line.kind.name.lower()] += line.amount_micros
@@ -146,21 +142,21 @@ def describe_site(genesis: Genesis, documents: Documents, site: int) -> models.S
         genesis.sites[site].site_id,
         documents.schedule is not None and documents.schedule.rows[site].round == 0,
         intervals,
-        {kind: format_money(micros) for kind, micros in totals_micros.items()},
-        format_money(totals_micros.total()),
+        {kind: unit.format_micros(micros) for kind, micros in totals_micros.items()},
+        unit.format_micros(totals_micros.total()),
     )
 
 
-def _describe_bill(height: int, bill: Bill) -> models.SiteBill:
+def _describe_bill(height: int, bill: Bill, unit: AccountUnit) -> models.SiteBill:
     lines = [
         models.BillLine(
             line.kind.name.lower(),
             None if line.market is None else MARKETS[line.market],
-            format_money(line.amount_micros),
+            unit.format_micros(line.amount_micros),
         )
         for line in bill.lines
     ]
-    amounts = map(format_money, (bill.total_micros, bill.held_micros, bill.deposit_micros))
+    amounts = map(unit.format_micros, (bill.total_micros, bill.held_micros, bill.deposit_micros))
     return models.SiteBill(height, bill.is_estimated, lines, *amounts)
 
 
@@ -216,5 +212,5 @@ def _convert_power(power_w: bytes) -> models.ByMarket[Any]:
     return _by_market((decode_vector32(power_w) / 1000).tolist())
 
 
-def _convert_prices(prices: bytes) -> models.ByMarket[Any]:
-    return _by_market((decode_vector64(prices) / PRICE_SCALE).round(PRICE_DIGIT_COUNT).tolist())
+def _convert_prices(prices: bytes, unit: AccountUnit) -> models.ByMarket[Any]:
+    return _by_market(unit.convert_prices(prices).round(unit.digit_count).tolist())

@@ -18,6 +18,8 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 MAX_WIDTH_W: Final = 1 << 31
+# Of a site's width to the sum of all other sites' in its market.
+MAX_WIDTH_RATIO: Final = 4
 MAX_REFERENCE_W: Final = (1 << 31) - 1
 MAX_STEP_W: Final = 1 << 31
 MAX_IMBALANCE_W: Final = 1 << 37
@@ -111,7 +113,7 @@ def get_starting_prices(parameters: MarketParameters) -> Int64Array:
 def start_exchange(
     parameters: MarketParameters, width_w: Int64Array, warm_start: WarmStart | None, first_interval: int
 ) -> Exchange:
-    width_w = np.minimum(width_w, MAX_WIDTH_W)
+    width_w = _limit_widths(width_w)
     zeros = np.zeros((len(width_w), *VECTOR_SHAPE), np.int64)
     if warm_start is None:
         prices = get_starting_prices(parameters)
@@ -227,6 +229,13 @@ def update_exchange(
     return Exchange(
         requests, exchange.width_w, exchange.scarcity_price, weights, level, movement_w, resistance_w
     )
+
+
+def _limit_widths(width_w: Int64Array) -> Int64Array:
+    """No site trades more than all others, so a nominally unlimited connection must not set the steps."""
+    width_w = np.minimum(width_w, MAX_WIDTH_W)
+    others_w = width_w.sum(0) - width_w
+    return np.where(others_w > 0, np.minimum(width_w, MAX_WIDTH_RATIO * others_w), width_w)
 
 
 def _get_weights(exchange: Exchange, sites: slice) -> tuple[Int64Array, Int64Array, Int64Array]:

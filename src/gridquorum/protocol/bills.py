@@ -1,6 +1,6 @@
 """An interval's bills and the balancing account's figures.
 
-Money is in millionths of the currency (`micros`). A positive amount is paid by its account.
+Money is in millionths of the unit of account (`micros`). A positive amount is paid by its account.
 """
 
 from enum import IntEnum

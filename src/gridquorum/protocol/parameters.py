@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from gridquorum.protocol.encoding import Counter, Index, Record
+from gridquorum.protocol.money import MAX_EXPONENT, AccountUnit
 from gridquorum.protocol.units import PRICE_SCALE
 
 Price = Annotated[int, Meta(ge=-(1 << 34), le=1 << 34)]
@@ -27,7 +28,7 @@ class MeteringParameters(Record, frozen=True):
     # The largest shift that one meter can cause: a share of the scheduled draw, but at least a fixed power.
     meter_shift_cap_ppm: PartsPerMillion = 20_000
     min_meter_shift_cap_w: Index = 100_000
-    # In millionths of the currency. The deposit is per kW of a site's connection limits.
+    # In millionths of the unit of account. The deposit is per kW of a site's connection limits.
     deviation_adder_micros_per_kwh: Micros = 30_000
     deposit_micros_per_kw: Micros = 1_000_000
 
@@ -46,11 +47,17 @@ class MarketParameters(Record, frozen=True):
     grace_ms: Counter = 4_000
     # The shortest time between the starts of a solve and of a drift solve after it.
     min_solve_spacing_ms: Counter = 60_000
-    # Electricity and heat, in 1 / PRICE_SCALE currency/kWh.
+    # Electricity and heat, in 1 / PRICE_SCALE units of account per kWh.
     starting_prices: tuple[Price, Price] = (15 * PRICE_SCALE // 100, 5 * PRICE_SCALE // 100)
-    # The first round's step in 2^-16 widths of a site's bounds per currency/kWh. Inverse to the currency.
+    # The first round's step in 2^-16 widths of a site's bounds per unit of account per kWh.
     cold_level: Level = 1 << 17
     warm_level: Level = 1 << 16
     # An imbalance that persists at this price ends the solve. It must exceed every site's marginal cost.
     infeasible_price: Annotated[int, Meta(ge=1 << 8, le=1 << 34)] = 256 * PRICE_SCALE
     metering: MeteringParameters = MeteringParameters()
+    # The ledger's unit of account is 10 to this power of the currency.
+    account_unit_exponent: Annotated[int, Meta(ge=-MAX_EXPONENT, le=MAX_EXPONENT)] = 0
+
+    @property
+    def account_unit(self) -> AccountUnit:
+        return AccountUnit(self.account_unit_exponent)

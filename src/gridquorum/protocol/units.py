@@ -18,7 +18,7 @@ VECTOR_SHAPE: Final = (MARKET_COUNT, HORIZON)
 # Outside solves, blocks come at this interval on average, which bounds the ledger's growth.
 IDLE_BLOCK_INTERVAL_MS: Final = 2000
 
-# Prices are integers in 2^-24 currency/kWh.
+# Prices are integers in 2^-24 currency/kWh. On the ledger, the currency is the unit of account in money.py.
 PRICE_BITS: Final = 24
 PRICE_SCALE: Final = 1 << PRICE_BITS
 

@@ -7,6 +7,7 @@ import numpy as np
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.buildings import Buildings, Disturbance
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.planner import SitePlanner
@@ -39,6 +40,7 @@ class NearestDelivery(Disturbance):
         scenario = buildings.scenario
         self._site, self._start_interval = site, max(interval + 1, scenario.start_interval)
         self._planner = SitePlanner(scenario.sites[site], scenario.forecast, self._start_interval)
+        self._planner.account_unit_value = choose_account_unit(scenario).value
         self._planned_intervals = range(0)
 
     def apply(self, power_w: FloatArray, interval: int) -> None:
@@ -71,6 +73,7 @@ class FailedDevices(Disturbance):
         row_w = np.array([buildings.get_scheduled_w(index)[site] for index in intervals]).T
         plan_start = min(interval, (scenario.end_interval or intervals.stop) - HORIZON)
         planner = SitePlanner(scenario.sites[site], scenario.forecast, plan_start)
+        planner.account_unit_value = choose_account_unit(scenario).value
         planner.adopt_row(plan_start, np.roll(row_w, interval - plan_start, axis=1).astype(np.int64))
         self._lost_w = np.zeros((HORIZON, len(row_w)))
         for index in range(plan_start, plan_start + HORIZON):

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
+from gridquorum.market.exchange import MAX_PRICE
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.genesis import (
     FeederCard,
@@ -18,7 +19,8 @@ from gridquorum.protocol.genesis import (
 )
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import MARKET_COUNT, MARKETS, Int64Array
+from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64Array
+from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.device_file import create_site_card, is_grid_connection
@@ -73,7 +75,7 @@ def found_district(
 ) -> District:
     """Return the same district for the same arguments, with one validator per (host, port) in `addresses`.
 
-    Sites keep the scenario's order. `parameters` are fitted to its tolerance, meters and losses.
+    Sites keep the scenario's order. `parameters` are fitted to its currency, tolerance, meters and losses.
     """
     feeder_names = sorted({site.feeder for site in scenario.sites if site.feeder is not None})
     keys = _derive_keys(secret_seed, len(addresses), len(scenario.sites), len(feeder_names))
@@ -106,7 +108,15 @@ def _fit_parameters(parameters: MarketParameters, scenario: Scenario) -> MarketP
         feeder_loss_ppm=round(scenario.feeder_loss_fraction * 1e6),
     )
     tolerance_w = round(scenario.balance_tolerance_kw * 1000)
-    return structs.replace(parameters, balance_tolerance_w=tolerance_w, metering=metering)
+    unit = choose_account_unit(scenario)
+    infeasible_price = min(round(2 * PRICE_SCALE * find_highest_price(scenario) / unit.value), MAX_PRICE)
+    return structs.replace(
+        parameters,
+        balance_tolerance_w=tolerance_w,
+        metering=metering,
+        infeasible_price=max(parameters.infeasible_price, infeasible_price),
+        account_unit_exponent=unit.exponent,
+    )
 
 
 def _derive_keys(

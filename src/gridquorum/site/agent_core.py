@@ -46,6 +46,7 @@ class AgentCore:
     ) -> None:
         self.genesis, self.site, self.key, self.planner = genesis, site, key, planner
         planner.demand_cost_factor = derive_cost_factor(planner.specification, len(genesis.sites), key)
+        planner.account_unit_value = genesis.parameters.account_unit.value
         # The latest adopted row.
         self.row: ScheduleRow | None = None
         self._start_interval, self._store, self._clock = start_interval, store, clock

@@ -43,6 +43,7 @@ class SitePlanner:
         self.specification = specification
         self.forecast = forecast
         self.demand_cost_factor = 1.0
+        self.account_unit_value = 1.0
         self._timelines = [
             DeviceTimeline(create_model(device, origin_interval), start_interval)
             for device in specification.devices
@@ -71,7 +72,7 @@ class SitePlanner:
         rescheduling = None
         if shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
-        context = PlanContext(self.forecast, first_interval, self.demand_cost_factor)
+        context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
         problem = LocalProblem(self.specification, context, devices, rescheduling, trading_limits_w)
         if self._last_plan is not None:
             problem.start_from(self._last_plan)

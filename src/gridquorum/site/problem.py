@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -103,7 +103,10 @@ class LocalProblem:
             # With two markets, any subset of them is a slice, and so are their exchange variables.
             self._markets = slice(markets[0], markets[-1] + 1)
             self._exchanges = slice(exchanges[markets[0]] * HORIZON, (exchanges[markets[-1]] + 1) * HORIZON)
-            self._program = context.builder.build_program()
+            program, unit_value = context.builder.build_program(), context.account_unit_value
+            self._program = replace(
+                program, cost=program.cost / unit_value, curvature=program.curvature / unit_value
+            )
             self._solver = SequenceSolver(self._program, self._exchanges, self._report_relaxation)
 
     def start_from(self, plan: LocalPlan) -> None:
@@ -114,8 +117,8 @@ class LocalProblem:
     def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
         """Return the argmin over x of cost(x) / dt + prices . x + sum((x - reference_w)^2 / (2 step_w)).
 
-        The arrays have the shape (MARKET_COUNT, HORIZON). `step_w` is in W per currency/kWh, and is 0
-        only where the connection limits leave no choice. `prices` are in 1 / PRICE_SCALE currency/kWh.
+        The arrays have the shape (MARKET_COUNT, HORIZON). `step_w` is in W per unit/kWh, and is 0 only where
+        the connection limits leave no choice. `prices` are in 1 / PRICE_SCALE units of account per kWh.
         """
         return self._solve_proximal(reference_w, np.maximum(step_w, 1), prices)
 

@@ -11,6 +11,7 @@ from gridquorum.audit.statement.collection import BilledInterval, RaisedFlag, Re
 from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, recompute_bills
 from gridquorum.protocol.bills import Bill, LineKind
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
 COLUMN_NAMES: Final = (
@@ -47,7 +48,7 @@ def create_statement(genesis: Genesis, site: int, records: Records, period: rang
             statement.interval_count += 1
             statement.total_micros += interval.bill.total_micros
             statement.last_bill = interval.bill
-            for row in _create_rows(interval, recomputed):
+            for row in _create_rows(interval, recomputed, genesis.parameters.account_unit):
                 statement.rows.append({"site_id": site_id, **row})
                 is_energy_equal = row.get("metered_kwh") == row.get("recomputed_metered_kwh")
                 statement.differing_row_count += Decimal(row.get("difference", 0)) != 0 or not is_energy_equal
@@ -70,7 +71,7 @@ def describe_flag(raised: RaisedFlag) -> str:
     return "; ".join([*parts, f"case {flag.case}, {status}" if flag.case else status])
 
 
-def _create_rows(interval: BilledInterval, recomputed: Bill) -> Iterator[dict[str, str]]:
+def _create_rows(interval: BilledInterval, recomputed: Bill, unit: AccountUnit) -> Iterator[dict[str, str]]:
     bill = interval.bill
     amounts, expected_amounts = _sum_lines(bill), _sum_lines(recomputed)
     # The deviation's row shows the energy, so a market with any has that row even if its amount is 0.
@@ -83,17 +84,17 @@ def _create_rows(interval: BilledInterval, recomputed: Bill) -> Iterator[dict[st
             "height": str(interval.height),
             "line": kind.name.lower(),
             "market": "" if market is None else MARKETS[market],
-            "amount": format_decimal(amount, 6),
+            "amount": unit.format_micros(amount),
         }
         if kind in RECOMPUTED_KINDS:
-            row["recomputed_amount"] = format_decimal(expected_amount, 6)
-            row["difference"] = format_decimal(amount - expected_amount, 6)
+            row["recomputed_amount"] = unit.format_micros(expected_amount)
+            row["difference"] = unit.format_micros(amount - expected_amount)
         if kind == LineKind.DEVIATION and market is not None:
             row["scheduled_kwh"] = format_decimal(25 * bill.scheduled_w[market], 5)
             row["metered_kwh"] = format_decimal(bill.metered_wh[market], 3)
             row["recomputed_metered_kwh"] = format_decimal(recomputed.metered_wh[market], 3)
             row["is_estimated"] = str(bill.is_estimated).lower()
-            row["price_per_kwh"] = format_decimal(interval.summary.prices_micros_per_kwh[market], 6)
+            row["price_per_kwh"] = unit.format_micros(interval.summary.prices_micros_per_kwh[market])
         yield row
 
 

@@ -14,10 +14,12 @@ from gridquorum.config.durable_files import PRIVATE_MODE
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
 from gridquorum.config.identifiers import DEMAND_RESPONSE_SITE_ID
 from gridquorum.config.key_files import KeyRole, encode_key_file
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64
+from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, PRICE_SCALE
+from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
+from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.founding import DistrictKeys
 from gridquorum.simulation.report import Report
@@ -53,7 +55,7 @@ def get_site_key_path(output_directory: Path, site: int, site_id: str) -> Path:
 
 
 def create_schedule_tables(
-    schedule: Schedule, site_ids: Sequence[str], starts: Sequence[str]
+    schedule: Schedule, site_ids: Sequence[str], starts: Sequence[str], unit: AccountUnit
 ) -> dict[str, list[list[str]]]:
     """Return the rows of the schedule's and the prices' CSV file. `starts` has each interval's start."""
     vectors_w = {site_ids[row.site]: decode_vector32(row.power_w) for row in schedule.rows}
@@ -64,9 +66,10 @@ def create_schedule_tables(
         for site_id, vector_w in vectors_w.items()
         for start, electricity_kw, heat_kw in zip(starts, *(vector_w / 1000).tolist(), strict=True)
     ]
-    prices = (decode_vector64(schedule.summary.prices) / PRICE_SCALE).T.tolist()
+    prices = unit.convert_prices(schedule.summary.prices).T.tolist()
     price_rows = [
-        [start, *(f"{price:.6f}" for price in pair)] for start, pair in zip(starts, prices, strict=True)
+        [start, *(f"{price:.{unit.digit_count}f}" for price in pair)]
+        for start, pair in zip(starts, prices, strict=True)
     ]
     return {
         SCHEDULES: [["site_id", "interval_start", *(f"{market}_kw" for market in MARKETS)], *power_rows],
@@ -80,6 +83,7 @@ class Output:
         self._directory = directory
         self._timezone = ZoneInfo(scenario.timezone)
         self._site_ids = [site.id for site in scenario.sites]
+        self._unit = choose_account_unit(scenario)
         try:
             for name in _RUN_NAMES:
                 if (directory / name).exists():
@@ -123,7 +127,7 @@ class Output:
     def write_schedule(self, schedule: Schedule) -> None:
         summary = schedule.summary
         starts = [self.format_interval(summary.first_interval + column) for column in range(HORIZON)]
-        for kind, rows in create_schedule_tables(schedule, self._site_ids, starts).items():
+        for kind, rows in create_schedule_tables(schedule, self._site_ids, starts, self._unit).items():
             self._write_csv(kind, summary.solve, rows)
 
     def write_states(self, schedule: Schedule, states: Mapping[int, list[DeviceState]]) -> None:

@@ -40,6 +40,8 @@ class PlanContext:
     first_interval: int
     # On the costs of curtailment and of temperature violations.
     demand_cost_factor: float = 1.0
+    # The unit of prices and steps, in the currency of the devices' costs.
+    account_unit_value: float = 1.0
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
 

@@ -44,6 +44,7 @@ class Controller:
             self.planner = SitePlanner(self._site, forecast, self.interval, record.origin_interval)
         else:
             self.planner = OptimizerPlanner(self._site, forecast, self.interval, optimizer)
+        self.planner.account_unit_value = setup.genesis.parameters.account_unit.value
         for index, device in enumerate(record.devices.values()):
             self.planner.set_service(index, self.interval, device.is_in_service)
             if device.state is not None:

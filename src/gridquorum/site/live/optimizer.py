@@ -74,7 +74,7 @@ class OptimizerPlanner(SitePlanner):
         scheduled_w: IntegerArray | None = None,
         trading_limits_w: IntegerArray | None = None,
     ) -> LocalProblem:
-        context = PlanContext(self.forecast, first_interval)
+        context = PlanContext(self.forecast, first_interval, account_unit_value=self.account_unit_value)
         limits_w = self._limits_w
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
@@ -107,10 +107,11 @@ class _OptimizerProblem(LocalProblem):
         self, site: SiteSpecification, context: PlanContext, step: StepFunction, limits_w: IntegerArray
     ) -> None:
         super().__init__(site, context, ())
-        self._step, self._limits_w = step, limits_w
+        self._step, self._limits_w, self._unit_value = step, limits_w, context.account_unit_value
 
     def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
-        power_kw = self._step(reference_w / W_PER_KW, np.maximum(step_w, 1) / W_PER_KW, prices / PRICE_SCALE)
+        step_kw = np.maximum(step_w, 1) / (W_PER_KW * self._unit_value)
+        power_kw = self._step(reference_w / W_PER_KW, step_kw, prices / (PRICE_SCALE / self._unit_value))
         return LocalPlan(_convert_to_w(self._limits_w, power_kw), prices, self, None)
 
 

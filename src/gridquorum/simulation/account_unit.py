@@ -1,0 +1,35 @@
+"""Infers the scale of a scenario's prices, which a real district's founders state in their charter."""
+
+import numpy as np
+
+from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.forecast import FloatArray
+from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Grid, Series
+
+
+def choose_account_unit(scenario: Scenario) -> AccountUnit:
+    """Use the import tariff or, without one, the costs of generation and then of curtailment."""
+    for prices in _list_prices(scenario):
+        if prices.any():
+            return AccountUnit.from_typical_price(float(np.median(prices[prices > 0])))
+    return AccountUnit()
+
+
+def find_highest_price(scenario: Scenario) -> float:
+    return max(float(prices.max(initial=0)) for prices in _list_prices(scenario))
+
+
+def _list_prices(scenario: Scenario) -> list[FloatArray]:
+    """Return the first plan's absolute prices per kWh of import, of generation and of curtailment."""
+    devices = [device for site in scenario.sites for device in site.devices]
+    groups: tuple[list[Series], ...] = (
+        [device.import_price for device in devices if isinstance(device, Grid)],
+        [device.cost_per_kwh for device in devices if isinstance(device, Generator | Chp)],
+        [device.cost_per_kwh for device in devices if isinstance(device, CurtailableLoad)],
+    )
+    forecast, first_interval = scenario.forecast, scenario.start_interval
+    return [
+        np.abs([forecast.get_series(item, first_interval, HORIZON) for item in group]) for group in groups
+    ]
