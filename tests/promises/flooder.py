@@ -159,13 +159,12 @@ class Flood:
             await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def _fill_connection(self, connection, frames):
-        transport = connection._transport
         for number, frame in enumerate(itertools.cycle(frames), start=1):
             if connection.closed.is_set():
                 return
             connection.send(frame)
             self.sent_count += 1
-            while transport.get_write_buffer_size() and not connection.closed.is_set():
+            while connection.get_unsent_size():
                 await asyncio.sleep(0.002)
             if number % BURST_SIZE == 0 or len(frame) > MAX_CLIENT_MESSAGE_SIZE:
                 await asyncio.sleep(0.002)

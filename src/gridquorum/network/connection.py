@@ -63,6 +63,9 @@ class TlsConnection(asyncio.Protocol):
         self.max_frame_size = rate_limiter.limits.max_frame_size
         handler.handle_connect(self)
 
+    def get_unsent_size(self) -> int:
+        return 0 if self._is_closed else self._transport.get_write_buffer_size()
+
     def pause_reading(self, duration_s: float) -> None:
         self._requested_pause_s = duration_s
 

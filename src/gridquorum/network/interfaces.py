@@ -27,6 +27,8 @@ class Connection(Protocol):
     def pause_reading(self, duration_s: float) -> None:
         """Call from `handle_frame` to delay the next frame."""
 
+    def get_unsent_size(self) -> int: ...
+
     def send(self, frame: bytes) -> None: ...
 
     def close(self) -> None:

@@ -28,6 +28,7 @@ from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store
 from gridquorum.validator.clients import Client
 from gridquorum.validator.messages import (
+    BatchRequest,
     HistoryRequest,
     HistoryResponse,
     PeerMessage,
@@ -44,6 +45,8 @@ PEER_BYTES_PER_SECOND: Final = 128 << 20
 PEER_FRAMES_PER_SECOND: Final = 1000
 # Holds the largest batch. A larger frame is read only from a peer that owes a response.
 MAX_UNREQUESTED_FRAME_BYTES: Final = 2 << 20
+# A peer's requests are ignored while this much is waiting to be sent to it.
+MAX_BACKLOG_BYTES: Final = 2 << 20
 # Between solves an auditor may take this many times a client's share, to read the whole ledger.
 AUDITOR_SHARE_FACTOR: Final = 20
 CLIENT_BYTES_PER_SECOND: Final = 2 << 20
@@ -182,6 +185,10 @@ class ValidatorProcess:
         message = decode_union(frame, PeerMessage)
         if isinstance(message, SyncResponse | HistoryResponse):
             self._set_owed_count(peer, max(self._owed_response_counts[peer] - 1, 0))
+        is_request = isinstance(message, SyncRequest | HistoryRequest | BatchRequest)
+        # A peer that asks without reading would fill a send buffer that is sized for a snapshot.
+        if is_request and self._peer_connections[peer].get_unsent_size() > MAX_BACKLOG_BYTES:
+            return
         try:
             self.node.receive_from_peer(peer, message)
         except VerificationError as error:
