@@ -44,7 +44,8 @@ of equivocation uses.
 **Certificates are not broadcast.** Everyone receives all votes and forms its own. Broadcasting would add 930
 messages of 1.4 KB per phase that are nearly always redundant. A validator that lacks one learns so from the next
 proposal or from its peers' periodic status, and fetches it. One peer's claim is enough to trigger a fetch, after a
-longer delay, because a Byzantine voter can complete a certificate at a single honest validator.
+longer delay, because a Byzantine voter can complete a certificate at a single honest validator. A peer that has
+fetched is sent new certificates for a while (`fault-campaigns.md`).
 
 **Only a block on a finalized parent carries entries.** The leader has to wait for finalization anyway, since
 sites answer only finalized requests. As a rule that followers enforce, it also bounds what an unfinalized chain

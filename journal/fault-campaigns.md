@@ -1,0 +1,79 @@
+# Fault campaigns on real processes
+
+The deterministic simulator has no CPU cost, no sockets and rarely 31 validators. The campaigns run the real
+processes under each fault, and a checker that shares no code with them judges what clients saw
+(`docs/promises.md`). No run broke a safety check. Every defect was one of progress or of resources, and the
+worst did not show with 7 validators.
+
+All times are single runs with 400 sites, 31 validators and `--min-rounds 20`, on a 32-core virtual machine that
+other jobs kept at a load of 18 to 48. Solves without a fault took 1.3 to 5.1 s there. Compare them only roughly.
+
+## What broke
+
+**Ten withholding validators stopped the district.** They sent their votes to 11 honest peers and ignored
+fetches. The other 10 honest validators lacked a certificate for most views, and fetched each from the peers in
+index order, so the ten consecutive faulty ones cost ten timeouts in a row. Honest leaders timed out meanwhile,
+which doubled the timeouts, including that of fetching. A solve failed after 6 rounds and 86 s, having gone
+through 41 terms. With 7 validators the same fault cost a second, since two timeouts fit into a term.
+
+| Option | Result |
+| --- | --- |
+| Broadcast every certificate, as the paper does | Not built: 930 more messages per phase in every round without faults. |
+| Vote even when the certificate already exists | Not built: a sync for each skipped vote, and no help for a validator that lacks the block. |
+| Fetch in a secret order, pass over peers that have not answered, and forward new certificates for 3 s to a peer that fetched | Chosen; it costs nothing without faults. With 16 validators and 80 sites, 16.4 and 7.8 s became 4.4 and 7.6 s. At full size the solve takes 7 to 25 s. The parts were not timed separately. |
+
+A warning that a validator had sent an invalid certificate first looked like a storage defect. It came from the
+next step's forgers, which the retried solve had started early.
+
+**Ten validators halted the district within their frame rate.** A greeting with false votes costs three signature
+checks, and 1,000 frames a second were allowed. No block was finalized for 120 s. Likewise one site's schedule
+reads took a solve from 1.9 to 11.3 s. A budget per message type would have to be kept right for every new message,
+so the validator instead measures the thread's CPU time per frame (0.8 us per reading) and pauses a key that is
+over its share. Wall time would have throttled honest peers on a busy machine. The two floods then gave solves of
+6.6 and 2.6 s, beside 2.3 to 3.3 s under the lighter floods.
+
+**One unrequested response took 600 MiB.** A 33 MiB frame of two-byte leaves decodes to eight million objects.
+With 4 validators, a stream of them took a solve from 0.5 to 17 s. A frame over 2 MiB is now read only from a peer
+that owes a response, and one of snapshot size only by a validator that is behind.
+
+**A flood of batches was checked twice.** With the throttle it still took a solve to 31 s, because each signature
+was checked again, outside the throttle, before the batch was reported as omitted. The second check now covers only
+the entries that passed by MAC, and the solve took 5.0 to 5.9 s on a less busy machine.
+
+**Peers that asked without reading filled the send buffers.** The flooded validators peaked at 512 MiB, which was
+first blamed on large responses; after those were limited, the peak was 623 MiB. Each of ten send buffers was sized
+for a snapshot. A peer's requests are now ignored while 2 MiB wait for it, which gave 256 MiB, against 131 MiB for
+a validator without a flood.
+
+**Colluding sites could restart closing once each.** The first adversary forged all its sites' bids at once, and one
+failed publication check contained them all. Forging one bid per round exposes one site per check: about eleven
+sites took a solve with 160 sites and 7 validators to 134 rounds. After the first failed check the market now
+verifies every bid of that solve, which gave 36 rounds.
+
+## Worst solve per fault
+
+The next ten leaders are faulty unless the row says otherwise. The Byzantine modes ran with the fix of fetching.
+The times of splits and of the kill include the 6 s without a quorum.
+
+| Fault | Seconds | Fault | Seconds |
+| --- | --- | --- | --- |
+| `crash`, also at each phase | 4.7 | `equivocate` | 4.8 |
+| `pause`, also at each phase | 11.9 | `withhold` | 24.8 |
+| `partition` | 7.3 | `censor` | 15.0 |
+| `split` 21/10 | 6.5 | `delay` | 10.2 |
+| `wipe` | 3.9 | `forge` | 4.1 |
+| `rollback` | 2.7 | `corrupt_tags` | 10.1 |
+| `split` 20/11 and 15/16 | 11.7; a block 0.3 s after healing | Mixes | 16.2 |
+| All 31 killed | 14.4; a block 5.9 s after the restart began | Three-hour halt | 3.3; a block 0.5 s after healing |
+
+## What is still slow
+
+- **Faulty leaders in a row each cost a timeout**, which is four times the allowance and so grows with the
+  machine's load. In one run ten withholding leaders caused a gap of 12.5 s between blocks. That fails the
+  `recovery` check, which applies its 10 s to every gap with an honest quorum, and not only to one after healing.
+- **`delay` keeps its term** at 0.4 to 0.6 s a round, three to four times the pace without faults. Its relays
+  stretch the collection window, the deadline adds a quarter, and the allowance 4.5 times the slowest step.
+  A cold solve of 57 rounds took 33 s, before the exchange needed fewer. With `--min-rounds 200` it took
+  51 s against 16 s, so a slower machine would miss the 60 s.
+- **A split or paused relay can cost two rounds of 2 s.** The cause was not traced; 2 s is the collection window
+  for when most awaited sites are silent.
