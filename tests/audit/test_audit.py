@@ -142,7 +142,7 @@ def test_altered_structure_is_named(ledger, tmp_path, path, change):
     assert find_fault(ledger, write_copy(tmp_path, altered))[:2] == (FaultKind.INVALID, 7)
 
 
-@pytest.mark.parametrize("kind", DocumentKind)
+@pytest.mark.parametrize("kind", [DocumentKind.SCHEDULE, DocumentKind.BILLS])
 def test_document_that_a_quorum_signed_is_still_recomputed(ledger, tmp_path, kind):
     height = find_document_height(ledger, kind)
     stored = alter(ledger.blocks[height - 1], ("documents", 0, 2), change_value)

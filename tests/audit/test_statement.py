@@ -12,6 +12,7 @@ from gridquorum.client import ReadError, Verifier
 from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import decode
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import DocumentKind
 from tests.audit.ledgers import GRID, OFFICE, PLANT, alter, change_value, get_ledger, write_copy
 
@@ -30,13 +31,15 @@ def create_reader(directory, site, reader_type=CopyReader):
 
 def collect_records(directory, site, period=ALL_INTERVALS, reader_type=CopyReader):
     collector = Collector(
-        create_reader(directory, site, reader_type), get_ledger().genesis, site, lambda _: None
+        create_reader(directory, site, reader_type), Members(get_ledger().genesis), site, lambda _: None
     )
     return asyncio.run(collector.collect_records(period))
 
 
 def get_statement(directory, site, period=ALL_INTERVALS):
-    return create_statement(get_ledger().genesis, site, collect_records(directory, site, period), period)
+    return create_statement(
+        Members(get_ledger().genesis), site, collect_records(directory, site, period), period
+    )
 
 
 def list_bills(site):
@@ -85,7 +88,7 @@ def test_wrong_amount_and_wrong_energy_are_shown(directory):
     records = collect_records(directory, OFFICE)
     bill = alter(records.intervals[2].bill, ("lines", 0, "amount_micros"), lambda micros: micros + 1_500_000)
     records.intervals[2] = records.intervals[2]._replace(bill=alter(bill, ("metered_wh", 0), change_value))
-    statement = create_statement(get_ledger().genesis, OFFICE, records, ALL_INTERVALS)
+    statement = create_statement(Members(get_ledger().genesis), OFFICE, records, ALL_INTERVALS)
     assert statement.differing_row_count == 2
     differing = [
         (row["line"], row["difference"]) for row in statement.rows if Decimal(row.get("difference", 0))

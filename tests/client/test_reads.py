@@ -22,7 +22,7 @@ async def start_cluster():
     cluster = await FakeCluster.start()
     ledger, genesis = cluster.ledger, cluster.genesis
     for validator in cluster.validators:
-        validator.answer_read = lambda read, key: answer_read(read, key, ledger, Roster(genesis), genesis)
+        validator.answer_read = lambda read, key: answer_read(read, key, ledger, Roster(genesis))
     ledger.price = 0.25
     ledger.open_round()
     vector = encode_vector32(fill_vector(7))

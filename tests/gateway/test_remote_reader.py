@@ -18,6 +18,7 @@ from gridquorum.gateway.models import ProofAnswer
 from gridquorum.gateway.remote_reader import RemoteReader
 from gridquorum.network.http_server import create_json_response, listen_http, load_tls_context
 from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.members import Members
 from tests.audit.ledgers import OFFICE, alter, change_value, get_ledger
 from tests.client.fake_ledger import forge_proof
 from tests.gateway.support import TOKEN, serve_recording
@@ -58,11 +59,11 @@ async def test_remote_reader_recomputes_a_statement(site_api):
     genesis = get_ledger().genesis
     period = range(genesis.first_interval + 2, genesis.first_interval + 4)
     async with open_reader(site_api.url) as reader:
-        records = await Collector(reader, genesis, OFFICE, lambda _: None).collect_records(period)
+        records = await Collector(reader, Members(genesis), OFFICE, lambda _: None).collect_records(period)
         assert (await reader.read_header(7)).value == get_ledger().blocks[6].block.header
         with pytest.raises(ReadError, match="HTTP 403: only validators"):
             await reader.read_block()
-    statement = create_statement(genesis, OFFICE, records, period)
+    statement = create_statement(Members(genesis), OFFICE, records, period)
     assert (statement.interval_count, statement.differing_row_count) == (2, 0)
     async with open_reader(site_api.url, "wrong") as reader:
         with pytest.raises(ReadError, match="HTTP 401"):

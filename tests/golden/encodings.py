@@ -9,6 +9,7 @@ from msgspec import inspect
 
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header, hash_batches
+from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.entries import sign_entry
@@ -27,6 +28,7 @@ PATH = Path(__file__).with_name("encodings.json")
 ROOT_TYPES = (
     *(Payload, PeerMessage, ClientMessage, ServerMessage, Genesis, Outcome, FinalizedBlock),
     *(Request, ScheduleSummary, ScheduleRow, BillsSummary, Bill, BlockRecord, CommitRecord, Manifest),
+    AppliedChange,
 )
 MAX_HEX_SIZE = 48
 

@@ -8,8 +8,11 @@ from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.client import Reader, ReadError, Verifier
 from gridquorum.market import Roster
 from gridquorum.protocol.client_messages import Query, Read, ReadFailure, ReadResult
+from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.validator.reads import answer_read
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.merkle import Document
+from gridquorum.validator.reads import Ledger, answer_read
 
 
 class CopyReader(Reader):
@@ -19,7 +22,7 @@ class CopyReader(Reader):
         super().__init__(verifier, key)
         self._order = [validator for validator in self._order if validator in directories]
         self._directories = directories
-        self._roster = Roster(verifier.genesis)
+        self._rosters: dict[int, Roster] = {}
         self._copies: dict[int, LedgerCopy] = {}
 
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult:
@@ -30,7 +33,19 @@ class CopyReader(Reader):
         except FaultError as error:
             raise ReadError(str(error)) from error
         history = self._copies[validator].reader.history
-        answer = answer_read(Read(0, query, height), self._key.public_key, history, self._roster, genesis)
+        if validator not in self._rosters:
+            self._rosters[validator] = _load_roster(genesis, history)
+        answer = answer_read(Read(0, query, height), self._key.public_key, history, self._rosters[validator])
         if isinstance(answer, ReadFailure):
             raise ReadError(answer.cause)
         return answer
+
+
+def _load_roster(genesis: Genesis, ledger: Ledger) -> Roster:
+    header = ledger.read_header(ledger.height) if ledger.height else None
+    if header is None or (reference := header.outcome.roster) is None:
+        return Roster(genesis)
+    documents = ledger.read_documents(reference.height)
+    if not documents or Document(documents[-1]).root != reference.root:
+        raise ReadError(f"the copy lacks the roster of height {reference.height}")
+    return Roster(genesis, Members.decode(genesis, documents[-1]).changes)

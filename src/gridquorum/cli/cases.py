@@ -3,7 +3,7 @@
 import time
 from decimal import Decimal
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Final, Literal
+from typing import Annotated, Final, Literal
 
 import typer
 
@@ -11,18 +11,12 @@ from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     find_site,
-    is_finished_run,
     load_credentials,
-    run_reads,
+    read_members,
 )
-from gridquorum.cli.simulate import exit_with_failure
-from gridquorum.protocol.errors import DecodeError, InputError
+from gridquorum.cli.submission import submit_payload
+from gridquorum.protocol.errors import InputError
 
-if TYPE_CHECKING:
-    from gridquorum.config.client_config import Credentials
-    from gridquorum.protocol.cases import Dispute, Ruling
-
-RECEIPT_TIMEOUT_S: Final = 30.0
 MAX_PENALTY: Final = 10**12
 _CAUSE_BY_REASON: Final = {
     "UNKNOWN_CASE": "no open case has this number",
@@ -46,8 +40,8 @@ def run_dispute(
     from gridquorum.protocol.cases import Dispute
 
     credentials = load_credentials(district_path, fingerprint, key_path)
-    height, _ = _submit(district_path, credentials, Dispute(case, statement))
-    typer.echo(f"The dispute of case {case} is saved at height {height}")
+    header = submit_payload(district_path, credentials, Dispute(case, statement), _CAUSE_BY_REASON)
+    typer.echo(f"The dispute of case {case} is saved at height {header.context.height}")
 
 
 def run_ruling(
@@ -68,13 +62,15 @@ def run_ruling(
         raise InputError("--verdict site-liable and --liable-site must be given together")
     if penalty_micros and liable_site_id is None:
         raise InputError("--penalty needs --verdict site-liable")
-    site = None if liable_site_id is None else find_site(credentials.genesis, liable_site_id)
+    site = None
+    if liable_site_id is not None:
+        site = find_site(read_members(district_path, credentials).sites, liable_site_id)
     # The clock orders one owner's votes, so that the latest counts.
     sequence = time.time_ns() // 1_000_000
     ruling = Ruling(sequence, case, Verdict[verdict.upper().replace("-", "_")], site, penalty_micros)
-    height, is_closed = _submit(district_path, credentials, ruling)
-    status = "is closed" if is_closed else "awaits a quorum of equal votes"
-    typer.echo(f"The vote is saved at height {height}; case {case} {status}")
+    header = submit_payload(district_path, credentials, ruling, _CAUSE_BY_REASON)
+    status = "is closed" if case in header.outcome.closed_cases else "awaits a quorum of equal votes"
+    typer.echo(f"The vote is saved at height {header.context.height}; case {case} {status}")
 
 
 def _parse_penalty_micros(text: str, digit_count: int) -> int:
@@ -85,40 +81,3 @@ def _parse_penalty_micros(text: str, digit_count: int) -> int:
     except ArithmeticError:
         pass
     raise InputError(f"--penalty is {text!r}; expected an amount with at most {digit_count} decimals")
-
-
-def _submit(district_path: Path, credentials: "Credentials", payload: "Dispute | Ruling") -> tuple[int, bool]:
-    """Return the entry's verified height, and whether that block closes its case."""
-    import asyncio
-
-    from gridquorum.client import Client, Reader, Verifier
-    from gridquorum.market import Roster
-    from gridquorum.protocol.entries import parse_entry, sign_entry
-
-    if is_finished_run(district_path):
-        raise InputError(f"{district_path}: the simulation has ended, so its ledger takes no more entries")
-    genesis, key = credentials
-    if not Roster(genesis).is_member(key.public_key):
-        raise InputError(f"--key belongs to no member of district {genesis.name!r}")
-    try:
-        entry = parse_entry(sign_entry(payload, key, genesis.fingerprint).data)
-    except (DecodeError, OverflowError, UnicodeEncodeError) as error:
-        raise InputError(f"the {type(payload).__name__.lower()} exceeds a limit: {error}") from error
-    verifier = Verifier(genesis)
-    reader = Reader(verifier, key)
-
-    async def submit_entry() -> tuple[int, bool]:
-        client = Client(verifier, key)
-        try:
-            result = await asyncio.wait_for(client.submit(entry), RECEIPT_TIMEOUT_S)
-        except TimeoutError:
-            exit_with_failure(f"no receipt within {RECEIPT_TIMEOUT_S:.0f} s; repeating the command is safe")
-        finally:
-            client.close()
-        if result.rejection is not None and not result.is_saved:
-            cause = _CAUSE_BY_REASON.get(result.rejection.name, result.rejection.name.lower())
-            exit_with_failure(f"rejected at height {result.height}: {cause}")
-        header = (await reader.read_header(result.height)).value
-        return result.height, payload.case in header.outcome.closed_cases
-
-    return run_reads(reader, submit_entry())

@@ -1,6 +1,6 @@
 """Options and helpers that the commands on an existing district share."""
 
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -13,7 +13,8 @@ from gridquorum.protocol.errors import InputError
 if TYPE_CHECKING:
     from gridquorum.client import Reader
     from gridquorum.config.client_config import Credentials
-    from gridquorum.protocol.genesis import Genesis
+    from gridquorum.protocol.genesis import SiteCard
+    from gridquorum.protocol.members import Members
 
 T = TypeVar("T")
 
@@ -31,8 +32,8 @@ Fingerprint = Annotated[
 ]
 
 
-def find_site(genesis: "Genesis", site_id: str) -> int:
-    for site, card in enumerate(genesis.sites):
+def find_site(sites: "Sequence[SiteCard]", site_id: str) -> int:
+    for site, card in enumerate(sites):
         if card.site_id == site_id:
             return site
     raise InputError(f"the district has no site {site_id!r}")
@@ -52,7 +53,7 @@ def load_credentials(
 
         genesis = read_genesis_file(path / GENESIS_FILE_NAME, fingerprint)
         if key_path is None and site_id is not None:
-            key_path = output.get_site_key_path(path, find_site(genesis, site_id), site_id)
+            key_path = output.get_site_key_path(path, find_site(genesis.sites, site_id), site_id)
         key_path = key_path or path / output.KEYS / output.AUDITOR_KEY_FILE_NAME
     elif path.suffix.lower() == ".toml":
         config = read_toml(path, ClientConfig)
@@ -83,6 +84,28 @@ def create_reader(path: Path, credentials: "Credentials") -> "Reader":
     from gridquorum.audit.run_output import load_run
 
     return CopyReader(verifier, credentials.key, load_run(path).directories)
+
+
+def read_members(path: Path, credentials: "Credentials") -> "Members":
+    """Read the current members, to which the credentials' key must belong."""
+    from gridquorum.client import ReadError
+    from gridquorum.protocol.members import Members
+
+    reader, (genesis, key) = create_reader(path, credentials), credentials
+    cause = f"the key belongs to no member of district {genesis.name!r}"
+
+    async def read_roster() -> Members:
+        try:
+            return (await reader.read_members()).value
+        except ReadError as error:
+            if key.public_key in Members(genesis).client_keys:
+                raise
+            raise InputError(f"{cause}, or no validator is reachable: {error}") from error
+
+    members = run_reads(reader, read_roster())
+    if key.public_key not in members.client_keys:
+        raise InputError(cause)
+    return members
 
 
 def run_reads(reader: "Reader", reads: Coroutine[Any, Any, T]) -> T:

@@ -124,7 +124,7 @@ def run_show(path: Annotated[Path, typer.Argument(metavar="GENESIS")]) -> None:
     groups: list[tuple[Card, ...]] = [genesis.validators, genesis.sites, genesis.feeders]
     for cards in groups:
         for index, card in enumerate(cards):
-            typer.echo(f"{index:4d} {_describe_card(card)}")
+            typer.echo(f"{index:4d} {describe_card(card)}")
     for index, key in enumerate(genesis.auditor_keys):
         typer.echo(f"{index:4d} auditor: key {format_fingerprint(key)}")
     typer.echo(f"{genesis.parameters}\nterm_length={genesis.term_length}")
@@ -135,10 +135,10 @@ def _write_card(directory: Path, card: "Card") -> None:
     from gridquorum.config.cards import write_card_file
 
     path = write_card_file(directory, card)
-    typer.echo(f"{_describe_card(card)}\nPublish {path}. The *.key files are private.")
+    typer.echo(f"{describe_card(card)}\nPublish {path}. The *.key files are private.")
 
 
-def _describe_card(card: "Card") -> str:
+def describe_card(card: "Card") -> str:
     from gridquorum.config.cards import get_card_name, get_card_role, get_meter
     from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.protocol.genesis import FeederCard, SiteCard, ValidatorCard

@@ -14,6 +14,7 @@ from gridquorum.cli import (
     cases,
     demo,
     founding,
+    member,
     meter,
     read,
     scenario,
@@ -55,6 +56,7 @@ app.add_typer(founding.card_app, name="card")
 app.add_typer(founding.genesis_app, name="genesis")
 app.add_typer(validator.app, name="validator")
 app.add_typer(site.app, name="site")
+app.add_typer(member.app, name="member")
 app.add_typer(meter.app, name="meter")
 app.add_typer(scenario.app, name="scenario")
 app.command("demo")(demo.run_demo)

@@ -46,7 +46,7 @@ def run_sign(
     credentials = config.load_credentials(config_path, KeyRole.METER)
     registers_wh = [electricity_drawn_wh, electricity_supplied_wh, heat_drawn_wh, heat_supplied_wh]
     entry = sign_reading(
-        credentials, resolve_path(config_path, config.key), _parse_time(timestamp), registers_wh
+        credentials, resolve_path(config_path, config.key), parse_time(timestamp), registers_wh
     )
     typer.echo(format_reading(entry))
     if is_submitted:
@@ -58,7 +58,7 @@ def run_sign(
         typer.echo(f"Saved at height {result.height}", err=True)
 
 
-def _parse_time(text: str | None) -> int:
+def parse_time(text: str | None) -> int:
     from gridquorum.config.times import convert_to_ms
     from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
 

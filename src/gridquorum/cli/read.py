@@ -21,7 +21,7 @@ from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
     from gridquorum.client import Verified
-    from gridquorum.protocol.genesis import Genesis
+    from gridquorum.protocol.members import Members
 
 
 def run_read(
@@ -45,7 +45,7 @@ def run_read(
     from gridquorum.audit.proof_file import write_proof_file
 
     credentials = load_credentials(district_path, fingerprint, key_path)
-    genesis, reader = credentials.genesis, create_reader(district_path, credentials)
+    reader = create_reader(district_path, credentials)
     methods: dict[str, Callable[[int | None, int | None], Awaitable[Verified[Any]]]] = {
         "block": reader.read_block,
         "entries": reader.read_own_entries,
@@ -53,9 +53,13 @@ def run_read(
 
     async def read_subject() -> "Verified[Any]":
         try:
-            return await methods.get(subject, reader.read_schedule)(height, validator)
+            await reader.read_members(None, validator)
+            result = await methods.get(subject, reader.read_schedule)(height, validator)
         except ValueError as error:
             raise InputError(f"--validator is {validator}, which cannot be asked in this district") from error
+        if reader.members.is_outdated(result.proof.header.outcome.roster):
+            await reader.read_members(result.height, validator)
+        return result
 
     result = run_reads(reader, read_subject())
     header = result.proof.header
@@ -69,16 +73,16 @@ def run_read(
     elif result.value is None:
         exit_with_failure(f"no schedule has been published up to height {result.height}")
     else:
-        csv.writer(sys.stdout, lineterminator="\n").writerows(_create_table(subject, genesis, result))
+        csv.writer(sys.stdout, lineterminator="\n").writerows(_create_table(subject, reader.members, result))
 
 
-def _create_table(subject: str, genesis: "Genesis", result: "Verified[Any]") -> list[list[str]]:
+def _create_table(subject: str, members: "Members", result: "Verified[Any]") -> list[list[str]]:
     from gridquorum.audit.formatting import escape_cell, format_time
     from gridquorum.protocol.units import HORIZON, INTERVAL_MS
     from gridquorum.simulation.launcher.output import PRICES, SCHEDULES, create_schedule_tables
 
     first_interval = result.value.summary.first_interval
     starts = [format_time((first_interval + column) * INTERVAL_MS) for column in range(HORIZON)]
-    site_ids = [escape_cell(card.site_id) for card in genesis.sites]
-    tables = create_schedule_tables(result.value, site_ids, starts, genesis.parameters.account_unit)
+    site_ids = [escape_cell(card.site_id) for card in members.sites]
+    tables = create_schedule_tables(result.value, site_ids, starts, members.genesis.parameters.account_unit)
     return tables[PRICES if subject == "prices" else SCHEDULES]

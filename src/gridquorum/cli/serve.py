@@ -14,6 +14,7 @@ from gridquorum.cli.district import (
     create_reader,
     is_finished_run,
     load_credentials,
+    read_members,
 )
 from gridquorum.cli.services import LogFormat, LogFormatOption, run_service
 from gridquorum.config.process_settings import prepare_environment
@@ -73,12 +74,12 @@ def create_follower(
     district_path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None
 ) -> "Follower":
     from gridquorum.gateway.follower import Follower
-    from gridquorum.market import Roster
 
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
-    if not Roster(credentials.genesis).is_member(credentials.key.public_key):
-        raise InputError(f"the key belongs to no member of district {credentials.genesis.name!r}")
     reader = create_reader(district_path, credentials)
+    # A founder's gateway starts while no validator is up.
+    if credentials.key.public_key not in reader.members.client_keys:
+        reader.members = read_members(district_path, credentials)
     return Follower(credentials, reader, is_live=not is_finished_run(district_path))
 
 

@@ -2,6 +2,7 @@
 
 import typer
 
+from gridquorum.cli.district import read_members
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.config.process_settings import prepare_environment
 
@@ -11,10 +12,17 @@ app = typer.Typer(help="Run the agent of one site.", no_args_is_help=True)
 @app.command("init")
 def run_init(config_path: ConfigPath) -> None:
     """Check the config and the device file, and create the state directory with the HTTP token."""
-    from gridquorum.site.live.config import load_site_setup
+    from gridquorum.config.key_files import KeyRole
+    from gridquorum.config.toml_files import read_toml
+    from gridquorum.protocol.members import Members
+    from gridquorum.site.live.config import SiteConfig, load_site_setup
     from gridquorum.site.live.service import initialize_site
 
-    setup = load_site_setup(config_path)
+    credentials = read_toml(config_path, SiteConfig).load_credentials(config_path, KeyRole.BIDDING)
+    members = Members(credentials.genesis)
+    if credentials.key.public_key not in members.client_keys:
+        members = read_members(config_path, credentials)
+    setup = load_site_setup(config_path, members)
     initialize_site(setup)
     typer.echo(
         f"Initialized {setup.state_directory} for site {setup.specification.id}\n"

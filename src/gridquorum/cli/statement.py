@@ -13,6 +13,7 @@ from gridquorum.cli.district import (
     KeyPath,
     create_reader,
     load_credentials,
+    read_members,
     run_reads,
     show_progress,
 )
@@ -39,22 +40,24 @@ def run_statement(
     period = range(_parse_interval("--from", start, 0), _parse_interval("--until", end, MAX_INTERVAL))
     if not period:
         raise InputError(f"no interval begins between --from {start} and --until {end}")
-    genesis, key = credentials = load_credentials(district_path, fingerprint, key_path, site_id)
-    site = find_own_site(key.public_key, genesis.sites)
+    credentials = load_credentials(district_path, fingerprint, key_path, site_id)
+    members = read_members(district_path, credentials)
+    site = find_own_site(credentials.key.public_key, members.sites)
     if site is None:
         raise InputError("a statement needs a site's owner or bidding key as --key or, for a run, --site")
-    if site_id not in (None, genesis.sites[site].site_id):
-        raise InputError(f"--key belongs to site {genesis.sites[site].site_id!r}, not to --site {site_id!r}")
+    if site_id not in (None, members.sites[site].site_id):
+        raise InputError(f"--key belongs to site {members.sites[site].site_id!r}, not to --site {site_id!r}")
     reader = create_reader(district_path, credentials)
+    reader.members = members
     with show_progress("Reading") as on_progress:
-        records = run_reads(reader, Collector(reader, genesis, site, on_progress).collect_records(period))
-    statement = create_statement(genesis, site, records, period)
+        records = run_reads(reader, Collector(reader, members, site, on_progress).collect_records(period))
+    statement = create_statement(members, site, records, period)
     writer = csv.DictWriter(sys.stdout, COLUMN_NAMES, lineterminator="\n")
     writer.writeheader()
     writer.writerows(statement.rows)
-    unit = genesis.parameters.account_unit
+    unit = members.genesis.parameters.account_unit
     summary = (
-        f"Site {genesis.sites[site].site_id!r} at height {records.height}: {statement.interval_count:,} "
+        f"Site {members.sites[site].site_id!r} at height {records.height}: {statement.interval_count:,} "
         f"intervals, {unit.format_micros(statement.total_micros)} to pay"
     )
     if bill := statement.last_bill:

@@ -31,6 +31,9 @@ class Verifier:
         cached = self._headers.get(proof.header.context.height)
         return cached if cached is not None and cached == proof.header else self.verify_proof(proof)
 
+    def get_cached_header(self, height: int) -> Header | None:
+        return self._headers.get(height)
+
     def verify_proof(self, proof: Proof) -> Header:
         """Check all of `proof`, so that it can be passed on."""
         header = proof.verify(self.committee)

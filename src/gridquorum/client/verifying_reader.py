@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Generic, NamedTuple, TypeVar
+from typing import Final, Generic, NamedTuple, TypeVar
 
 from gridquorum.client.links import create_validator_order
 from gridquorum.client.verifier import Verifier, verify_site_leaf
@@ -20,12 +20,15 @@ from gridquorum.protocol.client_messages import (
 from gridquorum.protocol.encoding import PublicKey, decode, decode_vector64
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.units import Int64Array
 
 T = TypeVar("T")
+
+_OWN_QUERIES: Final = (Query.OWN_ENTRIES, Query.OWN_BILL, Query.OWN_ROW)
 
 
 class ReadError(Exception):
@@ -64,6 +67,8 @@ class VerifyingReader(ABC):
         self.invalid_counts: Counter[int] = Counter()
         # If set, it is awaited before each request, so that a service can limit its load on the validators.
         self.throttle: Callable[[], Awaitable[None]] | None = None
+        # The latest that were read. A key that is not in the genesis needs `read_members` before `read_own_`.
+        self.members = Members(verifier.genesis)
         self._verifier, self._public_key = verifier, public_key
         self._order = create_validator_order(verifier.committee.size, public_key, None)
         self._heights = [0] * verifier.committee.size
@@ -113,6 +118,15 @@ class VerifyingReader(ABC):
         """Read the row of the key's site in the schedule in force; None before the first."""
         return await self._read(Query.OWN_ROW, height, validator, self._verify_own_row)
 
+    async def read_members(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[Members]:
+        """Read the members after the changes up to `height`, and keep them if they are newer."""
+        result = await self._read(Query.ROSTER, height, validator, self._verify_members)
+        if self.members.is_outdated(result.value.reference):
+            self.members = result.value
+        return result
+
     async def read_headers(
         self, height: int | None, validator: int | None = None
     ) -> Verified[tuple[Header, ...]]:
@@ -139,6 +153,8 @@ class VerifyingReader(ABC):
                     )
                 if height is not None and result_height != height:
                     raise VerificationError(f"it answered for height {result_height}, expected {height}")
+                if query in _OWN_QUERIES and self.members.is_outdated(header.outcome.roster):
+                    await self.read_members(result_height)
                 value = verify(header, result)
             except (DecodeError, VerificationError, ReadError, HandshakeError, OSError) as error:
                 if isinstance(error, DecodeError | VerificationError):
@@ -154,8 +170,19 @@ class VerifyingReader(ABC):
     @abstractmethod
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult: ...
 
+    def _verify_members(self, header: Header, result: ReadResult) -> Members:
+        if (reference := header.outcome.roster) is None:
+            return Members(self._verifier.genesis)
+        if Document(result.roster_leaves).root != reference.root:
+            raise VerificationError("the changes of membership do not match the header's root")
+        return Members.decode(self._verifier.genesis, result.roster_leaves)
+
+    def _precedes_join(self, height: int) -> bool:
+        site = find_own_site(self._public_key, self.members.sites)
+        return site is not None and not self.members.has_leaf(site, height)
+
     def _verify_own_bill(self, header: Header, result: ReadResult) -> tuple[BillsSummary, Bill] | None:
-        if (reference := header.outcome.bills) is None:
+        if (reference := header.outcome.bills) is None or self._precedes_join(reference.height):
             return None
         summary, bill, index = self._get_own_leaves(result)
         root = reference.root
@@ -164,7 +191,7 @@ class VerifyingReader(ABC):
     def _verify_own_row(
         self, header: Header, result: ReadResult
     ) -> tuple[ScheduleSummary, ScheduleRow] | None:
-        if (reference := header.outcome.schedule) is None:
+        if (reference := header.outcome.schedule) is None or self._precedes_join(reference.height):
             return None
         summary, row, index = self._get_own_leaves(result)
         root = reference.root
@@ -174,13 +201,13 @@ class VerifyingReader(ABC):
 
     def _get_own_leaves(self, result: ReadResult) -> tuple[Inclusion, Inclusion, int]:
         """Also return the index that the site's leaf must have."""
-        site = find_own_site(self._public_key, self._verifier.genesis.sites)
+        site = find_own_site(self._public_key, self.members.sites)
         if site is None or len(result.own_leaves) != 2:
             raise VerificationError("the answer lacks a summary and a leaf of the reader's site")
         return result.own_leaves[0], result.own_leaves[1], 1 + site
 
     def _verify_own_entries(self, header: Header, result: ReadResult) -> dict[int, Entry]:
-        own_keys = get_own_keys(self._public_key, self._verifier.genesis.sites)
+        own_keys = get_own_keys(self._public_key, self.members)
         entries = {inclusion.path.index: parse_entry(inclusion.leaf) for inclusion in result.entries}
         if not all(inclusion.proves(header.entries_root) for inclusion in result.entries):
             raise VerificationError("an entry is not under the header's `entries_root`")

@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Final, assert_never
 
 import msgspec
-from nacl.bindings import crypto_core_ed25519_is_valid_point
 
 from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
 from gridquorum.config.identifiers import check_identifier, check_site_identity
@@ -23,6 +22,7 @@ from gridquorum.protocol.genesis import (
     ValidatorCard,
     is_card_signed,
 )
+from gridquorum.protocol.keys import is_key_valid
 from gridquorum.protocol.units import MARKETS
 
 CARD_SUFFIX: Final = ".card"
@@ -73,8 +73,7 @@ def list_card_keys(card: Card) -> list[PublicKey]:
 
 def check_card(location: str, card: Card) -> None:
     """Raise an InputError that begins with `location` unless `card` is valid by itself."""
-    # Anyone can sign for a key of small order.
-    if not all(map(crypto_core_ed25519_is_valid_point, list_card_keys(card))):
+    if not all(map(is_key_valid, list_card_keys(card))):
         raise InputError(f"{location}: a key is not a valid Ed25519 public key; ask its owner for a new card")
     if not is_card_signed(card):
         raise InputError(f"{location}: the signature is invalid, so the card was changed after it was made")

@@ -21,6 +21,10 @@ def format_fingerprint(data: bytes) -> str:
     return "-".join(re.findall("....", base64.b32encode(data[:SHORT_FINGERPRINT_SIZE]).decode()))
 
 
+def matches_fingerprint(data: bytes, text: str) -> bool:
+    return _normalize(text) == _normalize(format_fingerprint(data))
+
+
 def write_genesis_file(path: Path, genesis: Genesis) -> None:
     replace_file(path, encode_versioned_file(_KIND, genesis), PUBLIC_MODE)
 
@@ -29,7 +33,9 @@ def read_genesis_file(path: Path, expected_fingerprint: str | None = None) -> Ge
     """`expected_fingerprint` is a short one, in any letter case and with any separators."""
     genesis = read_versioned_file(path, _KIND).decode_content(Genesis)
     fingerprint = format_fingerprint(genesis.fingerprint)
-    if expected_fingerprint is not None and _normalize(expected_fingerprint) != _normalize(fingerprint):
+    if expected_fingerprint is not None and not matches_fingerprint(
+        genesis.fingerprint, expected_fingerprint
+    ):
         raise InputError(
             f"{path}: the fingerprint is {fingerprint}, not {expected_fingerprint}; "
             "get the genesis file that the founders agreed on"

@@ -108,7 +108,7 @@ class DocumentLoader:
             height = settled.summary.previous_height
 
     async def _read_settled(self, height: int) -> SettledInterval | None:
-        if self._site is None:
+        if self._site is None or not self._reader.members.has_leaf(self._site, height):
             summary = (await self._reader.read_bills_summary(height)).value
             return None if summary is None else SettledInterval(height, summary, None)
         own = (await self._reader.read_own_bill(height)).value

@@ -49,7 +49,15 @@ class StatementParameters(NoParameters):
 
 class ProofParameters(HeightParameters, kw_only=True):
     query: Literal[
-        "header", "headers", "schedule", "bills_summary", "own_bill", "own_row", "own_entries", "block"
+        "header",
+        "headers",
+        "schedule",
+        "bills_summary",
+        "own_bill",
+        "own_row",
+        "own_entries",
+        "block",
+        "roster",
     ]
 
 
@@ -70,8 +78,8 @@ class Endpoints:
             views.convert_time(header.context.time_ms) if header else None,
             genesis.name,
             format_fingerprint(genesis.fingerprint),
-            len(genesis.sites),
-            None if follower.site is None else genesis.sites[follower.site].site_id,
+            len(follower.members.sites) - len(follower.members.final_intervals),
+            None if follower.site is None else follower.members.sites[follower.site].site_id,
             genesis.parameters.balance_tolerance_w / 1000,
             follower.is_live,
         )
@@ -84,7 +92,7 @@ class Endpoints:
         """Every site's row of the schedule in force."""
         height, schedule = await self._find_schedule(parameters.height)
         if (solve := schedule.summary.solve) not in self._encoded_rows:
-            self._encoded_rows = {solve: views.encode_rows(self._genesis, schedule)}
+            self._encoded_rows = {solve: views.encode_rows(self._follower.members, schedule)}
         return views.describe_schedule(height, schedule, self._encoded_rows[solve], self._unit)
 
     async def get_plan(self, parameters: NoParameters) -> models.PlanAnswer:
@@ -107,12 +115,12 @@ class Endpoints:
 
     async def get_flags(self, parameters: NoParameters) -> models.FlagsAnswer:
         """Flags with their evidence."""
-        return views.describe_flags(self._genesis, self._follower.timeline)
+        return views.describe_flags(self._follower.members, self._follower.timeline)
 
     async def get_site(self, parameters: NoParameters) -> models.SiteAnswer:
         """The schedule and the bills of the gateway's site."""
         site = self._get_own_site()
-        return views.describe_site(self._genesis, self._get_documents(), site)
+        return views.describe_site(self._follower.members, self._get_documents(), site)
 
     async def get_statement(self, parameters: StatementParameters) -> models.StatementAnswer:
         """The site's latest bills, recomputed from its verified rows and readings."""
@@ -123,9 +131,9 @@ class Endpoints:
         if period in self._statements:
             return self._statements[period]
         with self._admit_read(None):
-            collector = Collector(self._follower.reader, self._genesis, site, lambda _: None)
+            collector = Collector(self._follower.reader, self._follower.members, site, lambda _: None)
             records = await collector.collect_records(period)
-        statement = create_statement(self._genesis, site, records, period)
+        statement = create_statement(self._follower.members, site, records, period)
         total = self._unit.format_micros(statement.total_micros)
         answer = models.StatementAnswer(records.height, total, statement.differing_row_count, statement.rows)
         self._statements = {period: answer}
@@ -135,7 +143,8 @@ class Endpoints:
         """A validator's answer with its proof, for a client that verifies it against the genesis."""
         query, reader = Query[parameters.query.upper()], self._follower.reader
         self._check_permission(query)
-        read: Callable[[int | None], Awaitable[Verified[Any]]] = getattr(reader, f"read_{parameters.query}")
+        subject = "members" if query is Query.ROSTER else parameters.query
+        read: Callable[[int | None], Awaitable[Verified[Any]]] = getattr(reader, f"read_{subject}")
         with self._admit_read(parameters.height):
             verified = await read(parameters.height)
         return models.ProofAnswer(verified.height, encode(verified.result))
@@ -151,7 +160,7 @@ class Endpoints:
         return self._follower.site
 
     def _check_permission(self, query: Query) -> None:
-        if cause := find_denial_cause(query, self._follower.public_key, self._genesis.sites, self._genesis):
+        if cause := find_denial_cause(query, self._follower.public_key, self._follower.members):
             raise ApiError(HTTPStatus.FORBIDDEN, cause)
 
     async def _find_schedule(self, height: int | None) -> tuple[int, Schedule]:
@@ -160,7 +169,10 @@ class Endpoints:
             height, schedule = documents.header.context.height, documents.schedule
         else:
             with self._admit_read(height):
-                schedule = (await self._follower.reader.read_schedule(height)).value
+                result = await self._follower.reader.read_schedule(height)
+                if self._follower.members.is_outdated(result.proof.header.outcome.roster):
+                    await self._follower.reader.read_members(height)
+            schedule = result.value
         if schedule is None:
             raise ApiError(HTTPStatus.NOT_FOUND, f"no schedule has been published up to height {height}")
         return height, schedule

@@ -14,6 +14,7 @@ from gridquorum.gateway.throttle import Throttle
 from gridquorum.gateway.timeline import SolveRecord, Timeline
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import find_own_site
+from gridquorum.protocol.members import Members
 
 # About one day of solves and idle blocks.
 HISTORY_BLOCK_COUNT: Final = 50_000
@@ -28,7 +29,7 @@ class Follower:
     def __init__(self, credentials: Credentials, reader: Reader, is_live: bool) -> None:
         self.genesis, self._key = credentials
         self.public_key = self._key.public_key
-        self.site = find_own_site(self.public_key, self.genesis.sites)
+        self.site = find_own_site(self.public_key, reader.members.sites)
         self.reader, self.is_live = reader, is_live
         self.verifier = Verifier(self.genesis)
         self.timeline = Timeline()
@@ -40,6 +41,11 @@ class Follower:
         self.on_header: Callable[[Header, SolveRecord | None], None] | None = None
         self._has_new_header = asyncio.Event()
         self._has_header = asyncio.Event()
+
+    @property
+    def members(self) -> Members:
+        """At least as new as `documents`."""
+        return self.reader.members
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -75,6 +81,8 @@ class Follower:
         while await self._has_new_header.wait() and (header := self.timeline.header):
             self._has_new_header.clear()
             try:
+                if self.members.is_outdated(header.outcome.roster):
+                    await self.reader.read_members(header.context.height)
                 self.documents = await loader.load(header, self.documents)
             except ReadError as error:
                 logger.warning("cannot read the documents of height %d: %s", header.context.height, error)

@@ -18,6 +18,7 @@ from gridquorum.market.positions import QWH_PER_KWH
 from gridquorum.protocol.bills import Bill, DriftAccount
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
@@ -35,9 +36,9 @@ def describe_prices(height: int, schedule: Schedule, unit: AccountUnit) -> model
     )
 
 
-def encode_rows(genesis: Genesis, schedule: Schedule) -> Raw:
+def encode_rows(members: Members, schedule: Schedule) -> Raw:
     rows = [
-        models.Row(genesis.sites[row.site].site_id, row.round == 0, _convert_power(row.power_w))
+        models.Row(members.sites[row.site].site_id, row.round == 0, _convert_power(row.power_w))
         for row in schedule.rows
     ]
     return Raw(json.encode(rows))
@@ -111,17 +112,19 @@ def describe_validators(genesis: Genesis, health: HealthMonitor) -> list[models.
     return validators
 
 
-def describe_flags(genesis: Genesis, timeline: Timeline) -> models.FlagsAnswer:
+def describe_flags(members: Members, timeline: Timeline) -> models.FlagsAnswer:
     flags = [
-        _describe_flag(genesis, raised)
+        _describe_flag(members, raised)
         for group in (timeline.open_cases.values(), timeline.other_flags)
         for raised in sorted(group, key=lambda raised: -raised.height)
+        # The timeline is ahead while the roster with a new site is being read.
+        if (raised.flag.site or 0) < len(members.sites)
     ]
     return models.FlagsAnswer(timeline.height, timeline.first_height, flags)
 
 
-def describe_site(genesis: Genesis, documents: Documents, site: int) -> models.SiteAnswer:
-    intervals, unit = [], genesis.parameters.account_unit
+def describe_site(members: Members, documents: Documents, site: int) -> models.SiteAnswer:
+    intervals, unit = [], members.genesis.parameters.account_unit
     totals_micros: Counter[str] = Counter()
     for height, _, bill in documents.settled:
         if bill is not None:
@@ -134,13 +137,16 @@ def describe_site(genesis: Genesis, documents: Documents, site: int) -> models.S
             for line in bill.lines:
                 totals_micros[line.kind.name.lower()] += line.amount_micros
     for interval, loaded in sorted(documents.planned.items()):
+        if site >= len(loaded.schedule.rows):  # From before the site joined.
+            continue
         row = loaded.schedule.rows[site]
         power_kw = (decode_vector32(row.power_w)[:, interval - row.first_interval] / 1000).tolist()
         intervals.append(models.SiteInterval(_get_start(interval), _by_market(power_kw), None, None))
     return models.SiteAnswer(
         documents.header.context.height,
-        genesis.sites[site].site_id,
-        documents.schedule is not None and documents.schedule.rows[site].round == 0,
+        members.sites[site].site_id,
+        documents.schedule is not None
+        and not any(row.round for row in documents.schedule.rows[site : site + 1]),
         intervals,
         {kind: unit.format_micros(micros) for kind, micros in totals_micros.items()},
         unit.format_micros(totals_micros.total()),
@@ -178,13 +184,13 @@ def _describe_solve(record: SolveRecord) -> models.Solve:
     )
 
 
-def _describe_flag(genesis: Genesis, raised: RaisedFlag) -> models.Finding:
+def _describe_flag(members: Members, raised: RaisedFlag) -> models.Finding:
     flag = raised.flag
     return models.Finding(
         flag.rule,
-        None if flag.site is None else genesis.sites[flag.site].site_id,
-        None if flag.feeder is None else genesis.feeders[flag.feeder].feeder,
-        None if flag.validator is None else genesis.validators[flag.validator].name,
+        None if flag.site is None else members.sites[flag.site].site_id,
+        None if flag.feeder is None else members.feeders[flag.feeder].feeder,
+        None if flag.validator is None else members.validators[flag.validator].name,
         raised.height,
         convert_time(raised.time_ms),
         dict(flag.numbers),

@@ -1,4 +1,4 @@
-"""Applies a block's readings, service records, disputes and rulings."""
+"""Applies a block's readings, service records, disputes, rulings and approvals of proposals."""
 
 from collections.abc import Callable, Sequence
 from typing import Final
@@ -9,16 +9,20 @@ from gridquorum.market import cases as case_rules
 from gridquorum.market.accounts import Accounts, get_draw_w
 from gridquorum.market.drift import compute_deviation_qwh, count_drift
 from gridquorum.market.metering import MAX_CLOCK_SKEW_MS, Violation, apply_reading, apply_service
+from gridquorum.market.proposals import approve_proposal
 from gridquorum.market.reconciliation import Monitor
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
+from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
 from gridquorum.protocol.payloads import Reading
 
-ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling)
+ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling, Proposal)
 RULE_FORGERY: Final = "meter_forgery"
+# Each record grows the roster document, so further ones for a meter need a quorum of validator owners.
+MAX_OWNER_SERVICE_COUNT: Final = 32
 
 
 def apply_account_entries(
@@ -35,6 +39,9 @@ def apply_account_entries(
             result = _apply_service(topology, accounts, signer, payload, time_ms)
         elif isinstance(payload, Dispute | Ruling):
             result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
+        elif isinstance(payload, Proposal):
+            proposals = approve_proposal(topology, accounts.proposals, signer, payload, time_ms)
+            result = proposals if isinstance(proposals, Reason) else replace(accounts, proposals=proposals)
         if isinstance(result, Reason):
             rejections.append(Rejection(index, topology.site_by_key.get(signer), result))
         else:
@@ -107,8 +114,8 @@ def _create_flag(topology: Topology, meter: int, violation: Violation, height: i
 def _apply_service(
     topology: Topology, accounts: Accounts, signer: PublicKey, service: MeterService, time_ms: int
 ) -> Accounts | Reason:
-    index = service.meter
-    if index >= len(accounts.meters):
+    number, index = service.meter, topology.members.get_meter_index(service.meter)
+    if number >= len(accounts.meters) or index in topology.get_departed_sites(accounts.unsettled_interval):
         return Reason.WRONG_KEY
     meter, feeder = accounts.meters[index], topology.get_meter_feeder(index)
     # The feeder's owner is the independent party. A site without one needs the validators' owners.
@@ -124,25 +131,26 @@ def _apply_service(
         service.card.key,
         zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True),
     )
-    if accounts.meter_by_key.get(key, index) != index or key in topology.site_by_key:
+    if key != meter.card.key and (key in accounts.meter_by_key or key in topology.members.used_keys):
         return Reason.WRONG_KEY
     if (
         any(new_w > founding_w for new_w, founding_w in ratings_w)
         or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS
     ):
         return Reason.OUT_OF_BOUNDS
-    approvals = case_rules.add_approval(accounts.services.get(index, {}), signer, service)
+    approvals = case_rules.add_approval(accounts.services.get(number, {}), signer, service)
     if isinstance(approvals, Reason):
         return approvals
     supporters = case_rules.list_supporters(approvals, signer)
-    if not (owners <= supporters or case_rules.is_quorum(topology, supporters)):
-        return replace(accounts, services={**accounts.services, index: approvals})
+    is_agreed = owners <= supporters and meter.service_count < MAX_OWNER_SERVICE_COUNT
+    if not (is_agreed or case_rules.is_quorum(topology, supporters)):
+        return replace(accounts, services={**accounts.services, number: approvals})
     meters = (*accounts.meters[:index], apply_service(meter, service), *accounts.meters[index + 1 :])
     return replace(
         accounts,
         meters=meters,
         meter_by_key={installed.card.key: position for position, installed in enumerate(meters)},
-        services={other: pending for other, pending in accounts.services.items() if other != index},
+        services={other: pending for other, pending in accounts.services.items() if other != number},
         # Another meter has another gain error.
         monitors=_change_monitors(accounts, feeder, lambda monitor: replace(monitor, regression=None)),
     )

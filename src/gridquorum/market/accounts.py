@@ -11,6 +11,7 @@ from gridquorum.market.drift import Drift
 from gridquorum.market.history import History, create_history
 from gridquorum.market.metering import Meter
 from gridquorum.market.positions import Position, trade_plan
+from gridquorum.market.proposals import OpenProposals
 from gridquorum.market.reconciliation import Monitor
 from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement import Funds, create_funds
@@ -25,8 +26,10 @@ _ZERO_PAIR = (0,) * MARKET_COUNT
 class Accounts(Record, frozen=True):
     meters: tuple[Meter, ...]
     meter_by_key: dict[PublicKey, int]
-    # By meter: the service records that have not taken effect.
+    # By meter number: the service records that have not taken effect.
     services: dict[int, Approvals]
+    # The changes of membership that have not been applied.
+    proposals: OpenProposals
     # By interval: those that a plan has covered and that are not settled.
     positions: dict[int, Position]
     drift: Drift
@@ -50,6 +53,7 @@ def create_accounts(topology: Topology) -> Accounts:
         meters=tuple(map(Meter, topology.meter_cards)),
         meter_by_key={card.key: meter for meter, card in enumerate(topology.meter_cards)},
         services={},
+        proposals={},
         positions={},
         drift=drift_rules.create_drift(topology),
         monitors=((Monitor(),) * MARKET_COUNT,) * len(topology.feeder_sites),

@@ -63,6 +63,10 @@ class Delivery(NamedTuple):
     correction_prices_micros_per_kwh: Sequence[int]
 
 
+# Of a site that has left.
+NO_DELIVERY = Delivery(_ZERO_PAIR, _ZERO_PAIR, False, False, _ZERO_PAIR, _ZERO_PAIR)
+
+
 def get_net_wh(steps_wh: Sequence[int]) -> list[int]:
     return list(map(sub, steps_wh[::2], steps_wh[1::2]))
 

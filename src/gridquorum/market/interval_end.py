@@ -11,7 +11,7 @@ from gridquorum.market import reconciliation
 from gridquorum.market.accounts import Accounts
 from gridquorum.market.arithmetic import PPM, QWH_PER_WH
 from gridquorum.market.cases import Cases
-from gridquorum.market.delivery import Delivery, settle_usage
+from gridquorum.market.delivery import NO_DELIVERY, Delivery, settle_usage
 from gridquorum.market.drift import record_repayment
 from gridquorum.market.history import record_interval
 from gridquorum.market.metering import Meter
@@ -45,8 +45,10 @@ def settle_due_interval(
     if time_ms < end_ms:
         return accounts, None
     deadline_ms = accounts.settlement_deadline_ms or time_ms + READING_TIMEOUT_MS
+    departed_sites = topology.get_departed_sites(accounts.unsettled_interval)
     if time_ms < deadline_ms and any(
-        meter.last_time_ms < end_ms and not meter.is_suspended for meter in accounts.meters
+        meter.last_time_ms < end_ms and not meter.is_suspended and index not in departed_sites
+        for index, meter in enumerate(accounts.meters)
     ):
         return replace(accounts, settlement_deadline_ms=deadline_ms), None
     return _settle(topology, accounts, height)
@@ -63,6 +65,9 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
         usage, delivery = settle_usage(meter.usage, interval, power_w, position.prices_micros_per_kwh)
         meters.append(replace(meter, usage=usage))
         deliveries.append(delivery)
+    for site in topology.get_departed_sites(interval):
+        meters[site] = Meter(meters[site].card, is_suspended=True, service_count=meters[site].service_count)
+        deliveries[site] = NO_DELIVERY
     net_wh = np.array([delivery.net_wh for delivery in deliveries], np.int64)
     accounts = replace(
         accounts, meters=tuple(meters), cases=_flag_silent_meters(topology, accounts.cases, meters, height)
@@ -78,7 +83,6 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
     inputs = SettlementInput(
         interval,
         position,
-        planned is not None,
         deliveries,
         expected_losses_wh,
         undecided_feeders,
@@ -118,7 +122,8 @@ def _extend_to_check_meters(topology: Topology, position: Position) -> Int64Arra
 
 def _flag_silent_meters(topology: Topology, cases: Cases, meters: Sequence[Meter], height: int) -> Cases:
     for flag in case_rules.list_flags(cases):
-        if flag.rule == RULE_SILENT_METER and not meters[dict(flag.numbers)["meter"]].usage.incomplete_count:
+        index = topology.site_count + (flag.feeder or 0) if flag.site is None else flag.site
+        if flag.rule == RULE_SILENT_METER and not meters[index].usage.incomplete_count:
             cases = case_rules.close_case(cases, flag.case)
     # If most meters are missing, the ledger or its network failed and not a site.
     if 2 * sum(meter.usage.incomplete_count > 0 for meter in meters) > len(meters):

@@ -26,6 +26,8 @@ class Position(Record, frozen=True):
     draw_w: tuple[int, ...]
     # The grid connection's electricity in the last plan that did not shift this interval.
     unshifted_grid_w: int
+    # The number of rows in the last plan. A site that joined after it has promised nothing.
+    row_count: int = 0
 
     @property
     def power_w(self) -> Int64Array:
@@ -65,5 +67,6 @@ def trade_plan(
             shift_w,
             tuple(draw_w[column]),
             previous.unshifted_grid_w if previous and shift_w[ELECTRICITY] else grid_electricity_w[column],
+            len(plan.power_w),
         )
     return traded

@@ -35,8 +35,6 @@ class Funds(Record, frozen=True):
 class SettlementInput(NamedTuple):
     interval: int
     position: Position
-    # An interval without a schedule has no promises, and so no adder.
-    is_scheduled: bool
     # By meter.
     deliveries: Sequence[Delivery]
     # By feeder and market.
@@ -73,7 +71,7 @@ def settle_interval(
         draft.bill_feeder(feeder)
     draft.apply_rulings()
     payout_micros = funds.balancing_micros // BALANCING_PAYOUT_INTERVAL_COUNT
-    draft.share(topology.member_sites, LineKind.BALANCING, None, -payout_micros)
+    draft.share(draft.select_present(topology.member_sites), LineKind.BALANCING, None, -payout_micros)
     draft.hold_money()
     draft.collect_deposits()
 
@@ -115,6 +113,7 @@ class _Draft:
         self._inputs = inputs
         self._prices = inputs.position.prices_micros_per_kwh
         self._scheduled_w: list[list[int]] = inputs.position.power_w.tolist()
+        self._departed_sites = topology.get_departed_sites(inputs.interval)
         self._flags = list_flags(inputs.cases)
         self._flagged_feeders = {flag.feeder for flag in self._flags}
         # A ruling also covers the interval that it is settled with.
@@ -127,10 +126,11 @@ class _Draft:
 
     def bill_energy(self) -> None:
         topology, inputs = self._topology, self._inputs
-        adder = topology.parameters.deviation_adder_micros_per_kwh if inputs.is_scheduled else 0
+        adder = topology.parameters.deviation_adder_micros_per_kwh
         for site, traded in enumerate(inputs.position.traded_micros.tolist()):
             delivery = inputs.deliveries[site]
-            site_adder = adder if topology.is_member_meter(site) else 0
+            # Without a row there is no promise, and so no adder.
+            site_adder = adder if topology.is_member_meter(site) and site < inputs.position.row_count else 0
             for market, price in enumerate(self._prices):
                 deviation_qwh = QWH_PER_WH * delivery.net_wh[market] - self._scheduled_w[site][market]
                 unplanned_qwh = abs(deviation_qwh) + QWH_PER_WH * abs(delivery.correction_wh[market])
@@ -161,7 +161,7 @@ class _Draft:
 
     def bill_feeder(self, feeder: int) -> None:
         """Charge the feeder's gap to its sites; only the expected losses while the gap is in doubt."""
-        inputs, sites = self._inputs, self._topology.feeder_sites[feeder]
+        inputs, sites = self._inputs, self.select_present(self._topology.feeder_sites[feeder])
         is_in_doubt = feeder in inputs.undecided_feeders or feeder in self._flagged_feeders or not sites
         check = inputs.deliveries[self._topology.site_count + feeder]
         members = [inputs.deliveries[site] for site in sites]
@@ -178,6 +178,9 @@ class _Draft:
         if not is_in_doubt:
             self.share(sites, LineKind.FEEDER_LOSS, None, self.unexplained[feeder])
             self.unexplained[feeder] = 0
+
+    def select_present(self, sites: Sequence[int]) -> list[int]:
+        return [site for site in sites if site not in self._departed_sites]
 
     def share(self, sites: Sequence[int], kind: LineKind, market: int | None, amount: int) -> None:
         """Divide `amount` among `sites` by their energy in `market`, or in both."""
@@ -202,8 +205,14 @@ class _Draft:
             self.held[site] += amount
 
     def collect_deposits(self) -> None:
+        """A site that has left gets its deposit back, once no open case can claim it."""
+        flagged_sites = {flag.site for flag in self._flags}
+        feeders_in_dispute = {flag.feeder for flag in self._flags} - {None}
         for site in self._topology.member_sites:
             amount = self._topology.required_deposits_micros[site] - self.deposits[site]
+            if site in self._departed_sites:
+                is_claimed = site in flagged_sites or self._topology.site_feeders[site] in feeders_in_dispute
+                amount = 0 if is_claimed else -self.deposits[site]
             self._add_line(site, LineKind.DEPOSIT, None, amount)
             self.deposits[site] += amount
 

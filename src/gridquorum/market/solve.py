@@ -279,7 +279,8 @@ def _may_begin_closing(solve: Solve, observation: Observation, parameters: Marke
         is_eligible = solve.round >= MIN_COLD_CLOSING_ROUND
     else:
         has_answered = (register.accepted_rounds > 0) | register.is_contained
-        is_eligible = solve.round >= MIN_WARM_CLOSING_ROUND or bool(has_answered.all())
+        # A site whose bounds are 0, such as one that has left, has no other answer than its held vector.
+        is_eligible = solve.round >= MIN_WARM_CLOSING_ROUND or not solve.exchange.width_w[~has_answered].any()
     return is_eligible and has_converged(solve.exchange.requests, observation)
 
 

@@ -14,7 +14,8 @@ from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import Schedule
 from gridquorum.market.solve import Solve
 from gridquorum.market.standing import Standing
-from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, hash_bytes, hash_record
+from gridquorum.protocol.changes import AppliedChange
+from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_bytes, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 
@@ -73,7 +74,7 @@ def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
 
     def decode_custom_value(expected_type: Any, value: Any) -> object:
         if expected_type is Roster:
-            return Roster(genesis)
+            return Roster(genesis, decode(value, tuple[AppliedChange, ...]))
         dtype, shape, buffer = value
         return np.frombuffer(buffer, dtype).reshape(shape)
 
@@ -86,7 +87,7 @@ def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
 
 def _encode_custom_value(value: object) -> object:
     if isinstance(value, Roster):
-        return None
+        return encode(value.members.changes)
     if isinstance(value, np.ndarray) and value.dtype.kind in "biu":
         dtype = value.dtype.newbyteorder("<")
         return dtype.str, value.shape, value.astype(dtype, copy=False).tobytes()

@@ -1,18 +1,18 @@
-"""Indexes into the genesis for metering and settlement. Meter `i` is site `i`'s; check meters follow."""
+"""Indexes into the members for metering and settlement. Meter `i` is site `i`'s; check meters follow."""
 
 import numpy as np
 
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
 
 
 class Topology:
-    def __init__(self, genesis: Genesis, quorum: int) -> None:
-        sites = genesis.sites
-        self.genesis = genesis
+    def __init__(self, members: Members, quorum: int) -> None:
+        sites, genesis = members.sites, members.genesis
+        self.genesis, self.members = genesis, members
         self.parameters = genesis.parameters.metering
         self.site_count = len(sites)
-        self.meter_cards = (*(site.meter for site in sites), *(card.check_meter for card in genesis.feeders))
+        self.meter_cards = members.list_meters()
         feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(genesis.feeders)}
         self.site_feeders = tuple(feeder_indexes.get(site.feeder) for site in sites)
         self.feeder_sites: tuple[list[int], ...] = tuple([] for _ in genesis.feeders)
@@ -35,7 +35,7 @@ class Topology:
             // 1000
             for site in sites
         ]
-        self.validator_owner_keys = tuple(card.owner_key for card in genesis.validators)
+        self.validator_owner_keys = tuple(card.owner_key for card in members.validators)
         self.quorum = quorum
 
     def get_meter_site(self, meter: int) -> int | None:
@@ -44,14 +44,18 @@ class Topology:
     def get_meter_feeder(self, meter: int) -> int | None:
         return self.site_feeders[meter] if meter < self.site_count else meter - self.site_count
 
+    def get_departed_sites(self, interval: int) -> set[int]:
+        """Return the sites that have left, and whose meters no longer count in `interval`."""
+        return {site for site, final in self.members.final_intervals.items() if final <= interval}
+
     def is_member_meter(self, meter: int) -> bool:
-        return meter < self.site_count and not self.genesis.sites[meter].is_grid_connection
+        return meter < self.site_count and not self.members.sites[meter].is_grid_connection
 
     def get_owner_key(self, site: int | None, feeder: int | None) -> PublicKey | None:
         """Return the key of the site's owner or, without a site, of the feeder's."""
         if site is not None:
-            return self.genesis.sites[site].owner_key
-        return None if feeder is None else self.genesis.feeders[feeder].owner_key
+            return self.members.sites[site].owner_key
+        return None if feeder is None else self.members.feeders[feeder].owner_key
 
     def list_feeder_meters(self, feeder: int) -> list[int]:
         """Return the meters of the feeder's sites, and then its check meter."""

@@ -18,6 +18,7 @@ from gridquorum.market.declarations import apply_declarations, is_declaration_pe
 from gridquorum.market.exchange import get_starting_prices
 from gridquorum.market.interval_end import get_settlement_due_ms, settle_due_interval
 from gridquorum.market.lifecycle import advance_solve
+from gridquorum.market.membership import apply_changes
 from gridquorum.market.penalties import charge_violations
 from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import confirm_schedule
@@ -58,7 +59,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     conduct = record_deliveries(state.roster.topology, state.conduct, accounts.history)
     state = structs.replace(state, accounts=accounts, conduct=conduct)
     if state.solve is None and findings.solve_end is None:
-        state = start_due_solve(state, block)
+        state = start_due_solve(apply_changes(state, block), block)
     return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings, parent_cases)
 
 
@@ -150,7 +151,7 @@ def _sort_entries(
 
 
 def _seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:
-    outcome = _build_outcome(state, findings, parent_cases)
+    outcome = _build_outcome(state, findings, parent_cases, block.height)
     # Not in a solve's last block, where encoding the state would delay the schedule.
     is_checkpoint = (
         state.solve is None
@@ -165,10 +166,12 @@ def _seal_block(state: State, block: BlockInput, findings: Findings, parent_case
         entry_digests = b"".join([entry.digest for entry in block.entries])
         root = hash_record(b"state", (state.root, context, entry_digests, outcome))
     documents = tuple(findings.documents)
+    if DocumentKind.ROSTER in outcome.document_kinds:
+        documents += (state.roster.members.document,)
     return Transition(structs.replace(state, root=root), outcome, documents, root, is_checkpoint)
 
 
-def _build_outcome(state: State, findings: Findings, parent_cases: Cases) -> Outcome:
+def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height: int) -> Outcome:
     solve, schedule = state.solve, state.schedule
     if solve is not None:
         prices = solve.exchange.requests.prices
@@ -177,8 +180,11 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases) -> Out
     else:
         prices = get_starting_prices(state.roster.parameters)
     case_flags, closed_cases = list_changes(parent_cases, state.accounts.cases)
-    # A block that ends a solve settles nothing, so it has at most one document.
+    # A block that ends a solve settles nothing, so `findings` has at most one document.
     document_kind = DocumentKind.BILLS if findings.solve_end is None else DocumentKind.SCHEDULE
+    kinds, roster = (document_kind,) * len(findings.documents), state.roster.members.reference
+    if roster is not None and roster.height == height:
+        kinds += (DocumentKind.ROSTER,)
     return Outcome(
         encode_vector64(prices),
         None if solve is None else solve.describe(),
@@ -189,5 +195,6 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases) -> Out
         closed_cases,
         state.accounts.drift.accounts,
         state.accounts.bills,
-        (document_kind,) * len(findings.documents),
+        kinds,
+        roster,
     )

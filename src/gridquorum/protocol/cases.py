@@ -18,7 +18,7 @@ class MeterService(Record, frozen=True, tag=20):
 
     # Increases with each record or ruling of its signer on one subject, so that the latest counts.
     sequence: Counter
-    # A site's index, or the site count plus a feeder's index.
+    # Counts through the founding sites, then the feeders, then the sites that have joined.
     meter: Index
     # The number of records that have taken effect for this meter.
     service_count: Counter

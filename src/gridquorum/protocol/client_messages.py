@@ -11,6 +11,7 @@ from gridquorum.protocol.blocks import Batches
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PublicKey, Record
 from gridquorum.protocol.entries import EntryBytes
 from gridquorum.protocol.genesis import SiteCard
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import Inclusion, Path
 from gridquorum.protocol.proofs import Proof
 
@@ -47,6 +48,8 @@ class Query(IntEnum):
     HEADERS = 6
     # The summary of the latest bills, which has the district's totals.
     BILLS_SUMMARY = 7
+    # All changes of membership up to the height.
+    ROSTER = 8
 
 
 class Read(Record, frozen=True, tag=3):
@@ -94,6 +97,7 @@ class ReadResult(Record, frozen=True, tag=3):
     schedule_leaves: tuple[bytes, ...] = ()
     entries: tuple[Inclusion, ...] = ()
     own_leaves: Annotated[tuple[Inclusion, ...], Meta(max_length=2)] = ()
+    roster_leaves: tuple[bytes, ...] = ()
 
 
 class ReadFailure(Record, frozen=True, tag=4):
@@ -129,10 +133,7 @@ def find_own_site(reader_key: PublicKey, sites: Iterable[SiteCard]) -> int | Non
     return next((site for site, site_keys in enumerate(keys) if reader_key in site_keys), None)
 
 
-def get_own_keys(reader_key: PublicKey, sites: Iterable[SiteCard]) -> set[PublicKey]:
+def get_own_keys(reader_key: PublicKey, members: Members) -> set[PublicKey]:
     """Return the signers whose entries `Query.OWN_ENTRIES` covers. A meter cannot read its site's bids."""
-    keys = {reader_key}
-    for card in sites:
-        if reader_key in (card.owner_key, card.bidding_key):
-            keys |= {card.bidding_key, card.meter.key}
-    return keys
+    site = find_own_site(reader_key, members.sites)
+    return {reader_key} if site is None else {reader_key, *members.site_signers[site]}

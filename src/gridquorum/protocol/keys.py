@@ -8,6 +8,7 @@ import os
 from enum import Enum
 
 from nacl.bindings import (
+    crypto_core_ed25519_is_valid_point,
     crypto_scalarmult,
     crypto_sign,
     crypto_sign_ed25519_pk_to_curve25519,
@@ -52,6 +53,11 @@ class SigningKey:
             return crypto_scalarmult(crypto_sign_ed25519_sk_to_curve25519(self._secret_key), remote_point)
         except CryptoError as error:
             raise VerificationError(f"{remote_key.hex()} is not a valid public key") from error
+
+
+def is_key_valid(public_key: PublicKey) -> bool:
+    """Anyone can sign for a key of small order."""
+    return crypto_core_ed25519_is_valid_point(public_key)
 
 
 def is_signature_valid(

@@ -3,6 +3,7 @@
 from enum import IntEnum
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
+from gridquorum.protocol.changes import RosterReference
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
 from gridquorum.protocol.genesis import Bounds
 
@@ -44,6 +45,8 @@ class Reason(IntEnum):
     MISSING_NOTICE = 18
     # The site has asked for too many solves. Its changed inputs apply from the next one.
     RATE_LIMITED = 19
+    # The proposed change does not apply to the current members, or has been applied already.
+    INVALID_CHANGE = 20
 
 
 class FailureCause(IntEnum):
@@ -86,6 +89,7 @@ class Flag(Record, frozen=True):
 class DocumentKind(IntEnum):
     SCHEDULE = 0
     BILLS = 1
+    ROSTER = 2
 
 
 class OpenSolve(Record, frozen=True):
@@ -145,6 +149,8 @@ class Outcome(Record, frozen=True):
     bills: BillsReference | None = None
     # In the order of the header's document roots. A schedule is always first.
     document_kinds: tuple[DocumentKind, ...] = ()
+    # None while the members are those of the genesis.
+    roster: RosterReference | None = None
 
 
 class SiteLimits(Record, frozen=True):

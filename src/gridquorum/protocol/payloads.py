@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
+from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, Vector32
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.votes import Vote
@@ -84,4 +85,5 @@ Payload = (
     | MeterService
     | Dispute
     | Ruling
+    | Proposal
 )

@@ -124,7 +124,7 @@ class InProcessDistrict:
             if kind == DocumentKind.SCHEDULE:
                 self._schedule = (header, [decode(leaf, ScheduleRow) for leaf in leaves])
                 self.physics.adopt_schedule(self._schedule[1])
-            else:
+            elif kind == DocumentKind.BILLS:
                 self.bills.append((decode(summary, BillsSummary), [decode(leaf, Bill) for leaf in leaves]))
         self._events.observe_outcome(outcome, self.time_ms)
         for event, is_start in self._events.pop_changes(self.time_ms):

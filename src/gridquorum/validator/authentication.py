@@ -26,12 +26,17 @@ from gridquorum.protocol.payloads import Bid
 
 class BatchAuthenticator:
     def __init__(self, key: SigningKey, district: Digest, sites: Iterable[SiteCard]) -> None:
+        self._key = key
         self._district = district
         self._mac_keys: dict[PublicKey, MacKey] = {}
-        for site in sites:
+        self.set_sites(sites)
+
+    def set_sites(self, sites: Iterable[SiteCard]) -> None:
+        previous, self._mac_keys = self._mac_keys, {}
+        for key in (site.bidding_key for site in sites):
             # Such a site cannot sign either, and must not keep the validator from starting.
             with suppress(VerificationError):
-                self._mac_keys[site.bidding_key] = MacKey(key, site.bidding_key, district)
+                self._mac_keys[key] = previous.get(key) or MacKey(self._key, key, self._district)
 
     def is_authentic(self, batch: Batch, tags: bytes = b"") -> bool:
         """Whether exactly the entries that the relay declared as forged fail. Without tags, by signature."""

@@ -20,7 +20,6 @@ from gridquorum.protocol.client_messages import (
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError
-from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate
@@ -80,13 +79,11 @@ def _find_unserved_sites(executed: ExecutedBlock) -> set[int]:
 class ClientService:
     def __init__(
         self,
-        genesis: Genesis,
         chain: Chain,
         store: Store,
         relay: Relay,
         send: Callable[[Client, ServerMessage], None],
     ) -> None:
-        self._genesis = genesis
         self._chain = chain
         self._store = store
         self._relay = relay
@@ -115,13 +112,17 @@ class ClientService:
                 self._update_relayed_sites()
                 self._push_tip([client])
             case Read():
-                self._send(
-                    client, answer_read(message, client.remote_key, self._store, state.roster, self._genesis)
-                )
+                self._send(client, answer_read(message, client.remote_key, self._store, state.roster))
 
     def disconnect(self, client: Client) -> None:
         if self._sessions.pop(client, None):
             self._update_relayed_sites()
+
+    def drop_revoked(self) -> None:
+        """End the sessions of keys that the tip's roster lacks, before they get its updates."""
+        for client in list(self._sessions):
+            if not self._chain.tip.state.roster.is_member(client.remote_key):
+                self.disconnect(client)
 
     def announce(self, blocks: Sequence[ExecutedBlock], finalization: Certificate, now_ms: float) -> None:
         """Push newly finalized blocks."""

@@ -77,12 +77,13 @@ class Node:
         self.peers = peers = Peers(committee, index)
         self.recovery = Recovery(simplex, index, key, store, nonce)
         self.relay = Relay(index, committee.district, limits)
-        authenticator = BatchAuthenticator(key, committee.district, chain.tip.state.roster.sites)
+        self.roster = chain.tip.state.roster
+        self._authenticator = authenticator = BatchAuthenticator(key, committee.district, self.roster.sites)
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, transport)
         self.proposer = Proposer(simplex, chain, dissemination)
         self.voter = Voter(simplex, chain, dissemination, pacemaker, store, limits)
         self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)
-        self.clients = ClientService(genesis, chain, store, self.relay, send_to_client)
+        self.clients = ClientService(chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)
         self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, transport, self._commit)
         self._backfill = Backfill(nonce, committee, chain, store, peers, transport)
@@ -206,6 +207,10 @@ class Node:
     def _commit(self, finalization: Certificate) -> None:
         blocks = self.chain.commit(finalization)
         now_ms = self._clock.get_monotonic_ms()
+        if self.roster is not self.chain.tip.state.roster:
+            self.roster = self.chain.tip.state.roster
+            self._authenticator.set_sites(self.roster.sites)
+            self.clients.drop_revoked()
         if blocks:
             self.clients.announce(blocks, finalization, now_ms)
             self.pacemaker.record_block(

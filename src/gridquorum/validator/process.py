@@ -95,6 +95,7 @@ class ValidatorProcess:
         self._disk = FileDisk(data_directory)
         store = Store.open(self._disk, genesis.fingerprint)
         self.node = self.create_node(genesis, index, signing_key, store, clock)
+        self._roster = self.node.chain.tip.state.roster
         self._signing_key = signing_key
         self._tls_key = tls_key
         self._clock = clock
@@ -276,7 +277,7 @@ class ValidatorProcess:
                 self._peer_throttles[peer].charge(connection, frame, start_cpu_s)
 
     def _connect_client(self, connection: Connection) -> None:
-        if self.node.recovery.is_ready:
+        if self.node.recovery.is_ready and self.node.chain.tip.state.roster.is_member(connection.remote_key):
             self._client_connections.add(connection)
         else:
             connection.close()
@@ -288,10 +289,17 @@ class ValidatorProcess:
             key, start_cpu_s = connection.remote_key, time.thread_time()
             self.receive_from_client(connection, frame)
             is_auditing = self.node.dissemination.collection is None and may_read_blocks(
-                key, self.node.genesis
+                key, self._roster.members
             )
             weight = 1 / AUDITOR_SHARE_FACTOR if is_auditing else 1
             self._client_throttles[key].charge(connection, frame, start_cpu_s, weight)
+
+    def _close_revoked_connections(self) -> None:
+        self._roster = self.node.chain.tip.state.roster
+        for connection in list(self._client_connections):
+            if not self._roster.is_member(connection.remote_key):
+                self._disconnect_client(connection)
+                connection.close()
 
     def _disconnect_client(self, connection: Connection) -> None:
         self._client_connections.discard(connection)
@@ -317,6 +325,8 @@ class ValidatorProcess:
             for connection in list(self._client_connections):
                 connection.close()
         wake_ms = self.node.step()
+        if self._roster is not self.node.chain.tip.state.roster:
+            self._close_revoked_connections()
         delay_ms = wake_ms - self._clock.get_monotonic_ms()
         if delay_ms <= 0:
             self._queue_step()

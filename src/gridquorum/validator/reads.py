@@ -1,6 +1,5 @@
 """Answers an authenticated member's reads from the finalized ledger."""
 
-from collections.abc import Iterable
 from typing import Protocol
 
 from gridquorum.market import Roster
@@ -15,7 +14,7 @@ from gridquorum.protocol.client_messages import (
     get_own_keys,
 )
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.genesis import Genesis, SiteCard
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.archive import Documents
@@ -36,11 +35,9 @@ class Ledger(Protocol):
     def read_documents(self, height: int) -> Documents | None: ...
 
 
-def answer_read(
-    read: Read, reader_key: PublicKey, store: Ledger, roster: Roster, genesis: Genesis
-) -> ReadResult | ReadFailure:
+def answer_read(read: Read, reader_key: PublicKey, store: Ledger, roster: Roster) -> ReadResult | ReadFailure:
     height = store.height if read.height is None else read.height
-    if denial := find_denial_cause(read.query, reader_key, roster.sites, genesis):
+    if denial := find_denial_cause(read.query, reader_key, roster.members):
         cause = denial
     elif height == 0:
         cause = "height 0 is the genesis, which has no block"
@@ -53,21 +50,19 @@ def answer_read(
     return ReadFailure(read.request_id, store.height, cause)
 
 
-def find_denial_cause(
-    query: Query, reader_key: PublicKey, sites: Iterable[SiteCard], genesis: Genesis
-) -> str | None:
+def find_denial_cause(query: Query, reader_key: PublicKey, members: Members) -> str | None:
     """Return None if the member may make this query."""
-    if query is Query.BLOCK and not may_read_blocks(reader_key, genesis):
+    if query is Query.BLOCK and not may_read_blocks(reader_key, members):
         return "only validators and auditors may read blocks"
-    if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, sites) is None:
+    if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, members.sites) is None:
         return "only a site's owner or bidding key may read its bill or its own row"
     return None
 
 
-def may_read_blocks(key: PublicKey, genesis: Genesis) -> bool:
+def may_read_blocks(key: PublicKey, members: Members) -> bool:
     """Blocks hold every site's bids, from which its marginal costs can be inferred."""
-    return key in genesis.auditor_keys or any(
-        key in (card.owner_key, card.signing_key) for card in genesis.validators
+    return key in members.auditor_keys or any(
+        key in (card.owner_key, card.signing_key) for card in members.validators
     )
 
 
@@ -84,6 +79,12 @@ def _read(
         return None if site is None else _read_leaves(read, proof, (0, 1 + site), store)
     if read.query is Query.BILLS_SUMMARY:
         return _read_leaves(read, proof, (0,), store)
+    if read.query is Query.ROSTER:
+        reference = proof.header.outcome.roster
+        if roster.members.is_outdated(reference):
+            return None
+        leaves = roster.members.document.leaves[: reference.change_count if reference else 0]
+        return ReadResult(read.request_id, proof, roster_leaves=leaves)
     if read.query is Query.SCHEDULE:
         if (schedule := proof.header.outcome.schedule) is None:
             return ReadResult(read.request_id, proof)
@@ -94,7 +95,7 @@ def _read(
     block = finalized.block
     if read.query is Query.BLOCK:
         return ReadResult(read.request_id, proof, batches=block.batches)
-    own_keys = get_own_keys(reader_key, roster.sites)
+    own_keys = get_own_keys(reader_key, roster.members)
     inclusions = tuple(
         Inclusion(entry.data, block.entry_tree.get_path(index))
         for index, entry in enumerate(block.entries)
@@ -123,4 +124,6 @@ def _read_leaves(read: Read, proof: Proof, indexes: tuple[int, ...], store: Ledg
     if header is None or not documents:
         return None
     document = Document(documents[header.document_roots.index(reference.root)])
-    return ReadResult(read.request_id, proof, own_leaves=tuple(map(document.get_inclusion, indexes)))
+    # A document from before a site joined has no leaf for it.
+    inclusions = tuple(document.get_inclusion(index) for index in indexes if index < len(document.leaves))
+    return ReadResult(read.request_id, proof, own_leaves=inclusions)

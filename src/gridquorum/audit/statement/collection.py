@@ -9,7 +9,8 @@ from gridquorum.client import VerifyingReader
 from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
@@ -20,7 +21,7 @@ class BilledInterval(NamedTuple):
     summary: BillsSummary
     bill: Bill
     # Accepted since the previous bill. Of an interval that was measured exactly, only the last is needed.
-    readings: list[Reading]
+    readings: list[tuple[PublicKey, Reading]]
 
 
 class Trade(NamedTuple):
@@ -59,11 +60,11 @@ class Collector:
     """`reader` has the site's owner or bidding key. `on_progress` gets the share that is done."""
 
     def __init__(
-        self, reader: VerifyingReader, genesis: Genesis, site: int, on_progress: Callable[[float], None]
+        self, reader: VerifyingReader, members: Members, site: int, on_progress: Callable[[float], None]
     ) -> None:
         self._reader, self._site, self._on_progress = reader, site, on_progress
-        self._card = genesis.sites[site]
-        feeders: list[str | None] = [card.feeder for card in genesis.feeders]
+        self._card = members.sites[site]
+        feeders: list[str | None] = [card.feeder for card in members.feeders]
         self._feeder = feeders.index(self._card.feeder) if self._card.feeder in feeders else None
         # The time of each block from self._first_height on.
         self._first_height = 1
@@ -159,21 +160,21 @@ class Collector:
                 offset = bisect_left(self._times_ms, end_ms - MAX_CLOCK_SKEW_MS)
                 height = max(height, self._first_height + offset)
             while height <= interval.height and not (is_exact and last_time_ms >= end_ms):
-                for reading in await self._read_accepted_readings(height):
-                    interval.readings.append(reading)
+                for meter_key, reading in await self._read_accepted_readings(height):
+                    interval.readings.append((meter_key, reading))
                     last_time_ms = reading.time_ms
                 height += 1
             self._on_progress((1 + (index + 1) / len(intervals)) / 2)
 
-    async def _read_accepted_readings(self, height: int) -> list[Reading]:
+    async def _read_accepted_readings(self, height: int) -> list[tuple[PublicKey, Reading]]:
         result = await self._reader.read_own_entries(height)
         rejected_indexes = {rejection.entry_index for rejection in result.proof.header.outcome.rejections}
         readings = [
-            entry.payload
+            (entry.public_key, entry.payload)
             for index, entry in result.value.items()
             if isinstance(entry.payload, Reading) and index not in rejected_indexes
         ]
-        return sorted(readings, key=lambda reading: reading.sequence)
+        return sorted(readings, key=lambda item: item[1].sequence)
 
 
 def _is_billed(header: Header, interval: int) -> bool:

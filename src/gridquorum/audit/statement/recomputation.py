@@ -9,31 +9,34 @@ from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records, Trade
 from gridquorum.market.cases import Cases
-from gridquorum.market.delivery import Span, Usage, add_span, settle_usage
+from gridquorum.market.delivery import NO_DELIVERY, Span, Usage, add_span, settle_usage
 from gridquorum.market.positions import Position, trade_plan
 from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement import SettlementInput, create_empty_position, create_funds, settle_interval
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import Bill, LineKind
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
-from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
 
 # The other kinds depend on other sites' meters, so only an audit recomputes them.
 RECOMPUTED_KINDS: Final = (LineKind.TRADE, LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.CORRECTION)
 
 
-def recompute_bills(genesis: Genesis, site: int, records: Records) -> Iterator[Bill]:
+def recompute_bills(members: Members, site: int, records: Records) -> Iterator[Bill]:
     """Yield one bill for each of `records.intervals`. One that precedes the period may lack its readings."""
-    topology = Topology(structs.replace(genesis, sites=(genesis.sites[site],), feeders=()), quorum=1)
+    single_site = structs.replace(members.genesis, sites=(members.sites[site],), feeders=())
+    topology = Topology(Members(single_site), quorum=1)
     funds, trades = create_funds(topology), deque(records.trades)
     positions: dict[int, Position] = {}
-    usage, base = Usage(), None
+    usage, base, base_key = Usage(), None, None
     for index, (_, summary, bill, readings) in enumerate(records.intervals):
         while trades and trades[0].summary.first_interval <= bill.interval:
             trade = trades.popleft()
             positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval)
-        for reading in readings:
+        for meter_key, reading in readings:
+            if meter_key != base_key:
+                base, base_key = None, meter_key
             if base is not None and reading.time_ms > base.time_ms:
                 usage = add_span(usage, _create_span(base, reading))
             if base is None or reading.time_ms > base.time_ms:
@@ -42,12 +45,13 @@ def recompute_bills(genesis: Genesis, site: int, records: Records) -> Iterator[B
         position = planned or create_empty_position(topology, summary.prices_micros_per_kwh)
         scheduled_w = position.power_w[0].tolist()
         usage, delivery = settle_usage(usage, bill.interval, scheduled_w, position.prices_micros_per_kwh)
-        if index == 0 and summary.previous_height:
+        if bill.interval >= members.final_intervals.get(site, bill.interval + 1):
+            usage, delivery = Usage(), NO_DELIVERY
+        elif index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             usage = Usage(usage.spans)  # This bill is exact, although its first reading was not read.
         inputs = SettlementInput(
             interval=bill.interval,
             position=position,
-            is_scheduled=planned is not None,
             deliveries=[delivery],
             expected_losses_wh=(),
             undecided_feeders=(),

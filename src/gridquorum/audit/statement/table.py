@@ -10,7 +10,7 @@ from gridquorum.audit.formatting import escape_cell, format_decimal, format_time
 from gridquorum.audit.statement.collection import BilledInterval, RaisedFlag, Records
 from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, recompute_bills
 from gridquorum.protocol.bills import Bill, LineKind
-from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
@@ -41,14 +41,14 @@ class Statement:
     last_bill: Bill | None = None
 
 
-def create_statement(genesis: Genesis, site: int, records: Records, period: range) -> Statement:
-    statement, site_id = Statement(), escape_cell(genesis.sites[site].site_id)
-    for interval, recomputed in zip(records.intervals, recompute_bills(genesis, site, records), strict=True):
+def create_statement(members: Members, site: int, records: Records, period: range) -> Statement:
+    statement, site_id = Statement(), escape_cell(members.sites[site].site_id)
+    for interval, recomputed in zip(records.intervals, recompute_bills(members, site, records), strict=True):
         if interval.bill.interval in period:
             statement.interval_count += 1
             statement.total_micros += interval.bill.total_micros
             statement.last_bill = interval.bill
-            for row in _create_rows(interval, recomputed, genesis.parameters.account_unit):
+            for row in _create_rows(interval, recomputed, members.genesis.parameters.account_unit):
                 statement.rows.append({"site_id": site_id, **row})
                 is_energy_equal = row.get("metered_kwh") == row.get("recomputed_metered_kwh")
                 statement.differing_row_count += Decimal(row.get("difference", 0)) != 0 or not is_energy_equal

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -14,13 +14,18 @@ from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, check_private_file
 from gridquorum.config.times import load_timezone
 from gridquorum.config.toml_files import read_toml
+from gridquorum.config.versioned_files import read_versioned_file
 from gridquorum.network.addresses import is_loopback
+from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, SiteCard
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.members import Members
 from gridquorum.site.device_file import create_bounds, is_grid_connection, list_device_names, read_device_file
 from gridquorum.site.specification import SiteSpecification
+
+ROSTER_KIND: Final = "roster"
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
@@ -78,17 +83,25 @@ class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=
     mqtt: MqttConfig | None = None
 
 
+class StoredRoster(msgspec.Struct, frozen=True):
+    changes: tuple[AppliedChange, ...]
+
+
 @dataclass(frozen=True)
 class SiteSetup:
     config_path: Path
     config: SiteConfig
-    genesis: Genesis
+    members: Members
     index: int
     key: SigningKey
     specification: SiteSpecification
     device_names: list[str]
     timezone: ZoneInfo
     meter_keys: frozenset[PublicKey]
+
+    @property
+    def genesis(self) -> Genesis:
+        return self.members.genesis
 
     @property
     def state_directory(self) -> Path:
@@ -98,26 +111,39 @@ class SiteSetup:
         return resolve_path(self.config_path, value)
 
 
-def load_site_setup(path: Path) -> SiteSetup:
+def get_roster_path(state_directory: Path, genesis: Genesis) -> Path:
+    return state_directory / f"roster-{genesis.fingerprint[:8].hex()}"
+
+
+def load_site_setup(path: Path, members: Members | None = None) -> SiteSetup:
+    """By default the members are those that `site init` stored, so the agent starts without a validator."""
     config = read_toml(path, SiteConfig)
     genesis, key = config.load_credentials(path, KeyRole.BIDDING)
-    index_by_key = {card.bidding_key: index for index, card in enumerate(genesis.sites)}
+    if members is None:
+        members, roster_path = (
+            Members(genesis),
+            get_roster_path(resolve_path(path, config.state_directory), genesis),
+        )
+        if roster_path.exists():
+            roster_file = read_versioned_file(roster_path, ROSTER_KIND)
+            members = Members(genesis, roster_file.decode_content(StoredRoster).changes)
+    index_by_key = {card.bidding_key: index for index, card in enumerate(members.sites)}
     if (index := index_by_key.get(key.public_key)) is None:
         raise InputError(
             f"{path}, `key`: no site of district {format_fingerprint(genesis.fingerprint)} has this bidding "
-            "key; use the key from which your card was made, and the genesis that has the card"
+            "key; use the key of your card and its genesis or, after a change of membership, run `site init`"
         )
     devices_path = resolve_path(path, config.devices)
     specification = read_device_file(devices_path)
     check_private_file(devices_path)
-    _check_against_card(devices_path, specification, genesis.sites[index])
+    _check_against_card(devices_path, specification, members.sites[index])
     if config.optimizer is not None and specification.devices:
         raise InputError(f"{devices_path}: remove the devices, since `optimizer` plans the whole site")
-    meter_keys = {genesis.sites[index].meter.key}
+    meter_keys = {members.sites[index].meter.key}
     if config.meter_card is not None:
         meter_keys.add(read_meter_card(resolve_path(path, config.meter_card)).key)
     names, timezone = list_device_names(devices_path, specification), load_timezone(path, config.timezone)
-    return SiteSetup(path, config, genesis, index, key, specification, names, timezone, frozenset(meter_keys))
+    return SiteSetup(path, config, members, index, key, specification, names, timezone, frozenset(meter_keys))
 
 
 def _check_against_card(path: Path, site: SiteSpecification, card: SiteCard) -> None:

@@ -6,10 +6,11 @@ from contextlib import closing
 from typing import Any
 
 from gridquorum.config.durable_files import PRIVATE_MODE, lock_directory, replace_file, sync_directory
+from gridquorum.config.versioned_files import encode_versioned_file
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.site.agent_store import FileSolveStore
-from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.live.config import ROSTER_KIND, SiteSetup, StoredRoster, get_roster_path
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.http_gateway import TOKEN_FILE_NAME, serve_http
 from gridquorum.site.live.mqtt_gateway import MqttGateway
@@ -22,9 +23,15 @@ def initialize_site(setup: SiteSetup) -> None:
     directory.mkdir(0o700, parents=True, exist_ok=True)
     sync_directory(directory.parent)
     if any(directory.glob("solve-*")):
-        raise InputError(f"{directory}: already initialized; use `gridquorum site run`")
+        raise InputError(
+            f"{directory}: already initialized; use `gridquorum site run` or, for a new bidding key, "
+            "a new `state_directory`"
+        )
     replace_file(directory / TOKEN_FILE_NAME, f"{secrets.token_urlsafe()}\n".encode(), PRIVATE_MODE)
     write_site_record(directory, SiteRecord())
+    if changes := setup.members.changes:
+        roster_bytes = encode_versioned_file(ROSTER_KIND, StoredRoster(changes))
+        replace_file(get_roster_path(directory, setup.genesis), roster_bytes, PRIVATE_MODE)
     FileSolveStore.create(directory / _get_solve_file_name(setup)).close()
 
 

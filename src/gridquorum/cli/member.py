@@ -1,0 +1,201 @@
+"""`gridquorum member`: propose, approve and list changes of membership."""
+
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Final
+
+import typer
+
+from gridquorum.cli.district import (
+    DistrictPath,
+    Fingerprint,
+    KeyPath,
+    find_site,
+    load_credentials,
+    read_members,
+)
+from gridquorum.cli.submission import submit_payload
+from gridquorum.protocol.errors import InputError
+
+if TYPE_CHECKING:
+    from gridquorum.protocol.changes import ProposedChange
+    from gridquorum.protocol.members import Members
+
+# Within the market's limit, also if the author's clock is ahead.
+PROPOSAL_DAYS: Final = 14
+_APPROVAL_CAUSES: Final = {
+    "WRONG_KEY": "an approval needs a validator's owner key",
+    "OUT_OF_BOUNDS": "the proposal has expired, or its expiry is too far ahead",
+    "RATE_LIMITED": "this owner has approved too many proposals that are still open",
+    "INVALID_CHANGE": "the change has been applied, or no longer fits the members",
+}
+_SERVICE_CAUSES: Final = {
+    "WRONG_KEY": "--key is not an owner's of the meter or of a validator, or the card's key was used before",
+    "REPLAY": "another record for this meter has just taken effect",
+    "OUT_OF_BOUNDS": "the rating exceeds that of the first meter, or --time is in the future",
+}
+
+app = typer.Typer(help="Change a running district's members.", no_args_is_help=True)
+propose_app = typer.Typer(help="Write a proposal file for the validators' owners.", no_args_is_help=True)
+app.add_typer(propose_app, name="propose")
+
+OutputPath = Annotated[Path, typer.Option("--output", help="The proposal file to write.")]
+
+
+@app.command("list")
+def run_list(district_path: DistrictPath, key_path: KeyPath = None, fingerprint: Fingerprint = None) -> None:
+    """List the current members and all changes, verified against the genesis."""
+    from gridquorum.cli.member_text import describe_members
+
+    typer.echo("\n".join(describe_members(_load_members(district_path, fingerprint, key_path))))
+
+
+@app.command("key")
+def run_key(
+    path: Annotated[Path, typer.Argument(help="The key file to create.")],
+    role: Annotated[str, typer.Option(help="owner, bidding or auditor.")],
+) -> None:
+    """Make the successor of a key, and print its public half for `propose revoke --new-key`."""
+    from gridquorum.config.key_files import KeyRole, write_key_file
+    from gridquorum.protocol.keys import SigningKey
+
+    if role not in (KeyRole.OWNER, KeyRole.BIDDING, KeyRole.AUDITOR):
+        raise InputError(f"--role is {role!r}; expected owner, bidding or auditor")
+    key = SigningKey.generate()
+    write_key_file(path, key, KeyRole(role))
+    typer.echo(key.public_key.hex())
+
+
+@propose_app.command("join")
+def run_join(
+    district_path: DistrictPath,
+    card_path: Annotated[Path, typer.Option("--card", help="From `gridquorum card site`.")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose that a site joins."""
+    from gridquorum.config.cards import get_card_role, read_card_file
+    from gridquorum.protocol.changes import SiteJoin
+    from gridquorum.protocol.genesis import SiteCard
+
+    if not isinstance(card := read_card_file(card_path), SiteCard):
+        raise InputError(f"{card_path}: holds a {get_card_role(card)} card; expected a site card")
+    _write_proposal(_load_members(district_path, fingerprint, key_path), SiteJoin(card), output_path)
+
+
+@propose_app.command("leave")
+def run_leave(
+    district_path: DistrictPath,
+    site_id: Annotated[str, typer.Option("--site")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose that a site leaves."""
+    from gridquorum.protocol.changes import SiteExit
+
+    members = _load_members(district_path, fingerprint, key_path)
+    _write_proposal(members, SiteExit(find_site(members.sites, site_id)), output_path)
+
+
+@propose_app.command("revoke")
+def run_revoke(
+    district_path: DistrictPath,
+    revoked: Annotated[str, typer.Option("--revoked-key", help="As `member list` prints it.")],
+    output_path: OutputPath,
+    successor: Annotated[str | None, typer.Option("--new-key", help="As `member key` prints it.")] = None,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose to revoke an owner, bidding or auditor key."""
+    from gridquorum.config.genesis_file import matches_fingerprint
+    from gridquorum.protocol.changes import KeyReplacement
+    from gridquorum.protocol.encoding import PublicKey, decode, encode
+    from gridquorum.protocol.errors import DecodeError
+
+    try:
+        new_key = None if successor is None else decode(encode(bytes.fromhex(successor)), PublicKey)
+    except (ValueError, DecodeError):
+        raise InputError(f"--new-key is {successor!r}; expected 64 hexadecimal digits") from None
+    members = _load_members(district_path, fingerprint, key_path)
+    keys = [key for key in members.replaceable_keys if matches_fingerprint(key, revoked)]
+    if not keys:
+        raise InputError(f"--revoked-key {revoked} is no current owner, bidding or auditor key")
+    _write_proposal(members, KeyReplacement(keys[0], new_key), output_path)
+
+
+@app.command("approve")
+def run_approve(
+    district_path: DistrictPath,
+    proposal_path: Annotated[Path, typer.Argument(metavar="PROPOSAL")],
+    key_path: Annotated[Path, typer.Option("--key", help="A validator's owner key.")],
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Show a proposal, and sign a validator owner's approval. A quorum of approvals applies it."""
+    from gridquorum.cli.member_text import describe_proposal
+    from gridquorum.config.proposal_file import read_proposal_file
+
+    credentials = load_credentials(district_path, fingerprint, key_path)
+    proposal = read_proposal_file(proposal_path, credentials.genesis.fingerprint)
+    members = read_members(district_path, credentials)
+    if any(applied.change == proposal.change for applied in members.changes):
+        typer.echo("The change has been applied already")
+        return
+    if error := members.find_change_error(proposal.change):
+        raise InputError(f"{proposal_path}: {error}")
+    typer.echo(describe_proposal(members, proposal))
+    if not is_confirmed:
+        typer.confirm("Approve it? An approval cannot be withdrawn", abort=True)
+    header = submit_payload(district_path, credentials, proposal, _APPROVAL_CAUSES)
+    typer.echo(
+        f"The approval is saved at height {header.context.height}; `member list` shows applied changes"
+    )
+
+
+@app.command("exchange-meter")
+def run_exchange_meter(
+    district_path: DistrictPath,
+    serial: Annotated[str, typer.Option(help="Of the installed meter, as `member list` prints it.")],
+    card_path: Annotated[Path, typer.Option("--meter-card", help="The new meter's; its own to rebase it.")],
+    timestamp: Annotated[str, typer.Option("--time", help="Of the exchange: ISO 8601 with an offset.")],
+    key_path: Annotated[Path, typer.Option("--key", help="A site's, feeder's or validator's owner key.")],
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Sign a meter's exchange. The site's and the feeder's owner, or a quorum, must sign equal records."""
+    from gridquorum.cli.meter import parse_time
+    from gridquorum.config.cards import read_meter_card
+    from gridquorum.protocol.cases import MeterService
+
+    card, time_ms = read_meter_card(card_path), parse_time(timestamp)
+    credentials = load_credentials(district_path, fingerprint, key_path)
+    members = read_members(district_path, credentials)
+    meters = members.list_meters()
+    numbers = [n for n in range(len(meters)) if meters[members.get_meter_index(n)].serial == serial]
+    if len(numbers) != 1:
+        raise InputError(f"--serial {serial!r} names {len(numbers)} installed meters; expected 1")
+    if card.serial != serial and any(meter.serial.casefold() == card.serial.casefold() for meter in meters):
+        raise InputError(f"{card_path}: a meter with serial {card.serial!r} is installed already")
+    service_count = members.service_counts.get(numbers[0], 0)
+    # The clock orders one owner's records, so that the latest counts.
+    service = MeterService(time.time_ns() // 1_000_000, numbers[0], service_count, card, time_ms)
+    header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES)
+    typer.echo(f"The record is saved at height {header.context.height}; `member list` shows applied changes")
+
+
+def _load_members(district_path: Path, fingerprint: str | None, key_path: Path | None) -> "Members":
+    return read_members(district_path, load_credentials(district_path, fingerprint, key_path))
+
+
+def _write_proposal(members: "Members", change: "ProposedChange", path: Path) -> None:
+    from gridquorum.cli.member_text import describe_proposal
+    from gridquorum.config.proposal_file import write_proposal_file
+    from gridquorum.market.proposals import DAY_MS
+    from gridquorum.protocol.changes import Proposal
+
+    if error := members.find_change_error(change):
+        raise InputError(error)
+    proposal = Proposal(change, time.time_ns() // 1_000_000 + PROPOSAL_DAYS * DAY_MS)
+    write_proposal_file(path, members.genesis.fingerprint, proposal)
+    typer.echo(f"{describe_proposal(members, proposal)}\nSend {path} to the validators' owners.")

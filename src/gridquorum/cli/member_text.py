@@ -1,0 +1,51 @@
+"""Names members, their keys and changes of membership for people."""
+
+from gridquorum.cli.founding import describe_card
+from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.times import format_time
+from gridquorum.protocol.changes import Change, KeyReplacement, Proposal, SiteExit, SiteJoin
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import INTERVAL_MS
+
+
+def name_keys(members: Members) -> dict[PublicKey, str]:
+    """Return the keys that a proposal can revoke."""
+    names = {card.owner_key: f"owner key of validator {card.name}" for card in members.validators}
+    for card in members.sites:
+        names[card.owner_key] = f"owner key of site {card.site_id}"
+        names[card.bidding_key] = f"bidding key of site {card.site_id}"
+    names |= {card.owner_key: f"owner key of feeder {card.feeder}" for card in members.feeders}
+    return names | dict.fromkeys(members.auditor_keys, "key of an auditor")
+
+
+def describe_proposal(members: Members, proposal: Proposal) -> str:
+    return (
+        f"Proposal {format_fingerprint(proposal.digest)}, open until {format_time(proposal.expiry_ms)}\n"
+        f"{describe_change(members, proposal.change)}"
+    )
+
+
+def describe_change(members: Members, change: Change) -> str:
+    if isinstance(change, SiteJoin):
+        return f"join {describe_card(change.card)}, bidding key {format_fingerprint(change.card.bidding_key)}"
+    if isinstance(change, SiteExit):
+        return f"site {members.sites[change.site].site_id} leaves"
+    if isinstance(change, KeyReplacement):
+        name = name_keys(members).get(change.revoked_key, "key")
+        successor = format_fingerprint(change.new_key) if change.new_key else "none"
+        return f"revoke the {name} {format_fingerprint(change.revoked_key)}; new key: {successor}"
+    return f"meter {change.card.serial} with key {format_fingerprint(change.card.key)} is installed"
+
+
+def describe_members(members: Members) -> list[str]:
+    lines = [f"{index:4d} {describe_card(card)}" for index, card in enumerate(members.validators)]
+    for site, card in enumerate(members.sites):
+        lines.append(f"{site:4d} {describe_card(card)}, bidding key {format_fingerprint(card.bidding_key)}")
+        if (final_interval := members.final_intervals.get(site)) is not None:
+            lines[-1] += f"; has left, final bill for {format_time(final_interval * INTERVAL_MS)}"
+    lines += [f"{index:4d} {describe_card(card)}" for index, card in enumerate(members.feeders)]
+    lines += [f"{i:4d} auditor: key {format_fingerprint(key)}" for i, key in enumerate(members.auditor_keys)]
+    return lines + [
+        f"Height {applied.height}: {describe_change(members, applied.change)}" for applied in members.changes
+    ]

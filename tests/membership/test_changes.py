@@ -1,0 +1,210 @@
+import asyncio
+from functools import cache
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum import market
+from gridquorum.audit.copy_reader import CopyReader
+from gridquorum.audit.ledger import audit_ledger
+from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.audit.statement.collection import Collector
+from gridquorum.audit.statement.table import create_statement
+from gridquorum.client import ReadError, Verifier
+from gridquorum.market.proposals import MAX_OPEN_APPROVALS_PER_OWNER
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.changes import KeyReplacement, SiteExit, SiteJoin
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import BoundsChange
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from tests.audit.ledgers import write_copy
+from tests.market.district import create_key
+from tests.membership.changing_district import (
+    DRAWN_WH,
+    FOUNDER_COUNT,
+    create_meter_card,
+    create_site_card,
+    start_district,
+)
+
+NEW_SITE = FOUNDER_COUNT
+JOIN = SiteJoin(create_site_card(NEW_SITE))
+
+
+def get_key(role, name):
+    return create_key(role, name).public_key
+
+
+def join_site(district):
+    assert district.list_reasons(district.sign_approvals(JOIN)) == []
+    district.sites.append(NEW_SITE)
+    district.install_meter(NEW_SITE)
+
+
+@cache
+def run_all_changes():
+    """Site 3 joins, and later gets a new bidding key and meter. Site 1 leaves, and then removes its meter."""
+    district = start_district()
+    join_site(district)
+    district.run_intervals(3)
+    district.commit(district.sign_approvals(KeyReplacement(get_key("bid", 3), get_key("bid", "new"))))
+    district.keys[NEW_SITE] = create_key("bid", "new")
+    # The check meter keeps number 3, so the new site's meter has number 4.
+    service = MeterService(1, FOUNDER_COUNT + 1, 0, create_meter_card("new"), district.time_ms)
+    district.commit([district.sign_with(service, "owner", 3), district.sign_with(service, "feeder", 0)])
+    del district.meters[NEW_SITE]
+    district.install_meter("new")
+    district.run_intervals(2)
+    district.commit(district.sign_approvals(SiteExit(1)))
+    district.sites.remove(1)
+    district.run_solve()
+    district.run_intervals(2)
+    del district.meters[1]
+    district.run_intervals(HORIZON + 2)
+    return district
+
+
+def test_change_waits_for_a_quorum_and_for_the_end_of_the_solve():
+    district = start_district()
+    first, second, third = district.sign_approvals(JOIN, duration_ms=4 * INTERVAL_MS)
+    stranger = district.sign_with(first.payload, "owner", 1)
+    assert district.list_reasons([first, second, second, stranger]) == [Reason.DUPLICATE, Reason.WRONG_KEY]
+    district.open_solve()
+    district.commit([third, *district.create_bids()])
+    district.run_solve()
+    assert (len(district.get_rows()), district.outcome.roster) == (FOUNDER_COUNT, None)
+    assert district.commit().roster.height == district.height
+    assert district.members.sites[NEW_SITE] == JOIN.card
+    assert district.list_reasons([first, second, third]) == [Reason.INVALID_CHANGE] * 3
+    assert district.state.accounts.proposals == {}
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        SiteJoin(create_site_card(3, site_id="SITE-1")),
+        SiteJoin(create_site_card(3, feeder="unknown")),
+        SiteJoin(create_site_card(3, is_grid_connection=True)),
+        SiteJoin(create_site_card(3, bidding_key=get_key("vote", 0))),
+        SiteJoin(create_site_card(3, bidding_key=get_key("owner", 3))),
+        SiteJoin(replace(JOIN.card, site_id="altered")),
+        SiteExit(0),
+        SiteExit(FOUNDER_COUNT),
+        KeyReplacement(get_key("bid", 1), None),
+        KeyReplacement(get_key("bid", 1), get_key("bid", 2)),
+        KeyReplacement(get_key("bid", 1), bytes(32)),
+        KeyReplacement(get_key("meter", 1), get_key("meter", "new")),
+    ],
+)
+def test_invalid_change_is_rejected(change):
+    district = start_district()
+    assert district.list_reasons(district.sign_approvals(change)) == [Reason.INVALID_CHANGE] * 3
+    assert district.members.changes == ()
+
+
+def test_only_the_first_of_two_conflicting_changes_applies():
+    district, rival = start_district(), SiteJoin(create_site_card(4, site_id="site-3"))
+    assert district.list_reasons(district.sign_approvals(JOIN) + district.sign_approvals(rival)) == []
+    assert [applied.change for applied in district.members.changes] == [JOIN]
+
+
+def test_approvals_are_limited_and_expire():
+    district = start_district()
+    durations_ms = range(1000, 1001 + MAX_OPEN_APPROVALS_PER_OWNER)
+    entries = [district.sign_approvals(JOIN, [0], duration_ms)[0] for duration_ms in durations_ms]
+    assert district.list_reasons(entries) == [Reason.RATE_LIMITED]
+    district.commit(elapsed_ms=2000)
+    assert district.state.accounts.proposals == {}
+    assert district.list_reasons(entries[:1]) == [Reason.OUT_OF_BOUNDS]
+
+
+def test_revoked_bidding_key_loses_its_rights_and_its_declarations():
+    district, zero = start_district(), (Bounds(0, 0),) * 2
+    stolen = district.sign(BoundsChange(1, 1 << 59, zero), 1)
+    district.commit([stolen])
+    district.commit(district.sign_approvals(KeyReplacement(get_key("bid", 1), get_key("bid", "new"))))
+    assert district.state.standings[1].bounds == district.genesis.sites[1].bounds
+    assert not district.state.roster.is_member(get_key("bid", 1))
+    renewed = district.sign_with(BoundsChange(1, 1, zero), "bid", "new")
+    assert district.list_reasons([stolen, renewed]) == [Reason.WRONG_KEY]
+    assert district.state.standings[1].bounds == zero
+
+
+def test_approval_of_a_revoked_owner_key_stops_counting():
+    district = start_district()
+    first, second, third, fourth = district.sign_approvals(JOIN, range(4))
+    district.commit([first])
+    revocation = KeyReplacement(get_key("holder", 0), get_key("holder", "new"))
+    district.commit(district.sign_approvals(revocation, (1, 2, 3)))
+    district.commit([second, third])
+    assert len(district.members.sites) == FOUNDER_COUNT
+    district.commit([fourth])
+    assert len(district.members.sites) == FOUNDER_COUNT + 1
+
+
+def test_restored_snapshot_continues_with_the_same_roots():
+    district, restored = start_district(), start_district()
+    for item in (district, restored):
+        join_site(item)
+    state = restored.state
+    restored.state = market.restore_state(restored.genesis, market.encode_state(state), state.root)
+    for item in (district, restored):
+        item.run_intervals(2)
+    assert restored.state.root == district.state.root
+    assert restored.rows_w[NEW_SITE].any()
+
+
+def test_bills_sum_to_zero_and_the_final_one_returns_the_deposit():
+    district = run_all_changes()
+    for summary, bills in zip(district.summaries, district.bills, strict=True):
+        accounts_micros = summary.escrow_payment_micros + summary.balancing_payment_micros
+        payments_micros = accounts_micros + sum(summary.feeder_payments_micros)
+        assert sum(bill.total_micros for bill in bills) + payments_micros == 0
+    assert district.bills[-1][NEW_SITE].metered_wh == (DRAWN_WH, 0)
+    assert district.bills[-1][NEW_SITE].deposit_micros == 2000 * 1_000_000
+    assert not district.rows_w[1].any()
+    bills = {bills[1].interval: bills[1] for bills in district.bills}
+    final_interval = district.members.final_intervals[1]
+    final = bills[final_interval]
+    assert bills[final_interval - 1].deposit_micros == 2000 * 1_000_000
+    assert [line.amount_micros for line in final.lines if line.kind == LineKind.DEPOSIT] == [-2000_000_000]
+    assert (final.held_micros, final.deposit_micros, bills[final_interval + 1].lines) == (0, 0, ())
+    assert district.state.accounts.cases.open_cases == {}
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return write_copy(tmp_path_factory.mktemp("ledger") / "data", run_all_changes().seal_ledger())
+
+
+def test_audit_replays_the_changes(directory):
+    district = run_all_changes()
+    result = audit_ledger(district.genesis, [LedgerCopy(directory, district.genesis.fingerprint)], [], 1)
+    assert result.findings.faults == []
+    assert (result.tip.state_root, result.tip.outcome.roster.change_count) == (district.state.root, 4)
+
+
+@pytest.mark.parametrize(("site", "key"), [(NEW_SITE, ("bid", "new")), (1, ("owner", 1))])
+def test_statement_of_a_site_that_joined_or_left(directory, site, key):
+    district, period = run_all_changes(), range(1 << 40)
+    reader = CopyReader(Verifier(district.genesis), create_key(*key), {0: directory})
+    members = asyncio.run(reader.read_members()).value
+    records = asyncio.run(Collector(reader, members, site, lambda _: None).collect_records(period))
+    statement = create_statement(members, site, records, period)
+    assert statement.differing_row_count == 0
+    assert statement.total_micros == sum(
+        bills[site].total_micros for bills in district.bills if site < len(bills)
+    )
+
+
+def test_reader_refuses_a_roster_with_a_change_left_out(directory):
+    class OmittingReader(CopyReader):
+        async def _request(self, validator, query, height):
+            result = await super()._request(validator, query, height)
+            return replace(result, roster_leaves=result.roster_leaves[:-1])
+
+    reader = OmittingReader(Verifier(run_all_changes().genesis), create_key("auditor", 0), {0: directory})
+    with pytest.raises(ReadError, match="do not match the header's root"):
+        asyncio.run(reader.read_members())
