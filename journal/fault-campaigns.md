@@ -57,12 +57,12 @@ The times of splits and of the kill include the 6 s without a quorum.
 
 | Fault | Seconds | Fault | Seconds |
 | --- | --- | --- | --- |
-| `crash`, also at each phase | 4.7 | `equivocate` | 4.8 |
+| `crash`, also at each phase | 4.7 | `equivocate` | 5.0 |
 | `pause`, also at each phase | 11.9 | `withhold` | 24.8 |
 | `partition` | 7.3 | `censor` | 15.0 |
-| `split` 21/10 | 6.5 | `delay` | 10.2 |
+| `split` 21/10 | 7.4 | `delay` | 10.2 |
 | `wipe` | 3.9 | `forge` | 4.1 |
-| `rollback` | 2.7 | `corrupt_tags` | 10.1 |
+| `rollback` | 3.2 | `corrupt_tags` | 10.1 |
 | `split` 20/11 and 15/16 | 11.7; a block 0.3 s after healing | Mixes | 16.2 |
 | All 31 killed | 14.4; a block 5.9 s after the restart began | Three-hour halt | 3.3; a block 0.5 s after healing |
 
@@ -75,5 +75,5 @@ The times of splits and of the kill include the 6 s without a quorum.
   stretch the collection window, the deadline adds a quarter, and the allowance 4.5 times the slowest step.
   A cold solve of 57 rounds took 33 s, before the exchange needed fewer. With `--min-rounds 200` it took
   51 s against 16 s, so a slower machine would miss the 60 s.
-- **A split or paused relay can cost two rounds of 2 s.** The cause was not traced; 2 s is the collection window
+- **A relay that is cut off or paused can cost two rounds of 2 s.** The cause was not traced; 2 s is the collection window
   for when most awaited sites are silent.
