@@ -70,6 +70,38 @@ def test_large_site_reading_low_has_its_gain_held_within_two_hours(seed, magnitu
     ] * 6
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_site_with_a_tenth_of_the_feeder_is_named_inside_the_band(seed):
+    district = MeteredDistrict(create_scenario([500] * 10, seed=seed, **NOISE))
+    district.publish()
+    district.run(8)
+    attack(district, "meter_scale", 0.75)
+    district.run(8)
+    assert list_findings(district)[-1] == ("false_meter", 0)
+    (unexplained_micros,) = district.accounts.funds.unexplained_micros
+    held_micros, *others = [bill.held_micros for bill in district.bills[-1]]
+    assert not any(others)
+    # The stolen 250 kWh, within the meters' tolerance of 3% of the feeder's 10,000 kWh.
+    assert 0 < unexplained_micros <= held_micros < (250 + 300) * 200_000
+
+
+@pytest.mark.parametrize(("start_index", "end_index"), [(7, 40), (9, 40), (16, 40), (0, 8)])
+def test_deviation_of_the_size_of_a_check_meters_lie_names_no_site(start_index, end_index):
+    """The lie begins at index 8. The deviation begins just before or after it, or ends with it."""
+    district = start_district()
+    delta_kw = 200 if end_index == 8 else -200
+    event = LoadStep(sites=("site-3",), market="electricity", delta_kw=delta_kw, at_minute=0)
+    for index in range(40):
+        if index == start_index:
+            district.physics.start_event(event)
+        if index == end_index:
+            district.physics.end_event(event)
+        if index == 8:
+            district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.04))
+        district.run(1)
+    assert list_findings(district) == [("feeder_gap", None)]
+
+
 def test_small_site_is_located_by_the_shape_of_its_load():
     district = start_district()
     district.physics.meters[4].adversaries.append(ScaledMeter(0.75))

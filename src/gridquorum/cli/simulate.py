@@ -43,7 +43,7 @@ def run_simulate(
         int | None, typer.Option("--solves", min=1, help="Stop after this many solves; by default 1.")
     ] = None,
     minute_count: Annotated[
-        int | None, typer.Option("--minutes", min=1, help="Stop this many simulated minutes after `start`.")
+        int | None, typer.Option("--minutes", min=0, help="Stop this many simulated minutes after `start`.")
     ] = None,
     min_round_count: MinRoundCount = 0,
     listen_address: ListenAddress = None,
@@ -134,7 +134,7 @@ def run_or_exit(scenario: "Scenario", options: "RunOptions", listener: "RunListe
         exit_with_failure("\n".join(["the replicas are not identical; see report.json", *errors]))
     if report.halt:
         # Minutes pass without a ledger, so a halt that the scenario asked for completes such a run.
-        if not (report.halt.is_caused_by_events and options.minute_count):
+        if not (report.halt.is_caused_by_events and options.minute_count is not None):
             exit_with_failure(report.halt.message)
         typer.echo(f"warning: {report.halt.message}", err=True)
     elif len(report.solves) < (options.solve_count or 0):

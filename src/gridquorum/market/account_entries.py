@@ -152,7 +152,9 @@ def _apply_service(
         meter_by_key={installed.card.key: position for position, installed in enumerate(meters)},
         services={other: pending for other, pending in accounts.services.items() if other != number},
         # Another meter has another gain error.
-        monitors=_change_monitors(accounts, feeder, lambda monitor: replace(monitor, regression=None)),
+        monitors=_change_monitors(
+            accounts, feeder, lambda monitor: replace(monitor, regression=None, step=None)
+        ),
     )
 
 

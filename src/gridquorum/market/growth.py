@@ -92,6 +92,8 @@ def _extend_monitor(monitor: Monitor, column_count: int) -> Monitor:
         monitor,
         packed_pending=pack_array(pending),
         regression=None,
+        packed_baseline=b"",
+        step=None,
         packed_inside_misfits=inside + pack_array(unpack_array(inside)[-1:]),
         packed_outside_misfits=outside + pack_array(unpack_array(outside)[-1:]),
     )

@@ -1,13 +1,15 @@
 """Compares a feeder's check meter with the sum of its sites in one market, and locates a false meter.
 
-The residual is the check meter's energy less the sites' and the expected losses. Two tests detect:
+The residual is the check meter's energy less the sites' and the expected losses. Three tests detect:
 
 - Band: honest meters cannot differ by more than their tolerances. The excess over that is accumulated.
+- Step: the residual leaves its prediction abruptly, and stays away. See gain_steps.py.
 - Regression: a smaller residual that follows one meter's energy over many intervals.
 
-Two tests locate. Either must also rule out every other site and the check meter:
+Three tests locate. Each must also rule out every other site and the check meter:
 
-- Shortfall: the residual equals what one site's meter shows less than its schedule. It works within hours.
+- Step: it has the shape of one site's load, whose shortfall against its schedule changed with it.
+- Shortfall: a residual that came without a step equals what one site's meter shows less than its schedule.
 - Regression: the residual has the shape of one site's load. It also finds a site that bids as it meters.
 """
 
@@ -17,8 +19,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market import regression
+from gridquorum.market import gain_steps, regression
 from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
+from gridquorum.market.gain_steps import Step
 from gridquorum.market.regression import Regression
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
@@ -62,6 +65,10 @@ class Monitor(Record, frozen=True):
     outside_sample_count: int = 0
     # The number of samples from the first finding on.
     alarm_sample_count: int = 0
+    packed_baseline: bytes = b""
+    step: Step | None = None
+    # After a confirmed step only the regression locates, since later shortfalls would match by chance.
+    has_stepped: bool = False
 
 
 class Finding(NamedTuple):
@@ -77,7 +84,7 @@ def compute_expected_loss_wh(throughput_wh: int, parameters: MeteringParameters)
 
 def is_undecided(monitor: Monitor) -> bool:
     """Whether recent unexplained energy may still be corrected by late readings, or lead to a finding."""
-    return bool(monitor.packed_pending or monitor.excess_ppm)
+    return bool(monitor.packed_pending or monitor.excess_ppm or monitor.step)
 
 
 def reconcile(
@@ -106,7 +113,7 @@ def reconcile(
     )
     # The check meter's own throughput is left out, or it could widen the band by reading high.
     throughput_wh = gross_wh + THROUGHPUT_FLOOR_WH * sample.shape[1]
-    residual_ppm = clip_magnitude(residual_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM)
+    residual_ppm = _convert_to_ppm(residual_wh, throughput_wh)
     band_ppm = (
         2 * parameters.meter_tolerance_ppm * (PPM + parameters.feeder_loss_ppm) // PPM + LOSS_UNCERTAINTY_PPM
     )
@@ -114,15 +121,26 @@ def reconcile(
     monitor = replace(
         monitor, excess_ppm=min(max(monitor.excess_ppm + abs(residual_ppm) - band_ppm, 0), alarm_ppm)
     )
-    first_height, position, score, regression_position = monitor.first_height, None, 0, None
+    first_height, score, step_score = monitor.first_height, 0, 0
+    position = step_position = regression_position = None
     # An estimate can leave too much energy unexplained, but says nothing about any meter's gain.
     if not has_gap:
         is_outside_band = abs(residual_ppm) > band_ppm
-        monitor, position = _test_shortfalls(monitor, sample, residual_ppm, throughput_wh, is_outside_band)
+        # Without a schedule there is no shortfall.
+        if sample[SCHEDULED].any():
+            monitor, step = _test_step(monitor, sample, residual_wh, throughput_wh, parameters)
+            if step and step.is_confirmed:
+                step_score, step_position = (
+                    step.score,
+                    gain_steps.locate_step(step, sample.shape[1], is_outside_band),
+                )
+            monitor, position = _test_shortfalls(
+                monitor, sample, residual_ppm, throughput_wh, is_outside_band
+            )
         monitor, score, regression_position = _test_shapes(monitor, sample, residual_wh, height, parameters)
     if monitor.alarm_sample_count:
         monitor = replace(monitor, alarm_sample_count=monitor.alarm_sample_count + 1)
-    if monitor.excess_ppm < alarm_ppm and score < ALARM_SCORE:
+    if monitor.excess_ppm < alarm_ppm and score < ALARM_SCORE and not step_score:
         return monitor, None
     if not monitor.alarm_sample_count:
         # Samples from before the meter changed would point to any site whose load changed at that time.
@@ -131,19 +149,40 @@ def reconcile(
         ("residual_wh", residual_wh),
         ("residual_ppm", residual_ppm),
         ("band_ppm", band_ppm),
-        ("standard_deviations", isqrt(score)),
+        ("standard_deviations", isqrt(max(score, step_score))),
         ("intervals_outside_band", monitor.outside_sample_count),
     )
-    return monitor, Finding(regression_position if position is None else position, first_height, numbers)
+    positions = (item for item in (step_position, position, regression_position) if item is not None)
+    return monitor, Finding(next(positions, None), first_height, numbers)
+
+
+def _convert_to_ppm(energy_wh: int, throughput_wh: int) -> int:
+    return clip_magnitude(energy_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM)
+
+
+def _test_step(
+    monitor: Monitor, sample: Int64Array, residual_wh: int, throughput_wh: int, parameters: MeteringParameters
+) -> tuple[Monitor, Step | None]:
+    baseline, step = monitor.packed_baseline, monitor.step
+    shortfalls_wh = sample[SCHEDULED, :-1] - sample[NET, :-1]
+    if monitor.has_stepped and step is None:
+        return monitor, None
+    if baseline and (prior := step.regression if step else monitor.regression):
+        mean_wh, deviation_wh = regression.predict_residual_wh(prior, sample[NET].tolist(), parameters)
+        if step or gain_steps.is_step(residual_wh - mean_wh, deviation_wh, throughput_wh):
+            step = gain_steps.extend_step(
+                step or Step(prior), baseline, residual_wh - mean_wh, deviation_wh, sample[NET], shortfalls_wh
+            )
+            has_stepped = monitor.has_stepped or step.is_confirmed
+            return replace(monitor, step=step if step.is_open else None, has_stepped=has_stepped), step
+    return replace(monitor, packed_baseline=gain_steps.extend_baseline(baseline, shortfalls_wh)), None
 
 
 def _test_shortfalls(
     monitor: Monitor, sample: Int64Array, residual_ppm: int, throughput_wh: int, is_outside_band: bool
 ) -> tuple[Monitor, int | None]:
     shortfalls_wh = (sample[SCHEDULED, :-1] - sample[NET, :-1]).tolist()
-    shortfalls_ppm = [
-        clip_magnitude(energy_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM) for energy_wh in shortfalls_wh
-    ]
+    shortfalls_ppm = [_convert_to_ppm(energy_wh, throughput_wh) for energy_wh in shortfalls_wh]
     misfits = (residual_ppm - np.array([*shortfalls_ppm, 0], np.int64)) ** 2
     if not is_outside_band:
         inside = _update_mean(monitor.packed_inside_misfits, misfits, INSIDE_SMOOTHING_SAMPLE_COUNT)
@@ -160,6 +199,7 @@ def _test_shortfalls(
         count >= MIN_LOCATING_SAMPLE_COUNT
         and monitor.alarm_sample_count <= MAX_SHORTFALL_ALARM_SAMPLE_COUNT
         and best < len(shortfalls_wh)
+        and not monitor.has_stepped
         and SHORTFALL_MARGIN * misfits[best] < misfits[others[0]]
     )
     return monitor, best if is_located else None
@@ -185,7 +225,11 @@ def _test_shapes(
     # One constant error does not fit if a meter has changed, or if several are false. Then start again.
     does_fit = regression.get_chi_squared(posterior) - score <= 3 * posterior.sample_count // 2 + ALARM_SCORE
     if not does_fit or posterior.sample_count >= MAX_REGRESSION_SAMPLE_COUNT:
-        return replace(monitor, regression=None, first_height=height), score, None
+        # The next sample needs a prediction.
+        restarted = regression.add_sample(
+            regression.create_regression(meter_count), sample[NET].tolist(), residual_wh, parameters
+        )
+        return replace(monitor, regression=restarted if does_fit else None, first_height=height), score, None
     # A large gain error also scales its meter's noise, which the model omits. That favours one meter over
     # another by up to about twice the residual's share in each sample.
     bias = 4 * posterior.sample_count * abs(residual_wh) // (int(sample[GROSS].max()) + 1)

@@ -39,9 +39,8 @@ def create_regression(meter_count: int) -> Regression:
     return Regression(pack_zeros(meter_count), pack_array(covariance))
 
 
-def add_sample(
-    regression: Regression, energies_wh: list[int], residual_wh: int, parameters: MeteringParameters
-) -> Regression:
+def _normalise(energies_wh: list[int], parameters: MeteringParameters) -> tuple[Int64Array, int]:
+    """Return the regressors in units of the sample's noise, and that noise."""
     count = len(energies_wh)
     tolerance_ppm = max(parameters.meter_tolerance_ppm, 1)
     # A uniform gain error within the tolerance has 0.58 of it as its standard deviation.
@@ -52,15 +51,40 @@ def add_sample(
     row = np.array(
         [(energy_wh * prior_ppm << VALUE_BITS) // noise_microwh for energy_wh in energies_wh], np.int64
     )
+    return row, noise_microwh
+
+
+def _project(covariance: Int64Array, row: Int64Array) -> tuple[Int64Array, int]:
+    """Also return the innovation's variance."""
+    projected: Int64Array = covariance @ row >> VALUE_BITS
+    return projected, (1 << COVARIANCE_BITS) + max(int(row @ projected) >> VALUE_BITS, 0)
+
+
+def predict_residual_wh(
+    regression: Regression, energies_wh: list[int], parameters: MeteringParameters
+) -> tuple[int, int]:
+    """Return the mean and the standard deviation that the earlier samples imply."""
+    row, noise_microwh = _normalise(energies_wh, parameters)
+    _, variance = _project(unpack_array(regression.packed_covariance, len(row)), row)
+    mean = int(row @ unpack_array(regression.packed_errors))
+    return (
+        (mean * noise_microwh >> 2 * VALUE_BITS) // PPM,
+        (isqrt(variance) * noise_microwh >> COVARIANCE_BITS // 2) // PPM,
+    )
+
+
+def add_sample(
+    regression: Regression, energies_wh: list[int], residual_wh: int, parameters: MeteringParameters
+) -> Regression:
+    row, noise_microwh = _normalise(energies_wh, parameters)
     observed = (residual_wh * PPM << VALUE_BITS) // noise_microwh
 
     errors, covariance = (
         unpack_array(regression.packed_errors),
-        unpack_array(regression.packed_covariance, count),
+        unpack_array(regression.packed_covariance, len(row)),
     )
     innovation = max(-MAX_RESIDUAL, min(observed - (int(row @ errors) >> VALUE_BITS), MAX_RESIDUAL))
-    projected: Int64Array = covariance @ row >> VALUE_BITS
-    variance = (1 << COVARIANCE_BITS) + max(int(row @ projected) >> VALUE_BITS, 0)
+    projected, variance = _project(covariance, row)
     gain = (projected << COVARIANCE_BITS) // variance
     half = 1 << (COVARIANCE_BITS - 1)
     return Regression(
