@@ -35,21 +35,31 @@ class Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
 
 encode: Final = msgspec.msgpack.Encoder().encode
-_get_decoder: Final[Callable[[Any], msgspec.msgpack.Decoder[Any]]] = cache(msgspec.msgpack.Decoder)
+
+
+@cache
+def get_decoder(expected_type: Any) -> Callable[[bytes | memoryview], Any]:
+    """Keep a union's decoder on a hot path: hashing the union to look it up costs as much as decoding."""
+    decode_value = msgspec.msgpack.Decoder(expected_type).decode
+
+    def decode_untrusted(data: bytes | memoryview) -> Any:
+        try:
+            return decode_value(data)
+        except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
+            raise DecodeError(str(error)) from error
+
+    return decode_untrusted
 
 
 def decode(data: bytes | memoryview, expected_type: type[T]) -> T:
     """Decode untrusted bytes. DecodeError is the only error that invalid input raises."""
-    try:
-        value: T = _get_decoder(expected_type).decode(data)
-    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
-        raise DecodeError(str(error)) from error
+    value: T = decode_union(data, expected_type)
     return value
 
 
 def decode_union(data: bytes | memoryview, expected_union: Any) -> Any:
     """Like decode, for a union of tagged records, which a type checker cannot pass as a type."""
-    return decode(data, expected_union)
+    return get_decoder(expected_union)(data)
 
 
 def hash_bytes(data: bytes) -> bytes:

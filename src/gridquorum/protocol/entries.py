@@ -9,7 +9,7 @@ from typing import Annotated, Final
 import msgspec
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Digest, PublicKey, decode_union, encode
+from gridquorum.protocol.encoding import Digest, PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import Purpose, SigningKey, is_signature_valid
 from gridquorum.protocol.merkle import hash_leaf
@@ -18,6 +18,7 @@ from gridquorum.protocol.payloads import Payload
 MAX_ENTRY_SIZE: Final = 4096
 _SIGNATURE_OFFSET: Final = 32
 _PAYLOAD_OFFSET: Final = 96
+_decode_payload: Final = get_decoder(Payload)
 
 EntryBytes = Annotated[bytes, Meta(max_length=MAX_ENTRY_SIZE)]
 
@@ -44,5 +45,4 @@ def sign_entry(payload: Payload, key: SigningKey, district: Digest) -> Entry:
 def parse_entry(data: bytes) -> Entry:
     if len(data) > MAX_ENTRY_SIZE:
         raise DecodeError(f"entry has {len(data)} bytes; the limit is {MAX_ENTRY_SIZE}")
-    payload = decode_union(data[_PAYLOAD_OFFSET:], Payload)
-    return Entry(data, hash_leaf(data), data[:_SIGNATURE_OFFSET], payload)
+    return Entry(data, hash_leaf(data), data[:_SIGNATURE_OFFSET], _decode_payload(data[_PAYLOAD_OFFSET:]))

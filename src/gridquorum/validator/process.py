@@ -20,7 +20,7 @@ from gridquorum.protocol.client_messages import (
     StatusReport,
     StatusRequest,
 )
-from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, decode_union, encode
+from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
@@ -55,6 +55,8 @@ CLIENT_SEND_BUFFER_BYTES: Final = 16 << 20
 MAINTENANCE_POLL_SECONDS: Final = 0.25
 
 logger = logging.getLogger(__name__)
+_decode_peer_message: Final = get_decoder(PeerMessage)
+_decode_client_message: Final = get_decoder(ClientMessage)
 
 
 @dataclass
@@ -183,7 +185,7 @@ class ValidatorProcess:
         connection.send(frame)
 
     def receive_from_peer(self, peer: int, frame: bytes) -> None:
-        message = decode_union(frame, PeerMessage)
+        message = _decode_peer_message(frame)
         if isinstance(message, SyncResponse | HistoryResponse):
             self._set_owed_count(peer, max(self._owed_response_counts[peer] - 1, 0))
         is_request = isinstance(message, SyncRequest | HistoryRequest | BatchRequest)
@@ -196,7 +198,7 @@ class ValidatorProcess:
             logger.warning("validator %d sent invalid data: %s", peer, error)
 
     def receive_from_client(self, connection: Connection, frame: bytes) -> None:
-        message = decode_union(frame, ClientMessage)
+        message = _decode_client_message(frame)
         if isinstance(message, StatusRequest):
             self.send_to_client(connection, self._create_status_report(message.request_id))
         else:
