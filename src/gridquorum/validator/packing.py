@@ -22,7 +22,7 @@ _decompress: Final = zstandard.ZstdDecompressor().decompress
 
 
 def pack_batch(batch: Batch) -> bytes:
-    return _compress(_transpose(encode(batch), (-1, _VALUE_SIZE)))
+    return _compress(_split_planes(encode(batch)))
 
 
 def unpack_batch(packed: bytes) -> Batch:
@@ -33,9 +33,18 @@ def unpack_batch(packed: bytes) -> Batch:
         planes = _decompress(packed)
     except zstandard.ZstdError as error:
         raise DecodeError(f"a packed batch is invalid: {error}") from error
-    return decode(_transpose(planes, (_VALUE_SIZE, -1)), Batch)
+    return decode(_join_planes(planes), Batch)
 
 
-def _transpose(data: bytes, shape: tuple[int, int]) -> bytes:
+def _split_planes(data: bytes) -> bytes:
     size = len(data) - len(data) % _VALUE_SIZE
-    return np.frombuffer(data, np.uint8, size).reshape(shape).T.tobytes() + data[size:]
+    return np.frombuffer(data, np.uint8, size).reshape(-1, _VALUE_SIZE).T.tobytes() + data[size:]
+
+
+def _join_planes(data: bytes) -> bytes:
+    """One copy per plane, because numpy would run a transposition's inner loop over 4 bytes at a time."""
+    size = len(data) - len(data) % _VALUE_SIZE
+    planes, joined = np.frombuffer(data, np.uint8), np.empty(size, np.uint8)
+    for offset, plane in enumerate(planes[:size].reshape(_VALUE_SIZE, -1)):
+        joined[offset::_VALUE_SIZE] = plane
+    return joined.tobytes() + data[size:]
