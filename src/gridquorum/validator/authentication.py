@@ -14,10 +14,9 @@ from collections.abc import Iterable
 from contextlib import suppress
 from hmac import compare_digest
 
-from gridquorum.protocol.authenticators import MacKey, get_tag
+from gridquorum.protocol.authenticators import TAG_SIZE, MacKey
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import Digest, PublicKey
-from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
@@ -40,32 +39,30 @@ class BatchAuthenticator:
 
     def is_authentic(self, batch: Batch, tags: bytes = b"") -> bool:
         """Whether exactly the entries that the relay declared as forged fail. Without tags, by signature."""
+        untagged_indexes = self._find_untagged(batch, tags)
         forged_indexes = tuple(
-            index
-            for index, entry in enumerate(batch.entries)
-            if not (
-                (
-                    tags
-                    and index not in batch.forged_indexes
-                    and self._has_valid_tag(entry, get_tag(tags, index))
-                )
-                or entry.is_signature_valid(self._district)
-            )
+            index for index in untagged_indexes if not batch.entries[index].is_signature_valid(self._district)
         )
         return forged_indexes == batch.forged_indexes
 
     def are_tagged_entries_signed(self, batch: Batch, tags: bytes) -> bool:
         """Complete the signature checks of a batch that was authentic with these tags."""
+        untagged_indexes = set(self._find_untagged(batch, tags))
         return all(
             entry.is_signature_valid(self._district)
             for index, entry in enumerate(batch.entries)
-            if index not in batch.forged_indexes and self._has_valid_tag(entry, get_tag(tags, index))
+            if index not in untagged_indexes
         )
 
-    def _has_valid_tag(self, entry: Entry, tag: bytes) -> bool:
-        mac_key = self._mac_keys.get(entry.public_key)
-        return (
-            mac_key is not None
-            and isinstance(entry.payload, Bid)
-            and compare_digest(mac_key.compute_tag(entry.digest), tag)
-        )
+    def _find_untagged(self, batch: Batch, tags: bytes) -> list[int]:
+        """Return the indexes of the entries that do not pass by MAC. A short tag never matches."""
+        return [
+            index
+            for index, entry in enumerate(batch.entries)
+            if index in batch.forged_indexes
+            or not isinstance(entry.payload, Bid)
+            or (mac_key := self._mac_keys.get(entry.public_key)) is None
+            or not compare_digest(
+                mac_key.compute_tag(entry.digest), tags[index * TAG_SIZE : (index + 1) * TAG_SIZE]
+            )
+        ]
