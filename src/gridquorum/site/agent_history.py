@@ -1,6 +1,7 @@
 """One solve's frozen problem, and the signed answers that validators may still compare or publish."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Final
 
 import numpy as np
@@ -15,11 +16,25 @@ from gridquorum.site.planner import LocalPlan, LocalProblem
 MAX_RECORD_COUNT: Final = 16
 
 
-@dataclass(slots=True)
+@dataclass
 class _Record:
     plan: LocalPlan
-    answer: Answers
+    request: Request
+    prices: Int64Array
     is_heard: bool = False
+
+    @cached_property
+    def power_bytes(self) -> bytes:
+        return self.plan.power_w.tobytes()
+
+    @cached_property
+    def answer(self) -> Answers:
+        return derive_answers(
+            self.plan.power_w.astype(np.int64)[None],
+            decode_vector32(self.request.reference_w).astype(np.int64),
+            decode_vector64(self.request.step_w)[None],
+            self.prices,
+        )
 
 
 class SolveHistory:
@@ -37,15 +52,14 @@ class SolveHistory:
     def try_add(self, round_number: int, request: Request, prices: Int64Array, plan: LocalPlan) -> bool:
         """Record `plan` as the answer to `request`, unless validators could reject it as non-convex."""
         self._discard_old_records(request.last_heard_round)
-        answer = derive_answers(
-            plan.power_w.astype(np.int64)[None],
-            decode_vector32(request.reference_w).astype(np.int64),
-            decode_vector64(request.step_w)[None],
-            prices,
-        )
-        if any(_is_non_convex(answer, record.answer) for record in self._records.values()):
+        record = _Record(plan, request, prices)
+        # Equal vectors are monotone whatever their gradients, so an inflexible site derives none.
+        if any(
+            record.power_bytes != earlier.power_bytes and _is_non_convex(record.answer, earlier.answer)
+            for earlier in self._records.values()
+        ):
             return False
-        self._records[round_number] = _Record(plan, answer)
+        self._records[round_number] = record
         return True
 
     def _discard_old_records(self, last_heard_round: int) -> None:
