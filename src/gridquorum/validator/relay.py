@@ -8,12 +8,15 @@ from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import Bid
-from gridquorum.validator.collection import Collection
+from gridquorum.validator.collection import SLACK_MS, Collection
 from gridquorum.validator.limits import TICK_MS, Budget, Limits
 from gridquorum.validator.timer import Timer
 
-# The longest that an entry waits for others to share its batch.
+# How long an entry waits for others to share its batch.
 BATCH_DELAY_MS: Final = 10.0
+# Each site's first bid of a round restarts that delay, up to this total. A second batch costs
+# 2 (n - 1) system calls, and bids arrive spread out when the machines are busy.
+MAX_BATCH_DELAY_MS: Final = 30.0
 ENTRIES_PER_KEY_PER_TICK: Final = 3
 ENTRY_BURST_PER_KEY: Final = 64
 MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
@@ -44,7 +47,7 @@ class Relay:
         )
         self._queue: dict[Digest, _QueuedEntry] = {}
         self._queued_counts: defaultdict[PublicKey, int] = defaultdict(int)
-        self._deadline_ms = 0.0
+        self._first_entry_ms = self._latest_bid_ms = 0.0
         self._latest_rounds: dict[int, tuple[int, int]] = {}
         self._sequence = 0
 
@@ -69,16 +72,20 @@ class Relay:
         ):
             return False
         if not self._queue:
-            self._deadline_ms = now_ms + BATCH_DELAY_MS
+            self._first_entry_ms = now_ms
         self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key, authenticator)
         self._queued_counts[key] += 1
         bid = entry.payload
         if isinstance(bid, Bid) and bid.site in self.sites and state.roster.get_site(key) == bid.site:
+            if self._latest_rounds.get(bid.site) != (bid.solve, bid.round):
+                self._latest_bid_ms = now_ms
             self._latest_rounds[bid.site] = (bid.solve, bid.round)
         return True
 
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
-        if not self._queue or not (self._has_all_bids(collection) or timer.has_passed(self._deadline_ms)):
+        if not self._queue or not (
+            self._has_all_bids(collection) or timer.has_passed(self._get_deadline_ms(collection))
+        ):
             return None
         count = min(len(self._queue), MAX_BATCH_ENTRY_COUNT, int(self._budget.get_level(tick)))
         queued = self._select(count)
@@ -96,6 +103,14 @@ class Relay:
         forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
         batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
         return RelayedBatch(batch, [item.authenticator for item in queued])
+
+    def _get_deadline_ms(self, collection: Collection | None) -> float:
+        deadline_ms = self._first_entry_ms + BATCH_DELAY_MS
+        if collection is None:
+            return deadline_ms
+        # A slow site must not make the bids that share its batch miss the window.
+        limit_ms = min(self._first_entry_ms + MAX_BATCH_DELAY_MS, collection.window_end_ms - SLACK_MS)
+        return max(deadline_ms, min(self._latest_bid_ms + BATCH_DELAY_MS, limit_ms))
 
     def _has_all_bids(self, collection: Collection | None) -> bool:
         if collection is None or not (sites := self.sites & collection.awaited_sites):
