@@ -143,7 +143,8 @@ class Dissemination:
         for pooled in self.pool.batches.values():
             if pooled.source == self._index:
                 self._transport.send(peer, BatchMessage.pack(pooled.batch))
-        if reported := [digest for digest in self.pool.batches if self._is_reported(digest)]:
+        reported_digests = self.pool.omissions.get_digests(self._index)
+        if reported := [digest for digest in self.pool.batches if digest in reported_digests]:
             self._transport.send(peer, Omission(tuple(reported[:MAX_BLOCK_BATCH_COUNT])))
         if peer == leader:
             self._repeat_acknowledgements()
@@ -190,9 +191,9 @@ class Dissemination:
 
     def report_omissions(self, idle_since_ms: float | None, timeout_ms: float, timer: Timer) -> None:
         """idle_since_ms is when the leader became free to propose an idle block, if it is."""
-        overdue = []
+        overdue, reported_digests = [], self.pool.omissions.get_digests(self._index)
         for digest, pooled in self.pool.batches.items():
-            if self._is_reported(digest):
+            if digest in reported_digests:
                 if len(self.pool.omissions.get_validators(digest)) >= self._committee.quorum:
                     self._obligations.setdefault(digest, 0)
             elif pooled.has_valid_signatures is not False and (
@@ -255,6 +256,3 @@ class Dissemination:
 
     def _repeat_acknowledgements(self) -> None:
         self._unacknowledged = [digest for digest, pooled in self.pool.batches.items() if pooled.is_authentic]
-
-    def _is_reported(self, digest: Digest) -> bool:
-        return self._index in self.pool.omissions.get_validators(digest)

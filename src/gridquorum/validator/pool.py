@@ -1,7 +1,7 @@
 """Batches that await inclusion, and which validators vouch for each."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Container, Iterable, Sequence, Set
 from dataclasses import dataclass
 from itertools import islice, takewhile
 from typing import Final
@@ -76,6 +76,9 @@ class Witnesses:
 
     def get_validators(self, digest: Digest) -> Set[int]:
         return self._validators.get(digest, frozenset())
+
+    def get_digests(self, validator: int) -> Container[Digest]:
+        return self._digests[validator]
 
     def add(self, validator: int, digests: Sequence[Digest]) -> None:
         named = self._digests[validator]
