@@ -14,7 +14,7 @@ from gridquorum.validator.timer import Timer
 
 # How long an entry waits for others to share its batch.
 BATCH_DELAY_MS: Final = 10.0
-# Each site's first bid of a round restarts that delay, up to this total. A second batch costs
+# A site's bid for a new round restarts that delay, up to this total. A second batch costs
 # 2 (n - 1) system calls, and bids arrive spread out when the machines are busy.
 MAX_BATCH_DELAY_MS: Final = 30.0
 ENTRIES_PER_KEY_PER_TICK: Final = 3
