@@ -218,6 +218,9 @@ class Backfill:
             peer = self._rotation.select(candidates, keep_current=self._was_page_full)
             self._asked_peers.add(peer)
             self._deadline_ms, self._was_page_full = timer.now_ms + HISTORY_TIMEOUT_MS, False
+            # Damage shows only on reading, and a gap that grew meanwhile would void the response.
+            while self._store.read_block(gap.stop) is None and gap.stop in (self._store.get_gap() or ()):
+                gap = range(gap.start, gap.stop + 1)
             self._transport.send(peer, HistoryRequest(gap[0], gap[-1]))
 
     def receive(self, peer: int, response: HistoryResponse) -> None:
