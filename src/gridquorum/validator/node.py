@@ -32,7 +32,7 @@ from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.proposals import Proposer, Voter
 from gridquorum.validator.recovery import Recovery
 from gridquorum.validator.relay import Relay
-from gridquorum.validator.stages import Stage, StageTimes
+from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.sync import Backfill, CatchUp
 from gridquorum.validator.sync_server import answer_history_request, answer_sync_request, estimate_size
 from gridquorum.validator.timer import Timer
@@ -179,7 +179,7 @@ class Node:
             self.dissemination.acknowledge(self.simplex.leader, timer)
         if self.simplex.leader == self.index:
             self._lead(timer)
-        with self.stage_times.measure_work():
+        with self.stage_times.measure_work(Work.EXECUTION):
             has_executed = self.voter.execute_next(timer)
         if has_executed:
             self.stage_times.mark(Stage.EXECUTION)
@@ -256,7 +256,7 @@ class Node:
                     self._transport.send(peer, certificate)
         # A power loss must not put a rejoined validator back into a term in which it cannot vote.
         if output.votes or self.durable_term != self.simplex.term:
-            with self.stage_times.measure_work():
+            with self.stage_times.measure_work(Work.SYNC):
                 self.store.sync()
             self.durable_term = self.simplex.term
         for vote in output.votes:

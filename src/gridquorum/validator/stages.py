@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from enum import StrEnum
+from enum import Enum, StrEnum, auto
 
 from gridquorum.network.clock import Clock
 
@@ -19,6 +19,11 @@ class Stage(StrEnum):
     FINALIZATION = "finalized"
 
 
+class Work(Enum):
+    EXECUTION = auto()
+    SYNC = auto()
+
+
 class StageTimes:
     def __init__(self, clock: Clock) -> None:
         self.round_count = 0
@@ -26,17 +31,17 @@ class StageTimes:
         self._clock = clock
         self._start_ms = clock.get_monotonic_ms()
         self._marks_ms: dict[Stage, float] = {}
-        self._work_ms = 0.0
+        self._work_ms = dict.fromkeys(Work, 0.0)
 
     def mark(self, stage: Stage) -> None:
         if stage != Stage.BATCH or Stage.PROPOSAL not in self._marks_ms:
             self._marks_ms[stage] = self._clock.get_monotonic_ms()
 
     @contextmanager
-    def measure_work(self) -> Iterator[None]:
+    def measure_work(self, kind: Work) -> Iterator[None]:
         start_ms = self._clock.get_monotonic_ms()
         yield
-        self._work_ms = max(self._work_ms, self._clock.get_monotonic_ms() - start_ms)
+        self._work_ms[kind] = max(self._work_ms[kind], self._clock.get_monotonic_ms() - start_ms)
 
     def finish_block(self, closes_round: bool) -> float:
         """Add a round to the totals, and return an upper estimate of this validator's work on the block."""
@@ -50,5 +55,6 @@ class StageTimes:
                 previous_ms = mark_ms
         self._marks_ms.clear()
         # One execution and two syncs; a sum would count every failed view as well.
-        work_ms, self._work_ms = 3 * self._work_ms, 0.0
+        work_ms = self._work_ms[Work.EXECUTION] + 2 * self._work_ms[Work.SYNC]
+        self._work_ms = dict.fromkeys(Work, 0.0)
         return work_ms
