@@ -37,6 +37,7 @@ class Proposer:
     """The leader's duty. Followers evaluate it too, to know when a block is overdue."""
 
     def __init__(self, simplex: Simplex, chain: Chain, dissemination: Dissemination) -> None:
+        self.term_start_ms = 0.0
         self._simplex = simplex
         self._chain = chain
         self._dissemination = dissemination
@@ -110,9 +111,11 @@ class Proposer:
             return True
         if len(batches) == len(self._dissemination.pool.batches):
             return timer.has_passed(collection.window_end_ms)
-        # With most bids unacknowledged it is the followers that are slow, and the round would be wasted.
-        has_half = 2 * missing_count <= len(collection.awaited_sites)
-        return timer.has_passed(collection.proposal_deadline_ms + (0 if has_half else SLOW_FOLLOWER_DELAY_MS))
+        if 2 * missing_count <= len(collection.awaited_sites):
+            return timer.has_passed(collection.proposal_deadline_ms)
+        # With most bids unacknowledged the followers are slow, or have yet to enter this term.
+        deadline_ms = max(collection.proposal_deadline_ms, self.term_start_ms)
+        return timer.has_passed(deadline_ms + SLOW_FOLLOWER_DELAY_MS)
 
     def _is_market_due(self, timer: Timer) -> bool:
         return timer.has_time_passed(market.get_due_time_ms(self._chain.tip.state))
