@@ -183,6 +183,19 @@ async def test_disconnect_resends_unconfirmed_entries_through_a_standby():
     assert [subscription.is_relay for subscription in standby.subscriptions.values()] == [True]
 
 
+@run_in_loop
+async def test_site_returns_to_its_default_relay_when_that_delivers_a_schedule():
+    cluster = await FakeCluster.start()
+    client, _ = await start_site(cluster)
+    client.links.demote_relay()
+    await run_round(cluster)
+    client.links.receive_frame(SITE, encode(cluster.ledger.create_update(SITE)))
+    assert client.links.relay != SITE
+    cluster.ledger.publish()
+    client.links.receive_frame(SITE, encode(cluster.ledger.create_update(SITE)))
+    assert client.links.relay == SITE
+
+
 @pytest.mark.parametrize("mode", ["hang", "drop", "withhold"])
 @run_in_loop
 async def test_site_reaches_the_only_honest_one_of_its_validators(mode):

@@ -1,6 +1,6 @@
 import pytest
 
-from gridquorum.client.relay_monitor import RelayMonitor, Verdict
+from gridquorum.client.relay_monitor import RelayMonitor, ReturnPolicy, Verdict
 
 ROUND_MS = 40
 
@@ -71,3 +71,12 @@ def test_site_behind_a_slow_link_sends_no_duplicates():
 def test_broadcasts_back_off_while_no_relay_helps():
     verdicts, _ = run_rounds(["honest"], 500, own_lag=1000)
     assert list(verdicts.values()).count(Verdict.CHANGE_RELAY_AND_BROADCAST) == 8
+
+
+def test_default_relay_that_keeps_failing_is_tried_ever_less_often():
+    policy, failed_solves = ReturnPolicy(), []
+    for solve in range(1, 1100):
+        if policy.is_due(solve - 1):
+            policy.record_failure(solve)
+            failed_solves.append(solve)
+    assert failed_solves == [1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 768, 1024]

@@ -80,6 +80,9 @@ class Links:
         if self.relay is not None:
             self._move(self.relay, self.candidate_count - 1)
 
+    def promote(self, validator: int) -> None:
+        self._move(validator, 0)
+
     def restore_order(self) -> None:
         candidates = self.order[: self.candidate_count]
         self.order[: self.candidate_count] = sorted(candidates, key=self._initial_order.index)

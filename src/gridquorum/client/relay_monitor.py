@@ -28,6 +28,8 @@ RECOVERY_ROUND_COUNT: Final = 8
 # While even broadcasts go unheard, the relays are not at fault and broadcasts back off.
 MIN_BROADCAST_BACKOFF_MS: Final = 250.0
 MAX_BROADCAST_BACKOFF_MS: Final = 4000.0
+# A default relay that keeps failing ends up disturbing fewer than one solve in a hundred.
+MAX_RETURN_WAIT_SOLVE_COUNT: Final = 255
 
 
 class Verdict(Enum):
@@ -42,6 +44,23 @@ class _UnheardBid:
     sent_ms: float
     # The first request after the bid was sent. Counting from it leaves out the site's own backlog.
     next_request_round: int | None = None
+
+
+class ReturnPolicy:
+    """Decides when a site gives its default relay another try. Each failure doubles the wait."""
+
+    def __init__(self) -> None:
+        self._wait_solve_count = 0
+        self._return_solve = 0
+
+    def record_failure(self, solve: int) -> None:
+        if solve > self._return_solve + MAX_RETURN_WAIT_SOLVE_COUNT:
+            self._wait_solve_count = 0
+        self._return_solve = solve + self._wait_solve_count
+        self._wait_solve_count = min(2 * self._wait_solve_count + 1, MAX_RETURN_WAIT_SOLVE_COUNT)
+
+    def is_due(self, published_solve: int) -> bool:
+        return published_solve >= self._return_solve
 
 
 class RelayMonitor:

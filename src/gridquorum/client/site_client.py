@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 from gridquorum.client.client import Client
 from gridquorum.client.outbox import SubmitResult, verify_receipt
-from gridquorum.client.relay_monitor import RelayMonitor, RoundId, Verdict
+from gridquorum.client.relay_monitor import RelayMonitor, ReturnPolicy, RoundId, Verdict
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier, verify_site_leaf
 from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
@@ -60,6 +60,8 @@ class SiteClient(Client):
         self._clock = SystemClock()
         self._open_round_id: RoundId | None = None
         self._schedule_height = 0
+        self._default_relay = self.links.order[0]
+        self._return_policy = ReturnPolicy()
         # Set while `request` awaits the monitor's verdict.
         self._request_arrival_ms: float | None = None
         self._bid_frame: bytes | None = None
@@ -112,6 +114,8 @@ class SiteClient(Client):
             self._advance_height(header)
         if update.schedule_row is not None:
             self._accept_row(header, update.schedule_row)
+            if validator == self._default_relay != self.links.relay and self._open_round_id is None:
+                self._return_to_default_relay(header)
         if update.request is not None:
             self._accept_request(header, update.request, validator == self.links.relay)
         for receipt in update.receipts:
@@ -124,6 +128,16 @@ class SiteClient(Client):
         schedule = None if old_update.schedule_row is None else old_update.proof.header.outcome.schedule
         has_new_row = schedule is not None and schedule.height > self._schedule_height
         return has_new_row or self.outbox.awaits_any(old_update.receipts)
+
+    def _return_to_default_relay(self, header: Header) -> None:
+        """Otherwise sites gather on the validators that have not failed lately, which slows every round."""
+        schedule = header.outcome.schedule
+        if (
+            schedule
+            and schedule.height == self._schedule_height
+            and self._return_policy.is_due(schedule.solve)
+        ):
+            self.links.promote(self._default_relay)
 
     def _advance_height(self, header: Header) -> None:
         self.height = header.context.height
@@ -171,6 +185,8 @@ class SiteClient(Client):
             verdict = self._monitor.judge_request(self._open_round_id, last_heard_round, arrival_ms)
             if verdict is not Verdict.KEEP:
                 self._is_broadcast_due |= verdict is Verdict.CHANGE_RELAY_AND_BROADCAST
+                if self.links.relay == self._default_relay:
+                    self._return_policy.record_failure(self._open_round_id[0])
                 self.links.demote_relay()
         self._on_change()
 
