@@ -36,7 +36,7 @@ def apply_account_entries(
         if isinstance(payload, Reading):
             readings.append((index, entry, payload))
         elif isinstance(payload, MeterService):
-            result = _apply_service(topology, accounts, signer, payload, time_ms)
+            result = _apply_service(topology, accounts, signer, payload, time_ms, height)
         elif isinstance(payload, Dispute | Ruling):
             result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
         elif isinstance(payload, Proposal):
@@ -112,7 +112,12 @@ def _create_flag(topology: Topology, meter: int, violation: Violation, height: i
 
 
 def _apply_service(
-    topology: Topology, accounts: Accounts, signer: PublicKey, service: MeterService, time_ms: int
+    topology: Topology,
+    accounts: Accounts,
+    signer: PublicKey,
+    service: MeterService,
+    time_ms: int,
+    height: int,
 ) -> Accounts | Reason:
     number, index = service.meter, topology.members.get_meter_index(service.meter)
     if number >= len(accounts.meters) or index in topology.get_departed_sites(accounts.unsettled_interval):
@@ -145,7 +150,7 @@ def _apply_service(
     is_agreed = owners <= supporters and meter.service_count < MAX_OWNER_SERVICE_COUNT
     if not (is_agreed or case_rules.is_quorum(topology, supporters)):
         return replace(accounts, services={**accounts.services, number: approvals})
-    meters = (*accounts.meters[:index], apply_service(meter, service), *accounts.meters[index + 1 :])
+    meters = (*accounts.meters[:index], apply_service(meter, service, height), *accounts.meters[index + 1 :])
     return replace(
         accounts,
         meters=meters,

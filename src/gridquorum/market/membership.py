@@ -51,7 +51,8 @@ def _record_meter_exchanges(state: State, block: BlockInput) -> State:
     for number in range(len(meters)):
         meter = meters[members.get_meter_index(number)]
         if meter.service_count != members.service_counts.get(number, 0):
-            state = _extend_roster(state, MeterExchange(number, meter.card, meter.service_count), block)
+            exchange = MeterExchange(number, meter.card, meter.service_count, meter.service_height)
+            state = _extend_roster(state, exchange, block)
     return state
 
 

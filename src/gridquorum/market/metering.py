@@ -53,6 +53,7 @@ class Meter(Record, frozen=True):
     suspect: Sample | None = None
     is_suspended: bool = False
     service_count: int = 0
+    service_height: int = 0
     usage: Usage = Usage()
 
 
@@ -90,12 +91,13 @@ def apply_reading(meter: Meter, reading: Reading, digest: Digest, time_ms: int, 
     return _judge_registers(meter, Sample(reading.time_ms, reading.registers_wh, height))
 
 
-def apply_service(meter: Meter, service: MeterService) -> Meter:
+def apply_service(meter: Meter, service: MeterService, height: int) -> Meter:
     """Forget the base and the chain. The time from the old base to the new one stays estimated."""
     return Meter(
         service.card,
         last_time_ms=max(service.time_ms, meter.last_time_ms),
         service_count=meter.service_count + 1,
+        service_height=height,
         usage=meter.usage,
     )
 

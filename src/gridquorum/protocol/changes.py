@@ -30,6 +30,8 @@ class MeterExchange(Record, frozen=True, tag=4):
     meter: Index
     card: MeterCard
     service_count: Counter
+    # The block in which the record took effect, before its readings. A solve can delay the change itself.
+    service_height: Counter
 
 
 ProposedChange = SiteJoin | SiteExit | KeyReplacement

@@ -1,6 +1,6 @@
 """Reads what a site's statement needs: its bills, its rows, its readings and the headers' flags."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -9,11 +9,17 @@ from gridquorum.client import VerifyingReader
 from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.changes import MeterExchange
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+
+
+class AcceptedReading(NamedTuple):
+    # The number of exchanges and rebases before it. Registers are comparable only if that is equal.
+    service_count: int
+    reading: Reading
 
 
 class BilledInterval(NamedTuple):
@@ -21,7 +27,7 @@ class BilledInterval(NamedTuple):
     summary: BillsSummary
     bill: Bill
     # Accepted since the previous bill. Of an interval that was measured exactly, only the last is needed.
-    readings: list[tuple[PublicKey, Reading]]
+    readings: list[AcceptedReading]
 
 
 class Trade(NamedTuple):
@@ -66,6 +72,12 @@ class Collector:
         self._card = members.sites[site]
         feeders: list[str | None] = [card.feeder for card in members.feeders]
         self._feeder = feeders.index(self._card.feeder) if self._card.feeder in feeders else None
+        self._service_heights = [
+            change.service_height
+            for applied in members.changes
+            if isinstance(change := applied.change, MeterExchange)
+            and members.get_meter_index(change.meter) == site
+        ]
         # The time of each block from self._first_height on.
         self._first_height = 1
         self._times_ms: list[int] = []
@@ -156,25 +168,30 @@ class Collector:
             end_ms = (interval.bill.interval + 1) * INTERVAL_MS
             # Registers are cumulative, so the readings at both ends give an exact interval's energy.
             is_exact = not interval.bill.is_estimated and interval.summary.previous_height > 0
+            # A service may end one series of readings and begin another at the same time.
+            is_exact &= self._count_services(height - 1) == self._count_services(interval.height)
             if is_exact:
                 offset = bisect_left(self._times_ms, end_ms - MAX_CLOCK_SKEW_MS)
                 height = max(height, self._first_height + offset)
             while height <= interval.height and not (is_exact and last_time_ms >= end_ms):
-                for meter_key, reading in await self._read_accepted_readings(height):
-                    interval.readings.append((meter_key, reading))
+                for reading in await self._read_accepted_readings(height):
+                    interval.readings.append(AcceptedReading(self._count_services(height), reading))
                     last_time_ms = reading.time_ms
                 height += 1
             self._on_progress((1 + (index + 1) / len(intervals)) / 2)
 
-    async def _read_accepted_readings(self, height: int) -> list[tuple[PublicKey, Reading]]:
+    def _count_services(self, height: int) -> int:
+        return bisect_right(self._service_heights, height)
+
+    async def _read_accepted_readings(self, height: int) -> list[Reading]:
         result = await self._reader.read_own_entries(height)
         rejected_indexes = {rejection.entry_index for rejection in result.proof.header.outcome.rejections}
         readings = [
-            (entry.public_key, entry.payload)
+            entry.payload
             for index, entry in result.value.items()
             if isinstance(entry.payload, Reading) and index not in rejected_indexes
         ]
-        return sorted(readings, key=lambda item: item[1].sequence)
+        return sorted(readings, key=lambda reading: reading.sequence)
 
 
 def _is_billed(header: Header, interval: int) -> bool:

@@ -29,14 +29,14 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     topology = Topology(Members(single_site), quorum=1)
     funds, trades = create_funds(topology), deque(records.trades)
     positions: dict[int, Position] = {}
-    usage, base, base_key = Usage(), None, None
+    usage, base, base_service_count = Usage(), None, 0
     for index, (_, summary, bill, readings) in enumerate(records.intervals):
         while trades and trades[0].summary.first_interval <= bill.interval:
             trade = trades.popleft()
             positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval)
-        for meter_key, reading in readings:
-            if meter_key != base_key:
-                base, base_key = None, meter_key
+        for service_count, reading in readings:
+            if service_count != base_service_count:
+                base, base_service_count = None, service_count
             if base is not None and reading.time_ms > base.time_ms:
                 usage = add_span(usage, _create_span(base, reading))
             if base is None or reading.time_ms > base.time_ms:

@@ -1,0 +1,56 @@
+import asyncio
+
+import pytest
+
+from gridquorum.audit.copy_reader import CopyReader
+from gridquorum.audit.statement.collection import Collector
+from gridquorum.audit.statement.table import create_statement
+from gridquorum.client import Verifier
+from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.payloads import Reading, SolveRequest
+from gridquorum.protocol.units import INTERVAL_MS
+from tests.audit.ledgers import write_copy
+from tests.market.district import create_key
+from tests.membership.changing_district import DRAWN_WH, create_meter_card, start_district
+
+SITE = 1
+
+
+def service_meter(district, name, gap_ms, is_during_solve):
+    """The old meter's last reading is 5 minutes into an interval, and the next one `gap_ms` later."""
+    time_ms = district.get_interval() * INTERVAL_MS + 300_000
+    drawn_wh, digest = district.meters.pop(SITE)
+    last = Reading(district.get_interval() + 1, time_ms, (drawn_wh + 3_000, 0, 0, 0), digest)
+    outcome = district.commit(
+        [district.sign_with(last, "meter", SITE)], elapsed_ms=time_ms - district.time_ms
+    )
+    assert outcome.rejections == ()
+    if is_during_solve:
+        district.commit([district.sign_with(SolveRequest(SITE, 1), "bid", SITE)], elapsed_ms=gap_ms)
+        assert district.state.solve is not None
+    service = MeterService(1, SITE, 0, create_meter_card(name), time_ms)
+    entries = [district.sign_with(service, "owner", SITE), district.sign_with(service, "feeder", 0)]
+    first = district.sign_with(Reading(0, time_ms + gap_ms, (500, 0, 0, 0), bytes(32)), "meter", name)
+    assert district.commit([*entries, first], elapsed_ms=gap_ms + 1).rejections == ()
+    district.meters[name] = (500, first.digest)
+    if is_during_solve:
+        district.run_solve()
+
+
+@pytest.mark.parametrize("name", [SITE, "new"], ids=["rebase", "exchange"])
+@pytest.mark.parametrize(("gap_ms", "is_during_solve"), [(0, False), (10_000, False), (10_000, True)])
+def test_statement_follows_a_meter_service(tmp_path, name, gap_ms, is_during_solve):
+    district = start_district()
+    interval = district.get_interval()
+    service_meter(district, name, gap_ms, is_during_solve)
+    district.run_intervals(3)
+    bill = next(bills[SITE] for bills in district.bills if bills[SITE].interval == interval)
+    assert bill.is_estimated == (gap_ms > 0)
+    assert gap_ms or bill.metered_wh[0] == 3_000 + DRAWN_WH
+    directory = write_copy(tmp_path, district.seal_ledger())
+    reader = CopyReader(Verifier(district.genesis), create_key("owner", SITE), {0: directory})
+    members = asyncio.run(reader.read_members()).value
+    for period in (range(1 << 40), *(range(interval + i, interval + i + 1) for i in range(3))):
+        records = asyncio.run(Collector(reader, members, SITE, lambda _: None).collect_records(period))
+        statement = create_statement(members, SITE, records, period)
+        assert statement.interval_count and statement.differing_row_count == 0
