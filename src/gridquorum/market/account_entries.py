@@ -16,6 +16,7 @@ from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
 from gridquorum.protocol.payloads import Reading
 
@@ -92,6 +93,8 @@ def _apply_readings(
         )
         if reason is not None:
             rejections.append(Rejection(index, topology.get_meter_site(meter), reason))
+        elif not meters[meter].secret:
+            meters[meter] = replace(meters[meter], secret=derive_salt(entry.data))
         if violation:
             cases = case_rules.open_case(cases, _create_flag(topology, meter, violation, height))
         if span and topology.is_member_meter(meter):

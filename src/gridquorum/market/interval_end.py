@@ -21,7 +21,7 @@ from gridquorum.market.settlement import SettlementInput, create_empty_position,
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import encode
-from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.merkle import Document, derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
@@ -91,7 +91,9 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
         accounts.penalties_micros,
     )
     funds, summary, bills = settle_interval(topology, accounts.funds, inputs)
-    document = Document([encode(summary), *map(encode, bills)])
+    # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
+    salted = (replace(bill, salt=derive_salt(encode((meters[bill.site].secret, interval)))) for bill in bills)
+    document = Document([encode(summary), *map(encode, salted)])
     history = accounts.history
     if planned:
         is_measured = np.array([not bill.is_estimated for bill in bills])

@@ -90,6 +90,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         term=block.term,
         time_ms=block.time_ms,
         grace_end_ms=compute_grace_end_ms(parameters, task, block.time_ms),
+        salts=tuple([standing.salt for standing in state.standings]),
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
 

@@ -55,6 +55,8 @@ class Meter(Record, frozen=True):
     service_count: int = 0
     service_height: int = 0
     usage: Usage = Usage()
+    # From its first accepted reading, whose signature other members cannot read. It salts the bills.
+    secret: bytes = b""
 
 
 class Violation(NamedTuple):
@@ -99,6 +101,7 @@ def apply_service(meter: Meter, service: MeterService, height: int) -> Meter:
         service_count=meter.service_count + 1,
         service_height=height,
         usage=meter.usage,
+        secret=meter.secret,
     )
 
 

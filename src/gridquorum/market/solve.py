@@ -78,6 +78,8 @@ class Solve(Struct, frozen=True, dict=True):
     term: int
     time_ms: int
     grace_end_ms: int
+    # By site.
+    salts: tuple[bytes, ...]
     # The round that sites are to answer now.
     round: int = 1
     # Rounds that waited for an unheard site; they do not count towards forced closing.
@@ -114,7 +116,7 @@ class Solve(Struct, frozen=True, dict=True):
 
         def encode_request(site: int) -> bytes:
             vectors = reference_w[site].tobytes(), step_w[site].tobytes()
-            return encode(Request(site, heard_rounds[site], *vectors, limits[site]))
+            return encode(Request(site, heard_rounds[site], *vectors, limits[site], self.salts[site]))
 
         return Document(LazyLeaves(encode_request, len(heard_rounds)))
 

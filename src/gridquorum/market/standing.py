@@ -8,6 +8,7 @@ from gridquorum.market.arrays import find_out_of_bounds, stack_bounds, stack_vec
 from gridquorum.protocol.encoding import ZERO_DIGEST, Record
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Bounds, SiteCard
+from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
 
@@ -26,6 +27,8 @@ class Standing(Record, frozen=True):
     last_entries: tuple[tuple[int, bytes], ...] = ((-1, ZERO_DIGEST),) * len(_DECLARATION_TYPES)
     # When the site's requests for a solve no longer count against its next one.
     request_debt_end_ms: int = 0
+    # For its requests; from the last entry, whose signature only validators and the site can read.
+    salt: bytes = b""
 
 
 def is_fresh(standing: Standing, declaration: Declaration) -> bool:
@@ -43,7 +46,7 @@ def apply_declaration(
         return standing, Reason.DUPLICATE if entry.digest == last_entries[type_index][1] else Reason.REPLAY
     is_valid = _is_within_bounds(card, declaration)
     last_entries[type_index] = (declaration.sequence, entry.digest if is_valid else ZERO_DIGEST)
-    standing = structs.replace(standing, last_entries=tuple(last_entries))
+    standing = structs.replace(standing, last_entries=tuple(last_entries), salt=derive_salt(entry.data))
     if not is_valid:
         return standing, Reason.OUT_OF_BOUNDS
     if isinstance(declaration, Fallback):

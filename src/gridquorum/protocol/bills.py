@@ -6,6 +6,7 @@ Money is in millionths of the unit of account (`micros`). A positive amount is p
 from enum import IntEnum
 
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record
+from gridquorum.protocol.merkle import Salt
 
 MICROS_PER_CURRENCY = 1_000_000
 
@@ -48,6 +49,7 @@ class Bill(Record, frozen=True):
     # The site's escrow balances after this bill.
     held_micros: int
     deposit_micros: int
+    salt: Salt = b""
 
     @property
     def total_micros(self) -> int:

@@ -12,6 +12,10 @@ from gridquorum.protocol.encoding import DIGEST_SIZE, ZERO_DIGEST, Digest, Index
 FANOUT: Final = 8
 MAX_DEPTH: Final = 8
 _GROUP_SIZE: Final = FANOUT * DIGEST_SIZE
+SALT_SIZE: Final = 16
+
+# Empty while the leaf's site has signed nothing.
+Salt = Annotated[bytes, Meta(max_length=SALT_SIZE)]
 
 
 class Path(Record, frozen=True):
@@ -40,6 +44,11 @@ class Inclusion(Record, frozen=True):
 
 def hash_leaf(leaf: bytes) -> Digest:
     return sha256(b"\x00" + leaf).digest()
+
+
+def derive_salt(secret: bytes) -> bytes:
+    """A path shows the digests of a leaf's siblings, so a private leaf must hold an unguessable value."""
+    return sha256(b"\x02" + secret).digest()[:SALT_SIZE]
 
 
 def _hash_group(group: bytes) -> Digest:

@@ -6,6 +6,7 @@ from gridquorum.protocol.bills import BillsReference, DriftAccount
 from gridquorum.protocol.changes import RosterReference
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
 from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.merkle import Salt
 
 
 class Trigger(IntEnum):
@@ -171,6 +172,7 @@ class Request(Record, frozen=True):
     step_w: Vector64
     # None if only the connection limits apply.
     limits: SiteLimits | None = None
+    salt: Salt = b""
 
 
 class ScheduleSummary(Record, frozen=True):
