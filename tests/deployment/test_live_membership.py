@@ -105,8 +105,9 @@ def test_members_change_while_solves_go_on(tmp_path):
     founders.create_site(root, "bakery", BAKERY_DEVICES)
     validators = [Service("validator", root / f"validator-{index}") for index in range(4)]
     grid, bakery = Service("site", root / "grid"), Service("site", root / "bakery")
+    successor = Service("validator", root / "successor")
     with ExitStack() as stack:
-        for service in (grid, bakery, *validators):
+        for service in (grid, bakery, successor, *validators):
             stack.callback(service.kill)
         for validator in validators:
             run_command("validator", "init", validator.config)
@@ -144,17 +145,43 @@ def test_members_change_while_solves_go_on(tmp_path):
         assert "Saved at height" in founders.sign_reading(root, "M-new", 1, "--submit")
         assert "Site 'bakery'" in run_command("statement", bakery.config)
 
-        apply_change(root, "leave", "--site", "cold-store")
+        # The owner whose seat it is gives the last approval. Then the successor is needed for a quorum.
+        card, (port,) = root / "successor/successor.validator.card", founders.find_free_ports(1)
+        run_command(
+            "card", "validator", card.parent, "--name", "successor", "--host", "127.0.0.1", "--port", port
+        )
+        successor.config.write_text(founders.VALIDATOR_CONFIG)
+        apply_change(
+            root, "replace-validator", "--validator", "validator-1", "--card", card, owners=(0, 2, 1)
+        )
+        wait_until(lambda: any(line.get("problem") == "no_seat" for line in validators[1].read_log()))
+        run_command("validator", "init", successor.config, "--owner-key", card.parent / "owner.key")
+        successor.start()
+        run_command("validator", "status", successor.config, "--wait", TIMEOUT_S)
+        assert validators[3].stop() == 0
+
+        apply_change(root, "leave", "--site", "cold-store", owners=(0, 2, 3))
         bakery.start()
         assert "has left" in run_member(root, "list")
         assert set(wait_for_bakery(root, lambda row: row.round)[0]) == {90_000}
         assert ",bakery," in run_command("read", "schedule", bakery.config).replace("\n", ",")
-        assert [service.stop() for service in (grid, bakery, *validators)] == [0] * 6
+        run_command("read", "prices", bakery.config, "--proof-file", root / "proof")
+        assert asyncio.run(read_gateway(root, "bakery/owner.key")).site_id == "bakery"
+        assert [service.stop() for service in (grid, bakery, successor, *validators[:3])] == [0] * 6
 
     fingerprint = format_fingerprint(read_genesis_file(root / "genesis.json").fingerprint)
     audit = run_command(
-        "audit", root / "validator-0/data", "--genesis", root / "genesis.json", "--fingerprint", fingerprint
+        "audit",
+        root / "successor/data",
+        "--compare",
+        root / "validator-1/data",
+        "--compare",
+        root / "proof",
+        "--genesis",
+        root / "genesis.json",
+        "--fingerprint",
+        fingerprint,
     )
     assert "OK: whole and right" in audit
-    for service in (grid, bakery, *validators):
+    for service in (grid, bakery, successor, *validators):
         assert [line for line in service.read_log() if line["level"] == "error"] == []

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from unittest import mock
 
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
@@ -52,6 +53,8 @@ class Cluster:
         self.fast_clock_indexes = set()
         self.genesis = create_genesis(settings)
         self.committee = Committee.from_genesis(self.genesis)
+        # As the finalized headers have shown them.
+        self.epochs = Epochs.from_genesis(self.genesis)
         self.scheduler = Scheduler(START_TIME_MS)
         self.network = Network(self.scheduler, random, settings.latency_ms)
         self.votes = VoteChecker(self)

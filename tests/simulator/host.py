@@ -27,6 +27,8 @@ class Host:
         self.clock = VirtualClock(cluster.scheduler, cluster.draw_clock_skew_ms())
         self.disk = MachineDisk(cluster.random, cluster.genesis.fingerprint, cluster.settings.store_limits)
         self.node = None
+        # The latest that this host knows, which decides its connections.
+        self.committee = self.initial_committee = cluster.committee
         self.links = {}
         self.sessions = {}
         self.paused_until_ms = 0.0
@@ -38,12 +40,16 @@ class Host:
     def is_honest(self):
         return self.index not in self.cluster.byzantine_indexes
 
+    def accepts(self, other):
+        return self.committee.cards[other.index].signing_key == other.key.public_key
+
     def boot(self):
         if self.node is not None:
             return
         self.clock.monotonic_offset_ms = self.cluster.random.uniform(1000, 1e6) - self._scheduler.now_ms
         self._call_node(self.create_node)
         if self.node:
+            self.committee = max(self.initial_committee, self.node.committee, key=lambda item: item.epoch)
             self.cluster.network.dial_peers(self)
             self.queue_step()
             self._call_node(self._maintain_store, self.node)
@@ -146,6 +152,8 @@ class Host:
         wake_ms = self._call_node(self.node.step)
         if self.node is None:
             return
+        if self.node.committee.epoch > self.committee.epoch:
+            self._connect_committee()
         if self.is_honest:
             self.cluster.check_step(self)
         delay_ms = wake_ms - self.clock.get_monotonic_ms()
@@ -153,6 +161,15 @@ class Host:
         if self._consecutive_step_count > MAX_CONSECUTIVE_STEP_COUNT:
             raise CheckError(f"{self.name} steps in a busy loop")
         self.queue_step(max(delay_ms, 1.0) if delay_ms > 0 else None)
+
+    def _connect_committee(self):
+        self.committee, network = self.node.committee, self.cluster.network
+        for peer, link in list(self.links.items()):
+            if not self.accepts(link.hosts[link.hosts[0] is self]):
+                del self.links[peer]
+                self.disconnect_peer(peer)
+                network.close(link)
+        network.dial_peers(self)
 
     def _maintain_store(self, node, job=None):
         """A job runs one poll after it was taken, so that the node works in between as beside a thread."""

@@ -99,5 +99,6 @@ class Network:
     def _dial(self, host, other):
         # If one end still holds a stale link, it dials when it notices.
         is_free = other.index not in host.links and host.index not in other.links
-        if host.index != other.index and host.node and other.node and is_free:
+        is_running = host.index != other.index and host.node and other.node
+        if is_running and is_free and host.accepts(other) and other.accepts(host):
             self.connect(host, other)

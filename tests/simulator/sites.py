@@ -22,6 +22,7 @@ from gridquorum.protocol.encoding import (
     encode_vector32,
 )
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.outcome import Request
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.units import PRICE_SCALE
@@ -73,6 +74,7 @@ class Site:
         self.receipted_reading_count = 0
         # The relay, then f standbys.
         self.sessions = []
+        self.epochs = Epochs.from_genesis(cluster.genesis)
         self._cluster = cluster
         self._next_host_index = index
         self._draw_w = 10_000 * index - 20_000
@@ -88,7 +90,8 @@ class Site:
         if not isinstance(message, Update | ReadResult):
             return
         cluster = self._cluster
-        header = message.proof.verify(cluster.committee)
+        self.epochs = self.epochs.follow_handovers(message.handovers)
+        header = self.epochs.verify_proof(message.proof)
         cluster.ledger.check_header(header, f"site {self.index}")
         if isinstance(message, ReadResult):
             return

@@ -6,7 +6,8 @@ from gridquorum.audit.findings import FaultError, FaultKind, Findings, UnsignedB
 from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.audit.tasks import Monitor
 from gridquorum.protocol.blocks import FinalizedBlock, Header
-from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.proofs import is_finalization_of
 from gridquorum.protocol.votes import Committee, Vote
@@ -26,7 +27,7 @@ class CachingCommittee(Committee):
 
 
 def check_heights(
-    committee: Committee,
+    epochs: Epochs,
     genesis_header: Header,
     copies: Sequence[LedgerCopy],
     heights: range,
@@ -34,7 +35,8 @@ def check_heights(
     findings: Findings,
 ) -> None:
     """Check the first of `copies`, and that the others hold the same blocks as far as they reach."""
-    committee, (copy, *others) = CachingCommittee(committee), copies
+    epochs = Epochs(tuple(map(CachingCommittee, epochs.committees)), epochs.handover_heights)
+    copy, *others = copies
     parent, is_parent_certified = genesis_header, True
     if heights.start > 1:
         previous = copy.read_block(heights.start - 1)
@@ -42,7 +44,7 @@ def check_heights(
     for height in monitor.iterate_heights(heights):
         stored = copy.read_block(height)
         header = stored.block.header
-        _check_certificate(committee, copy, height, stored, findings)
+        _check_certificate(epochs, copy, height, stored, findings)
         if header.context.parent_digest != parent.digest:
             if is_parent_certified:
                 raise FaultError(FaultKind.INVALID, height, copy, "the header does not name its parent")
@@ -50,10 +52,10 @@ def check_heights(
             raise FaultError(FaultKind.INVALID, height - 1, copy, cause)
         if error := _find_context_error(height, parent, header) or _find_digest_error(stored):
             raise FaultError(FaultKind.INVALID, height, copy, error)
-        _check_signatures(committee, copy, stored, findings)
+        _check_signatures(epochs.committee, copy, stored, findings)
         for other in (other for other in others if height <= other.height):
             other_stored = other.read_block(height)
-            _check_certificate(committee, other, height, other_stored, findings)
+            _check_certificate(epochs, other, height, other_stored, findings)
             if (other_stored.block, other_stored.documents) != (stored.block, stored.documents):
                 is_fork = other_stored.block.header != header and other_stored.certificate is not None
                 cause = f"the block {'is on a fork' if is_fork else 'differs'} from that of {copy}"
@@ -62,9 +64,13 @@ def check_heights(
 
 
 def _check_certificate(
-    committee: Committee, copy: LedgerCopy, height: int, stored: FinalizedBlock, findings: Findings
+    epochs: Epochs, copy: LedgerCopy, height: int, stored: FinalizedBlock, findings: Findings
 ) -> None:
     if stored.certificate is not None:
+        try:
+            committee = epochs.get_committee(stored.block.header)
+        except VerificationError as error:
+            raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
         if not is_finalization_of(stored.certificate, stored.block.header, committee):
             raise FaultError(FaultKind.INVALID, height, copy, "the certificate does not finalize the header")
         findings.counts["certificates"] += 1

@@ -12,13 +12,13 @@ from typing import Final, NamedTuple
 
 from gridquorum.audit.authenticity import check_heights
 from gridquorum.audit.findings import Fault, FaultError, FaultKind, Findings
+from gridquorum.audit.handovers import find_epochs
 from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.audit.replay import replay_heights, restore_snapshot
 from gridquorum.audit.tasks import Monitor, Task, run_tasks
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.genesis import Genesis, is_card_signed
-from gridquorum.protocol.votes import Committee
 from gridquorum.validator.execution import execute_genesis
 
 # A task decompresses whole archive chunks, so it must span several; more tasks balance the cores better.
@@ -57,7 +57,7 @@ def audit_ledger(
     extra_tasks: Sequence[Task] = (),
 ) -> AuditResult:
     """Replay the first of `copies`, and compare the others with it. Only the first must be complete."""
-    copy, committee = copies[0], Committee.from_genesis(genesis)
+    copy, epochs = copies[0], find_epochs(genesis, copies[0])
     if faults := _check_cards(genesis):
         return AuditResult(genesis, Findings(faults))
     # The replays come first, since they are the longest tasks.
@@ -70,7 +70,7 @@ def audit_ledger(
     size = max(size, copy.height // MAX_TASK_COUNT)
     heights, genesis_header = range(1, copy.height + 1), execute_genesis(genesis).header
     tasks += [
-        partial(check_heights, committee, genesis_header, copies, heights[offset : offset + size])
+        partial(check_heights, epochs, genesis_header, copies, heights[offset : offset + size])
         for offset in range(0, copy.height, size)
     ]
     tasks += [partial(_check_snapshots, genesis, item) for item in copies]

@@ -5,19 +5,26 @@ from typing import Final
 
 from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.proofs import Proof
 
 _KIND: Final = "proof"
 
 
-def write_proof_file(path: Path, proof: Proof) -> None:
+class StoredProof(Record, frozen=True):
+    proof: Proof
+    handovers: Handovers
+
+
+def write_proof_file(path: Path, proof: Proof, handovers: Handovers = ()) -> None:
     try:
-        replace_file(path, encode_versioned_file(_KIND, proof), PUBLIC_MODE)
+        replace_file(path, encode_versioned_file(_KIND, StoredProof(proof, handovers)), PUBLIC_MODE)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def read_proof_file(path: Path) -> Proof:
+def read_proof_file(path: Path) -> StoredProof:
     """The proof is not verified."""
-    return read_versioned_file(path, _KIND).decode_content(Proof)
+    return read_versioned_file(path, _KIND).decode_content(StoredProof)

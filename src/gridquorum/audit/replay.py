@@ -26,6 +26,8 @@ def replay_heights(
                 raise FaultError(FaultKind.INVALID, height, copy, "the batches do not match the header")
         except DecodeError as error:
             raise FaultError(FaultKind.INVALID, height, copy, f"an entry is malformed: {error}") from error
+        if block.header.context.epoch != (epoch := state.roster.committee.epoch):
+            raise FaultError(FaultKind.INVALID, height, copy, f"the block is not of epoch {epoch}")
         try:
             executed = execute_batches(committee, state, block.header.context, block.batches)
         # An invented context or snapshot need not meet the market's preconditions.

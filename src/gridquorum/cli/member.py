@@ -99,6 +99,30 @@ def run_leave(
     _write_proposal(members, SiteExit(find_site(members.sites, site_id)), output_path)
 
 
+@propose_app.command("replace-validator")
+def run_replace_validator(
+    district_path: DistrictPath,
+    name: Annotated[str, typer.Option("--validator", help="The name of the one that leaves.")],
+    card_path: Annotated[Path, typer.Option("--card", help="The successor's, from `card validator`.")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose to give a validator's seat to a successor, which starts a new epoch."""
+    from gridquorum.config.cards import get_card_role, read_card_file
+    from gridquorum.protocol.changes import SeatReplacement
+    from gridquorum.protocol.genesis import ValidatorCard
+
+    if not isinstance(card := read_card_file(card_path), ValidatorCard):
+        raise InputError(f"{card_path}: holds a {get_card_role(card)} card; expected a validator card")
+    members = _load_members(district_path, fingerprint, key_path)
+    names = [validator.name for validator in members.validators]
+    if name not in names:
+        raise InputError(f"the district has no validator {name!r}")
+    seat = names.index(name)
+    _write_proposal(members, SeatReplacement(seat, members.validators[seat].signing_key, card), output_path)
+
+
 @propose_app.command("revoke")
 def run_revoke(
     district_path: DistrictPath,

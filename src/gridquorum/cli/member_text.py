@@ -3,7 +3,7 @@
 from gridquorum.cli.founding import describe_card
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.times import format_time
-from gridquorum.protocol.changes import Change, KeyReplacement, Proposal, SiteExit, SiteJoin
+from gridquorum.protocol.changes import Change, KeyReplacement, Proposal, SeatReplacement, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import INTERVAL_MS
@@ -29,6 +29,14 @@ def describe_proposal(members: Members, proposal: Proposal) -> str:
 def describe_change(members: Members, change: Change) -> str:
     if isinstance(change, SiteJoin):
         return f"join {describe_card(change.card)}, bidding key {format_fingerprint(change.card.bidding_key)}"
+    if isinstance(change, SeatReplacement):
+        card = change.card
+        # An applied change has no outgoing validator left to name.
+        names = "".join(
+            f" of {old.name}" for old in members.validators if old.signing_key == change.revoked_key
+        )
+        signing_key = format_fingerprint(card.signing_key)
+        return f"seat {change.seat}{names} goes to {describe_card(card)}, signing key {signing_key}"
     if isinstance(change, SiteExit):
         return f"site {members.sites[change.site].site_id} leaves"
     if isinstance(change, KeyReplacement):

@@ -66,7 +66,7 @@ def run_read(
     time = format_time(header.context.time_ms)
     typer.echo(f"Verified at height {result.height} ({time}), from validator {result.validator}", err=True)
     if proof_path is not None:
-        write_proof_file(proof_path, result.proof)
+        write_proof_file(proof_path, result.proof, result.result.handovers)
     if subject in methods:
         entries = dict(enumerate(result.value.entries)) if subject == "block" else result.value
         typer.echo(format_block(header, entries))

@@ -8,6 +8,7 @@ from typing import Annotated
 
 import typer
 
+from gridquorum.cli.district import load_credentials, read_members
 from gridquorum.cli.services import FAILURE_EXIT_CODE, ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.config.process_settings import prepare_environment
 from gridquorum.protocol.errors import ServiceError
@@ -19,15 +20,24 @@ app = typer.Typer(help="Run one validator of a district.", no_args_is_help=True)
 
 
 @app.command("init")
-def run_init(config_path: ConfigPath) -> None:
-    """Create the data directory, once, at the founding. After a lost disk, use `run` alone."""
+def run_init(
+    config_path: ConfigPath,
+    owner_key_path: Annotated[
+        Path | None,
+        typer.Option("--owner-key", help="For a successor, which reads its seat from the ledger."),
+    ] = None,
+) -> None:
+    """Create the data directory, once per signing key. After a lost disk, use `run` alone."""
     from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.validator.config import load_validator_setup
     from gridquorum.validator.service import initialize_validator
 
-    setup = load_validator_setup(config_path)
+    members = None
+    if owner_key_path is not None:
+        members = read_members(config_path, load_credentials(config_path, None, owner_key_path))
+    setup = load_validator_setup(config_path, members)
     initialize_validator(setup)
-    name, district = setup.genesis.validators[setup.index].name, format_fingerprint(setup.genesis.fingerprint)
+    name, district = setup.card.name, format_fingerprint(setup.genesis.fingerprint)
     typer.echo(f"Initialized {setup.data_directory} for {name} of district {district}")
 
 

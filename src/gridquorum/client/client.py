@@ -30,7 +30,7 @@ class Client:
         self.verifier = verifier
         committee = verifier.committee
         order = create_validator_order(committee.size, key.public_key, first_validator)
-        self.links = Links(verifier.genesis, key, order, committee.max_faulty + 1, self)
+        self.links = Links(committee, key, order, committee.max_faulty + 1, self)
         self.outbox = Outbox(self.links.get_connections, self._handle_receipt_timeout)
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
@@ -62,8 +62,13 @@ class Client:
     def handle_relay_change(self, previous_relay: int | None) -> None:
         pass
 
+    def handle_committee_change(self) -> None:
+        self.links.set_committee(self.verifier.committee)
+
     def handle_message(self, validator: int, message: ServerMessage) -> None:
         if isinstance(message, Update):
+            if message.handovers:
+                self.verifier.follow_handovers(message.handovers)
             self.handle_update(validator, message)
         elif isinstance(message, Refusal):
             # A refusal proves nothing, so the entry is retried like any other without a receipt.
@@ -87,6 +92,8 @@ class Client:
 
     def _maintain_links(self) -> None:
         self._timer = self._loop.call_later(MAINTENANCE_INTERVAL_S, self._maintain_links)
+        if self.links.committee is not self.verifier.committee:
+            self.handle_committee_change()
         self.links.replace_unreachable()
         if not self.has_standbys:
             is_failing = self.links.relay is None or self.outbox.is_retrying

@@ -3,20 +3,22 @@
 import logging
 import random
 from collections import Counter
+from collections.abc import Collection
 from typing import Final, Protocol
 
 from gridquorum.network import Connection, Dialer, Limits, SystemClock
 from gridquorum.protocol.client_messages import ServerMessage
 from gridquorum.protocol.encoding import PublicKey, decode_union
 from gridquorum.protocol.errors import DecodeError, VerificationError
-from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.votes import Committee
 
 # The largest update has a proof of several thousand headers, or a receipt for each meter of a simulation.
 UPDATE_LIMITS: Final = Limits(
     max_frame_size=16 << 20, bytes_per_second=16 << 20, frames_per_second=4096, max_send_buffer_size=4 << 20
 )
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
+ISOLATED_TIMEOUT_MS: Final = 3_000
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -49,7 +51,12 @@ class Links:
     """
 
     def __init__(
-        self, genesis: Genesis, key: SigningKey, order: list[int], candidate_count: int, handler: LinkHandler
+        self,
+        committee: Committee,
+        key: SigningKey,
+        order: list[int],
+        candidate_count: int,
+        handler: LinkHandler,
     ) -> None:
         self.order = list(order)
         self.candidate_count = candidate_count
@@ -58,7 +65,7 @@ class Links:
         self.connections: dict[int, Connection] = {}
         # Per validator, the messages that were malformed or failed verification.
         self.invalid_counts: Counter[int] = Counter()
-        self._genesis, self._key, self._handler = genesis, key, handler
+        self.committee, self._key, self._handler = committee, key, handler
         self._initial_order = order
         self._dialers: dict[int, Dialer] = {}
         self._unreachable_since_ms: dict[int, float] = {}
@@ -76,6 +83,12 @@ class Links:
         self.width = width
         self._reconcile()
 
+    def set_committee(self, committee: Committee) -> None:
+        """Dial each successor instead of the validator that it has replaced."""
+        pairs = enumerate(zip(self.committee.cards, committee.cards, strict=True))
+        self.committee = committee
+        self._reconcile({validator for validator, (old, new) in pairs if old != new})
+
     def demote_relay(self) -> None:
         if self.relay is not None:
             self._move(self.relay, self.candidate_count - 1)
@@ -88,12 +101,19 @@ class Links:
         self.order[: self.candidate_count] = sorted(candidates, key=self._initial_order.index)
 
     def replace_unreachable(self) -> None:
-        """Swap out standbys that stay unreachable while others are reachable."""
+        """Swap out standbys that stay unreachable.
+
+        Without any connection it happens sooner, since unseen handovers may have replaced the candidates.
+        """
         now_ms = self._clock.get_monotonic_ms()
+        kept, timeout_ms = self.order[:1], UNREACHABLE_TIMEOUT_MS
+        if not self.connections:
+            # The default relay stays a candidate, so that sites spread evenly after an outage.
+            kept, timeout_ms = self._initial_order[: min(self.candidate_count - 1, 1)], ISOLATED_TIMEOUT_MS
         for validator, since_ms in list(self._unreachable_since_ms.items()):
-            if not self.connections or validator == self.order[0]:
+            if validator in kept:
                 self._unreachable_since_ms[validator] = now_ms
-            elif now_ms - since_ms > UNREACHABLE_TIMEOUT_MS:
+            elif now_ms - since_ms > timeout_ms:
                 self._move(validator, len(self.order))
 
     def add_connection(self, validator: int, connection: Connection) -> None:
@@ -128,9 +148,11 @@ class Links:
         self.order.insert(index, validator)
         self._reconcile()
 
-    def _reconcile(self) -> None:
+    def _reconcile(self, replaced: Collection[int] = ()) -> None:
         dialed = self.order[: self.width]
-        removed = [validator for validator in self._dialers if validator not in dialed]
+        removed = [
+            validator for validator in self._dialers if validator not in dialed or validator in replaced
+        ]
         for validator in removed:
             self._dialers.pop(validator).close()
             self._unreachable_since_ms.pop(validator, None)
@@ -138,7 +160,7 @@ class Links:
                 connection.close()
         for validator in dialed:
             if validator not in self._dialers:
-                card, district = self._genesis.validators[validator], self._genesis.fingerprint
+                card, district = self.committee.cards[validator], self.committee.district
                 handler = _ValidatorHandler(self, validator)
                 self._dialers[validator] = Dialer(card, self._key, district, UPDATE_LIMITS, handler)
                 self._unreachable_since_ms[validator] = self._clock.get_monotonic_ms()

@@ -63,7 +63,7 @@ class Reader(VerifyingReader):
         async with asyncio.timeout(self._timeout_s):
             async with session.connect_lock:
                 if session.connection is None:
-                    card = genesis.validators[validator]
+                    card = self._verifier.committee.cards[validator]
                     await connect(card, self._key, genesis.fingerprint, READ_LIMITS, session)
             answer = await session.request(create_request)
         if not isinstance(answer, answer_type):

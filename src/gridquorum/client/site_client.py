@@ -54,8 +54,8 @@ class SiteClient(Client):
         # Set this to get the receipts of bids. A bid is not retried once a newer round is open.
         self.on_bid_result: Callable[[Entry, SubmitResult], None] | None = None
         self._on_change = on_change
-        committee = verifier.committee
-        self._mac_keys = [MacKey(key, card.signing_key, committee.district) for card in committee.cards]
+        self._key = key
+        self._mac_keys = self._derive_mac_keys()
         self._monitor = RelayMonitor()
         self._clock = SystemClock()
         self._open_round_id: RoundId | None = None
@@ -98,6 +98,10 @@ class SiteClient(Client):
             self.links.restore_order()
         super().handle_disconnect(validator)
 
+    def handle_committee_change(self) -> None:
+        self._mac_keys = self._derive_mac_keys()
+        super().handle_committee_change()
+
     def handle_relay_change(self, previous_relay: int | None) -> None:
         self._monitor.record_relay_change()
         for validator in (previous_relay, self.links.relay):
@@ -123,6 +127,10 @@ class SiteClient(Client):
             if self.on_bid_result is not None and receipt.entry_digest in self._tracked_bids:
                 result = verify_receipt(receipt, header)
                 self.on_bid_result(self._tracked_bids.pop(receipt.entry_digest), result)
+
+    def _derive_mac_keys(self) -> list[MacKey]:
+        committee = self.verifier.committee
+        return [MacKey(self._key, card.signing_key, committee.district) for card in committee.cards]
 
     def _is_useful(self, old_update: Update) -> bool:
         schedule = None if old_update.schedule_row is None else old_update.proof.header.outcome.schedule

@@ -5,6 +5,7 @@ from typing import Final, TypeVar
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest, decode
+from gridquorum.protocol.epochs import Epochs, Handovers
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Inclusion
@@ -22,9 +23,17 @@ class Verifier:
 
     def __init__(self, genesis: Genesis) -> None:
         self.genesis = genesis
-        self.committee = Committee.from_genesis(genesis)
+        self._epochs = Epochs.from_genesis(genesis)
         # Keyed by height, since comparing two headers is cheaper than hashing one.
         self._headers: dict[int, Header] = {}
+
+    @property
+    def committee(self) -> Committee:
+        """Of the latest known epoch."""
+        return self._epochs.committee
+
+    def follow_handovers(self, handovers: Handovers) -> None:
+        self._epochs = self._epochs.follow_handovers(handovers)
 
     def verify_header(self, proof: Proof) -> Header:
         """Return the finalized header. If it is cached, the rest of `proof` is not checked."""
@@ -36,7 +45,7 @@ class Verifier:
 
     def verify_proof(self, proof: Proof) -> Header:
         """Check all of `proof`, so that it can be passed on."""
-        header = proof.verify(self.committee)
+        header = self._epochs.verify_proof(proof)
         height = header.context.height
         cached = self._headers.setdefault(height, header)
         if cached != header:

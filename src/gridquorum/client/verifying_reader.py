@@ -145,6 +145,7 @@ class VerifyingReader(ABC):
                 await self.throttle()
             try:
                 result = await self._request(validator, query, height)
+                self._verifier.follow_handovers(result.handovers)
                 header = self._verifier.verify_proof(result.proof)
                 result_height = header.context.height
                 if height is None and result_height < min_height:

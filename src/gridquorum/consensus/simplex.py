@@ -11,6 +11,7 @@ Views are grouped into terms, each with one leader. With n validators, f = (n - 
    by a complaint or by a nullify vote. Notarize votes continue afterwards.
 5. A finalization of view v enters view v + 1; a nullification enters the next term.
 6. A vote is durable before it is sent or counted: it leaves through Output, and comes back through add_vote.
+7. An epoch starts at its committee's first view, from the finalized handover; see protocol/epochs.py.
 
 Safety. Two quorums share an honest validator, so by rule 2 a view has at most one notarized block. Let view v
 be finalized. No honest validator votes both finalize(v) and nullify(u) for u <= v in that term: rule 3
@@ -58,7 +59,7 @@ class Simplex:
         stored_records: Iterable[Vote | Certificate],
     ) -> None:
         self.committee = committee
-        self.view = finalized.view + 1
+        self.view = max(finalized.view + 1, committee.first_view)
         self.finalized = finalized
         self.finalization: Certificate | None = None
         self.notarizations: dict[int, Certificate] = {}
@@ -89,6 +90,20 @@ class Simplex:
     def set_voting_floor(self, view: int | None) -> None:
         """Vote from this view on. Until it is set, and with None, this validator only follows."""
         self._voting_floor = view
+
+    def start_epoch(self, committee: Committee, finalized: BlockId) -> None:
+        """The caller has finalized the handover to `committee`, and `finalized` is its tip (rule 7)."""
+        if committee.epoch <= self.committee.epoch:
+            raise SafetyError(f"epoch {committee.epoch} cannot follow epoch {self.committee.epoch}")
+        self.committee, self.finalized, self.finalization = committee, finalized, None
+        self.view = max(finalized.view + 1, committee.first_view)
+        self.notarizations, self.nullifications = {}, {}
+        previous, self.tally = self.tally, Tally(committee)
+        # A peer whose disk was rolled back learns that from these.
+        for signer in range(committee.size):
+            for vote in previous.get_latest_votes(signer):
+                if vote.statement.view < committee.first_view:
+                    self.tally.note_latest(vote)
 
     def take_output(self) -> Output:
         if self._is_term_rejected():
@@ -137,7 +152,7 @@ class Simplex:
             parent != self.finalized and parent != self.get_notarized(parent.view)
         ):
             return False
-        skipped_view = parent.view + 1
+        skipped_view = max(parent.view + 1, self.committee.first_view)
         if skipped_view < self.view and not self.committee.is_term_start(self.view):
             return False
         while skipped_view < self.view:
@@ -206,7 +221,7 @@ class Simplex:
         return self.leader in objectors or len(objectors) > self.committee.max_faulty
 
     def _is_needed(self, statement: Statement) -> bool:
-        if statement.view <= self.finalized.view:
+        if statement.view <= self.finalized.view or statement.view < self.committee.first_view:
             return False
         if statement.kind == VoteKind.NOTARIZE:
             return statement.view not in self.notarizations

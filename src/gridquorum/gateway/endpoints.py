@@ -110,7 +110,7 @@ class Endpoints:
             follower.timeline.height,
             follower.verifier.committee.quorum,
             follower.health.count_tolerable_failures(),
-            views.describe_validators(self._genesis, follower.health),
+            views.describe_validators(follower.members, follower.health),
         )
 
     async def get_flags(self, parameters: NoParameters) -> models.FlagsAnswer:

@@ -17,7 +17,6 @@ from gridquorum.market.arithmetic import QWH_PER_WH
 from gridquorum.market.positions import QWH_PER_KWH
 from gridquorum.protocol.bills import Bill, DriftAccount
 from gridquorum.protocol.encoding import decode_vector32
-from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
@@ -99,7 +98,7 @@ def describe_solves(timeline: Timeline, solve_count: int, unit: AccountUnit) -> 
     return models.SolvesAnswer(timeline.height, list(map(_describe_solve, records)), open_prices)
 
 
-def describe_validators(genesis: Genesis, health: HealthMonitor) -> list[models.Validator]:
+def describe_validators(members: Members, health: HealthMonitor) -> list[models.Validator]:
     leader, validators = health.find_leader(), []
     for index, (condition, report, error) in enumerate(health.validators):
         numbers = (
@@ -107,7 +106,7 @@ def describe_validators(genesis: Genesis, health: HealthMonitor) -> list[models.
             if report
             else ()
         )
-        name = genesis.validators[index].name
+        name = members.validators[index].name
         validators.append(models.Validator(name, condition, index == leader, error, *numbers))
     return validators
 

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.block import BlockInput
+from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.cases import is_quorum
 from gridquorum.market.growth import add_site
 from gridquorum.market.roster import Roster
@@ -15,13 +15,14 @@ from gridquorum.protocol.changes import (
     KeyReplacement,
     MeterExchange,
     ProposedChange,
+    SeatReplacement,
     SiteExit,
     SiteJoin,
 )
 from gridquorum.protocol.genesis import Bounds
 
 
-def apply_changes(state: State, block: BlockInput) -> State:
+def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
     """Also drop the proposals that have expired, or that another change has made invalid."""
     state = _record_meter_exchanges(state, block)
     if not state.accounts.proposals:
@@ -29,11 +30,13 @@ def apply_changes(state: State, block: BlockInput) -> State:
     remaining = {}
     for digest, item in state.accounts.proposals.items():
         change = item.proposal.change
-        if not is_quorum(state.roster.topology, item.supporters):
+        # A block ends one epoch at most.
+        if findings.handover or not is_quorum(state.roster.topology, item.supporters):
             if block.time_ms < item.proposal.expiry_ms:
                 remaining[digest] = item
         elif state.roster.members.find_change_error(change) is None:
             state = _apply_change(state, change, block)
+            findings.handover = change if isinstance(change, SeatReplacement) else None
     members = state.roster.members
     if members.changes and members.changes[-1].height == block.height:
         remaining = {
@@ -61,6 +64,9 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
     state = _extend_roster(state, change, block)
     if isinstance(change, SiteJoin):
         return add_site(state, change.card, block.time_ms)
+    if isinstance(change, SeatReplacement):
+        flagged = tuple(validator for validator in state.flagged_validators if validator != change.seat)
+        return replace(state, flagged_validators=flagged)
     if isinstance(change, SiteExit):
         # The next solve holds the site at 0, and so sells its positions.
         state = _reset_standing(state, change.site, (Bounds(0, 0), Bounds(0, 0)))

@@ -7,7 +7,6 @@ from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.votes import Committee
 
 
 class Roster:
@@ -16,7 +15,7 @@ class Roster:
         self.members = members = Members(genesis, changes)
         self.district = genesis.fingerprint
         self.parameters = genesis.parameters
-        self.committee = Committee.from_genesis(genesis)
+        self.committee = members.epochs.committee
         self.topology = Topology(members, self.committee.quorum)
         self.sites = members.sites
         # None for a site that has left.

@@ -59,7 +59,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     conduct = record_deliveries(state.roster.topology, state.conduct, accounts.history)
     state = structs.replace(state, accounts=accounts, conduct=conduct)
     if state.solve is None and findings.solve_end is None:
-        state = start_due_solve(apply_changes(state, block), block)
+        state = start_due_solve(apply_changes(state, block, findings), block)
     return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings, parent_cases)
 
 
@@ -197,4 +197,5 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         state.accounts.bills,
         kinds,
         roster,
+        findings.handover,
     )

@@ -1,7 +1,7 @@
 """Changes of membership, and the entry by which a validator's owner approves one."""
 
 from gridquorum.protocol.encoding import Counter, Digest, Index, PublicKey, Record, hash_record
-from gridquorum.protocol.genesis import MeterCard, SiteCard
+from gridquorum.protocol.genesis import MeterCard, SiteCard, ValidatorCard
 
 
 class SiteJoin(Record, frozen=True, tag=1):
@@ -34,7 +34,16 @@ class MeterExchange(Record, frozen=True, tag=4):
     service_height: Counter
 
 
-ProposedChange = SiteJoin | SiteExit | KeyReplacement
+class SeatReplacement(Record, frozen=True, tag=5):
+    """Ends the epoch. The card has new signing and TLS keys, and the seat's owner key or a new one."""
+
+    seat: Index
+    # The signing key of the validator that leaves.
+    revoked_key: PublicKey
+    card: ValidatorCard
+
+
+ProposedChange = SiteJoin | SiteExit | KeyReplacement | SeatReplacement
 Change = ProposedChange | MeterExchange
 
 

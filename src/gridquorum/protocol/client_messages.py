@@ -10,6 +10,7 @@ from gridquorum.protocol.authenticators import Authenticator
 from gridquorum.protocol.blocks import Batches
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PublicKey, Record
 from gridquorum.protocol.entries import EntryBytes
+from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import Inclusion, Path
@@ -81,6 +82,8 @@ class Update(Record, frozen=True, tag=1):
     schedule_row: Inclusion | None
     # For entries of this block that were submitted on this connection.
     receipts: tuple[Receipt, ...]
+    # Sent once per connection and epoch.
+    handovers: Handovers = ()
 
 
 class Refusal(Record, frozen=True, tag=2):
@@ -98,6 +101,7 @@ class ReadResult(Record, frozen=True, tag=3):
     entries: tuple[Inclusion, ...] = ()
     own_leaves: Annotated[tuple[Inclusion, ...], Meta(max_length=2)] = ()
     roster_leaves: tuple[bytes, ...] = ()
+    handovers: Handovers = ()
 
 
 class ReadFailure(Record, frozen=True, tag=4):

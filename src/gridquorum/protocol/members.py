@@ -12,10 +12,12 @@ from gridquorum.protocol.changes import (
     MeterExchange,
     ProposedChange,
     RosterReference,
+    SeatReplacement,
     SiteExit,
     SiteJoin,
 )
 from gridquorum.protocol.encoding import PublicKey, decode, encode
+from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
 from gridquorum.protocol.genesis import Genesis, MeterCard, SiteCard, is_card_signed
 from gridquorum.protocol.keys import is_key_valid
 from gridquorum.protocol.merkle import Document
@@ -31,6 +33,7 @@ class Members:
     def __init__(self, genesis: Genesis, changes: Iterable[AppliedChange] = ()) -> None:
         self.genesis, self.changes = genesis, tuple(changes)
         self.validators, self.feeders = list(genesis.validators), list(genesis.feeders)
+        self.epochs = Epochs.from_genesis(genesis)
         self.auditor_keys = list(genesis.auditor_keys)
         self.sites: list[SiteCard] = []
         # By site: every bidding and meter key that it has had.
@@ -107,6 +110,8 @@ class Members:
         """Return None if the change can be applied to these members."""
         if isinstance(change, SiteJoin):
             return self._find_join_error(change.card)
+        if isinstance(change, SeatReplacement):
+            return self._find_seat_error(change)
         if isinstance(change, SiteExit):
             if change.site >= len(self.sites) or change.site in self.final_intervals:
                 return "the site has left already, or never joined"
@@ -115,7 +120,7 @@ class Members:
             return "the revoked key is no current owner, bidding or auditor key"
         if change.new_key is None and change.revoked_key not in self.auditor_keys:
             return "only an auditor's key can be revoked without a new key"
-        return self._find_key_error(list_new_keys(change))
+        return self._find_key_error([change.new_key] if change.new_key else [])
 
     def _find_join_error(self, card: SiteCard) -> str | None:
         if len(self.join_heights) >= MAX_JOINED_SITE_COUNT:
@@ -128,7 +133,22 @@ class Members:
             return f"the district has no feeder {card.feeder!r}"
         if not is_card_signed(card):
             return "the card's signature is invalid"
-        return self._find_key_error(list_new_keys(SiteJoin(card)))
+        return self._find_key_error(_list_site_keys(card))
+
+    def _find_seat_error(self, replacement: SeatReplacement) -> str | None:
+        seat, card = replacement.seat, replacement.card
+        if seat >= len(self.validators) or self.validators[seat].signing_key != replacement.revoked_key:
+            return "the validator has been replaced already, or never had the seat"
+        if len(self.epochs.handover_heights) >= MAX_HANDOVER_COUNT:
+            return f"at most {MAX_HANDOVER_COUNT} validators can be replaced"
+        for other in self.validators[:seat] + self.validators[seat + 1 :]:
+            is_same_address = (card.host.lower(), card.port) == (other.host.lower(), other.port)
+            if is_same_address or card.name.casefold() == other.name.casefold():
+                return f"validator {other.name!r} has the same name or address"
+        if not is_card_signed(card):
+            return "the card's signature is invalid"
+        owner_keys = [] if card.owner_key == self.validators[seat].owner_key else [card.owner_key]
+        return self._find_key_error([*owner_keys, card.signing_key, card.tls_key])
 
     def _find_key_error(self, keys: list[PublicKey]) -> str | None:
         if len(set(keys) - self.used_keys) < len(keys):
@@ -144,13 +164,17 @@ class Members:
                 self.final_intervals[change.site] = applied.time_ms // INTERVAL_MS + 1 + HORIZON
             case KeyReplacement():
                 self._replace_key(change.revoked_key, change.new_key)
+            case SeatReplacement(seat=seat, card=card):
+                self.validators[seat] = card
+                self.used_keys.update((card.owner_key, card.signing_key, card.tls_key))
+                self.epochs = self.epochs.replace_seat(applied.height, change)
             case MeterExchange():
                 self._exchange_meter(change)
 
     def _add_site(self, card: SiteCard) -> None:
         self.sites.append(card)
         self.site_signers.append({card.bidding_key, card.meter.key})
-        self.used_keys.update(list_new_keys(SiteJoin(card)))
+        self.used_keys.update(_list_site_keys(card))
 
     def _replace_key(self, revoked_key: PublicKey, new_key: PublicKey | None) -> None:
         if revoked_key in self.auditor_keys:
@@ -185,7 +209,5 @@ class Members:
             self.site_signers[index].add(card.key)
 
 
-def list_new_keys(change: ProposedChange) -> list[PublicKey]:
-    if isinstance(change, SiteJoin):
-        return [change.card.owner_key, change.card.bidding_key, change.card.meter.key]
-    return [change.new_key] if isinstance(change, KeyReplacement) and change.new_key else []
+def _list_site_keys(card: SiteCard) -> list[PublicKey]:
+    return [card.owner_key, card.bidding_key, card.meter.key]

@@ -3,7 +3,7 @@
 from enum import IntEnum
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
-from gridquorum.protocol.changes import RosterReference
+from gridquorum.protocol.changes import RosterReference, SeatReplacement
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.merkle import Salt
@@ -152,6 +152,8 @@ class Outcome(Record, frozen=True):
     document_kinds: tuple[DocumentKind, ...] = ()
     # None while the members are those of the genesis.
     roster: RosterReference | None = None
+    # Set in the last block of an epoch.
+    handover: SeatReplacement | None = None
 
 
 class SiteLimits(Record, frozen=True):

@@ -34,5 +34,7 @@ class Proof(Record, frozen=True):
 
 
 def is_finalization_of(certificate: Certificate, header: Header, committee: Committee) -> bool:
-    expected = Statement(VoteKind.FINALIZE, header.context.epoch, header.context.view, header.digest)
+    """A handover may be finalized in a later view, in which it was repeated."""
+    view = max(certificate.statement.view, header.context.view)
+    expected = Statement(VoteKind.FINALIZE, header.context.epoch, view, header.digest)
     return certificate.statement == expected and committee.is_certificate_valid(certificate)

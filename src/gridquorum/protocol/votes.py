@@ -5,11 +5,13 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Digest, Index, Record, Signature, encode
+from gridquorum.protocol.encoding import Counter, Digest, Index, PublicKey, Record, Signature, encode
 from gridquorum.protocol.genesis import Genesis, ValidatorCard
 from gridquorum.protocol.keys import Purpose, SigningKey, is_signature_valid
 
 MAX_VALIDATOR_COUNT: Final = 256
+# More views than an epoch can reach: 2^32 terms of the default length.
+EPOCH_VIEW_COUNT: Final = 1 << 44
 
 
 class VoteKind(IntEnum):
@@ -63,6 +65,7 @@ class Committee:
         self.epoch = epoch
         self.cards = cards
         self.term_length = term_length
+        self.first_view = epoch * (EPOCH_VIEW_COUNT // term_length) * term_length
         self.size = len(cards)
         self.max_faulty = (self.size - 1) // 3
         # Not 2f + 1: two such quorums need not share an honest validator unless size = 3f + 1.
@@ -90,7 +93,9 @@ class Committee:
     def is_vote_valid(self, vote: Vote) -> bool:
         if vote.statement.epoch != self.epoch or vote.signer >= self.size:
             return False
-        public_key = self.cards[vote.signer].signing_key
+        return self.is_signed_by(vote, self.cards[vote.signer].signing_key)
+
+    def is_signed_by(self, vote: Vote, public_key: PublicKey) -> bool:
         return is_signature_valid(
             public_key, vote.signature, self.district, Purpose.VOTE, encode(vote.statement)
         )

@@ -7,6 +7,7 @@ from gridquorum import market
 from gridquorum.consensus.simplex import BlockId
 from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.votes import Certificate, Committee
@@ -37,6 +38,10 @@ class Chain:
     @property
     def height(self) -> int:
         return self.tip.context.height
+
+    @property
+    def epochs(self) -> Epochs:
+        return self.tip.state.roster.members.epochs
 
     @property
     def block_count(self) -> int:

@@ -27,7 +27,7 @@ from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.limits import BoundedMap
-from gridquorum.validator.reads import answer_read
+from gridquorum.validator.reads import answer_read, read_handovers
 from gridquorum.validator.relay import Relay
 from gridquorum.validator.timer import Timer
 
@@ -49,6 +49,8 @@ class _Session:
     subscription: Subscribe | None = None
     # The height of the last schedule whose row this client was sent.
     schedule_height: int = 0
+    # The epoch up to which this client was sent the handovers.
+    epoch: int = 0
     awaited_digests: BoundedMap[Digest, None] = field(
         default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
     )
@@ -90,6 +92,7 @@ class ClientService:
         self._send = send
         self._sessions: defaultdict[Client, _Session] = defaultdict(_Session)
         self._schedule: Document | None = None
+        self._handovers: tuple[Proof, ...] = ()
         self._standby_deadline_ms: float | None = None
 
     def receive(self, client: Client, message: ClientMessage, now_ms: float, tick: float) -> None:
@@ -118,11 +121,12 @@ class ClientService:
         if self._sessions.pop(client, None):
             self._update_relayed_sites()
 
-    def drop_revoked(self) -> None:
-        """End the sessions of keys that the tip's roster lacks, before they get its updates."""
-        for client in list(self._sessions):
+    def unsubscribe_revoked(self) -> None:
+        """Call before announcing a new roster. A revoked key still gets the receipts of that block."""
+        for client, session in self._sessions.items():
             if not self._chain.tip.state.roster.is_member(client.remote_key):
-                self.disconnect(client)
+                session.subscription = None
+        self._update_relayed_sites()
 
     def announce(self, blocks: Sequence[ExecutedBlock], finalization: Certificate, now_ms: float) -> None:
         """Push newly finalized blocks."""
@@ -171,12 +175,27 @@ class ClientService:
         self, client: Client, executed: ExecutedBlock, proof: Proof, receipts: tuple[Receipt, ...]
     ) -> None:
         session = self._sessions[client]
+        handovers: tuple[Proof, ...] = ()
+        if session.epoch < executed.state.roster.committee.epoch:
+            handovers = self._take_handovers(session)
+            # After a snapshot they have yet to be backfilled, and without them the client can verify nothing.
+            if not handovers:
+                return
         request = row = None
         if session.subscription and (site := session.subscription.site) is not None:
             requests = market.get_requests(executed.state)
             request = requests.get_inclusion(site) if requests and site < len(requests.leaves) else None
             row = self._take_schedule_row(session, site, executed)
-        self._send(client, Update(proof, request, row, receipts))
+        self._send(client, Update(proof, request, row, receipts, handovers))
+
+    def _take_handovers(self, session: _Session) -> tuple[Proof, ...]:
+        epochs = self._chain.epochs
+        if len(self._handovers) < epochs.committee.epoch:
+            self._handovers = read_handovers(self._store, epochs) or ()
+        if not self._handovers:
+            return ()
+        handovers, session.epoch = self._handovers[session.epoch :], len(self._handovers)
+        return handovers
 
     def _take_schedule_row(self, session: _Session, site: int, executed: ExecutedBlock) -> Inclusion | None:
         reference = executed.header.outcome.schedule

@@ -6,10 +6,12 @@ from pathlib import Path
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, read_key_file
+from gridquorum.config.roster_file import read_roster_file
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.genesis import Genesis, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.members import Members
 
 
 class ValidatorConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -24,29 +26,41 @@ class ValidatorConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fi
 class ValidatorSetup:
     config_path: Path
     config: ValidatorConfig
-    genesis: Genesis
+    # As of `validator init`.
+    members: Members
     index: int
     signing_key: SigningKey
     tls_key: SigningKey
+
+    @property
+    def genesis(self) -> Genesis:
+        return self.members.genesis
+
+    @property
+    def card(self) -> ValidatorCard:
+        return self.members.validators[self.index]
 
     @property
     def data_directory(self) -> Path:
         return resolve_path(self.config_path, self.config.data_directory)
 
 
-def load_validator_setup(path: Path) -> ValidatorSetup:
+def load_validator_setup(path: Path, members: Members | None = None) -> ValidatorSetup:
+    """By default the members are those that `validator init` stored beside the key."""
     config = read_toml(path, ValidatorConfig)
     genesis, signing_key = config.load_credentials(path, KeyRole.SIGNING)
     tls_key = read_key_file(resolve_path(path, config.tls_key), KeyRole.TLS)
-    index_by_key = {card.signing_key: index for index, card in enumerate(genesis.validators)}
+    members = members or read_roster_file(resolve_path(path, config.key).parent, genesis)
+    index_by_key = {card.signing_key: index for index, card in enumerate(members.validators)}
     if (index := index_by_key.get(signing_key.public_key)) is None:
         raise InputError(
             f"{path}, `key`: no validator of district {format_fingerprint(genesis.fingerprint)} has this "
-            "signing key; use the keys from which your card was made, and the genesis that has the card"
+            "signing key; use the keys from which your card was made, and the genesis that has the card. "
+            "A successor first runs `validator init --owner-key`, once its proposal has been applied"
         )
-    if genesis.validators[index].tls_key != tls_key.public_key:
+    if members.validators[index].tls_key != tls_key.public_key:
         raise InputError(
-            f"{path}, `tls_key`: not the key on the card of {genesis.validators[index].name}; "
+            f"{path}, `tls_key`: not the key on the card of {members.validators[index].name}; "
             "use the tls.key that was made with the signing key"
         )
-    return ValidatorSetup(path, config, genesis, index, signing_key, tls_key)
+    return ValidatorSetup(path, config, members, index, signing_key, tls_key)

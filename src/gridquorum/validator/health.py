@@ -53,7 +53,12 @@ def assess_health(node: Node, clock: Clock, free_bytes: int) -> Health:
             f"only {len(reports)} other validators are reachable, and a quorum needs {committee.quorum - 1}; "
             "check that they run with the same genesis, and that firewalls pass the ports on their cards"
         )
-    if node.recovery.has_lost_votes:
+    if not node.recovery.has_seat:
+        problems["no_seat"] = (
+            f"the seat is another key's in epoch {committee.epoch}; a successor votes once it has caught up, "
+            "and a validator that has been replaced can be stopped"
+        )
+    elif node.recovery.has_lost_votes:
         problems["rejoining"] = (
             "the data directory is new, old or damaged, so this validator votes only after the others have "
             "finalized its rejoin; at the founding, stop it, remove the directory and run `validator init`"

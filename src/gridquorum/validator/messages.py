@@ -15,6 +15,7 @@ from gridquorum.protocol.blocks import (
     FinalizedBlock,
 )
 from gridquorum.protocol.encoding import Counter, Digest, Record
+from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.validator.packing import MAX_BATCH_SIZE, pack_batch, unpack_batch
 
@@ -102,6 +103,8 @@ class SyncResponse(Record, frozen=True, tag=18):
     snapshot: bytes | None
     certificates: Annotated[tuple[Certificate, ...], Meta(max_length=MAX_SYNC_CERTIFICATE_COUNT)]
     blocks: Annotated[tuple[Block, ...], Meta(max_length=MAX_SYNC_DIGEST_COUNT)]
+    # With a snapshot: those above the request's height.
+    handovers: Handovers = ()
 
 
 class HistoryRequest(Record, frozen=True, tag=19):

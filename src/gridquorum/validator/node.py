@@ -11,7 +11,6 @@ from gridquorum import market
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
-from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry, sign_entry
@@ -30,7 +29,7 @@ from gridquorum.validator.messages import PeerMessage, PeerTransport
 from gridquorum.validator.oversight import Oversight
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.proposals import Proposer, Voter
-from gridquorum.validator.recovery import Recovery
+from gridquorum.validator.recovery import Recovery, select_records
 from gridquorum.validator.relay import Relay
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.sync import Backfill, CatchUp
@@ -68,10 +67,11 @@ class Node:
         self.genesis = genesis
         self.index = index
         self.store = store
-        self.committee = committee = Committee.from_genesis(genesis)
+        committee = Committee.from_genesis(genesis)
         self.limits = limits = Limits(len(genesis.sites), committee.size)
         self.chain = chain = Chain(genesis, committee, store)
-        records = [record for record in store.recovered_records if not isinstance(record, Block)]
+        self.committee = committee = chain.epochs.committee
+        records = select_records(store, committee.epoch)
         self.simplex = simplex = Simplex(committee, index, key, chain.tip_id, records)
         self.pacemaker = pacemaker = Pacemaker(committee.max_faulty)
         self.peers = peers = Peers(committee, index)
@@ -157,6 +157,7 @@ class Node:
                 self.recovery.receive_greeting(peer, message)
             case messages.SyncResponse():
                 self._catch_up.receive(peer, message)
+                self._follow_roster()
                 self.recovery.check_votes()
             case messages.HistoryResponse():
                 self._backfill.receive(peer, message)
@@ -171,6 +172,7 @@ class Node:
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         timer = Timer(self._clock)
+        self._follow_roster()
         self._follow_certificates()
         if self.simplex.term != self._term:
             self._start_term(timer)
@@ -207,10 +209,7 @@ class Node:
     def _commit(self, finalization: Certificate) -> None:
         blocks = self.chain.commit(finalization)
         now_ms = self._clock.get_monotonic_ms()
-        if self.roster is not self.chain.tip.state.roster:
-            self.roster = self.chain.tip.state.roster
-            self._authenticator.set_sites(self.roster.sites)
-            self.clients.drop_revoked()
+        self._follow_roster()
         if blocks:
             self.clients.announce(blocks, finalization, now_ms)
             self.pacemaker.record_block(
@@ -222,6 +221,21 @@ class Node:
             self.proposer.record_block(executed.context)
             self.recovery.record_block(executed.block, finalization)
         self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)
+
+    def _follow_roster(self) -> None:
+        if self.roster is self.chain.tip.state.roster:
+            return
+        self.roster = self.chain.tip.state.roster
+        self._authenticator.set_sites(self.roster.sites)
+        self.clients.unsubscribe_revoked()
+        if self.roster.committee.epoch != self.committee.epoch:
+            self.committee = self.roster.committee
+            self.simplex.start_epoch(self.committee, self.chain.tip_id)
+            self.recovery.check_votes()
+            self.voter.start_epoch()
+            self._accused_validators.clear()
+            open_round = market.get_open_round(self.chain.tip.state)
+            self.dissemination.open_round(open_round, self._clock.get_monotonic_ms())
 
     def _start_term(self, timer: Timer) -> None:
         previous_leader = self.committee.get_leader(self._term * self.committee.term_length)
@@ -309,7 +323,8 @@ class Node:
     def _list_unsettled_votes(self) -> list[Vote]:
         """Own votes that may still be needed. They come from the tally, which holds only synced ones."""
         votes = self.simplex.tally.get_latest_votes(self.index)
-        return [vote for vote in votes if vote.statement.view > self.simplex.finalized.view]
+        first_view = max(self.simplex.finalized.view + 1, self.committee.first_view)
+        return [vote for vote in votes if vote.statement.view >= first_view]
 
     def _create_greeting(self, peer: int) -> messages.Greeting:
         return messages.Greeting(self.simplex.tally.get_latest_votes(peer))

@@ -24,6 +24,7 @@ from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_dec
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store
 from gridquorum.validator.clients import Client
@@ -92,12 +93,18 @@ class ValidatorProcess:
         data_directory: Path,
         clock: Clock,
         listen_host: str,
+        committee: Committee | None = None,
     ) -> None:
+        """`committee` has this validator's card, and is needed unless the genesis has it."""
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
         store = Store.open(self._disk, genesis.fingerprint)
         self.node = self.create_node(genesis, index, signing_key, store, clock)
         self._roster = self.node.chain.tip.state.roster
+        # The latest known: a successor connects to its own committee while it catches up with earlier ones.
+        self._committee = committee or Committee.from_genesis(genesis)
+        self._port = self._committee.cards[index].port
+        self._dialers: dict[int, network.Dialer] = {}
         self._signing_key = signing_key
         self._tls_key = tls_key
         self._clock = clock
@@ -126,18 +133,11 @@ class ValidatorProcess:
         loop = asyncio.get_running_loop()
         self._failure = loop.create_future()
         loop.set_exception_handler(self._handle_exception)
-        node, district = self.node, self.node.committee.district
-        cards = node.committee.cards
+        district = self.node.committee.district
         listener = await network.listen(
-            self._listen_host, cards[node.index].port, self._tls_key, district, self._authorize
+            self._listen_host, self._port, self._tls_key, district, self._authorize
         )
-        # Each pair shares one connection, which the higher index opens.
-        dialers = [
-            network.Dialer(
-                cards[peer], self._signing_key, district, self._peer_limits, self._create_peer_handler(peer)
-            )
-            for peer in range(node.index)
-        ]
+        self._connect_committee()
         tune_runtime()
         self._queue_step()
         try:
@@ -147,7 +147,7 @@ class ValidatorProcess:
         finally:
             self._failure.cancel()
             listener.close()
-            for dialer in dialers:
+            for dialer in self._dialers.values():
                 dialer.close()
             self._disk.close()
 
@@ -231,10 +231,10 @@ class ValidatorProcess:
 
     def _authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
         node = self.node
-        for peer, card in enumerate(node.committee.cards):
+        for peer, card in enumerate(self._committee.cards):
             if card.signing_key == key:
                 return (self._peer_limits, self._create_peer_handler(peer)) if peer > node.index else None
-        if not node.chain.tip.state.roster.is_member(key):
+        if not (node.recovery.has_seat and node.chain.tip.state.roster.is_member(key)):
             return None
         limits = network.Limits(
             MAX_CLIENT_MESSAGE_SIZE,
@@ -243,6 +243,23 @@ class ValidatorProcess:
             CLIENT_SEND_BUFFER_BYTES,
         )
         return limits, _Callbacks(self._connect_client, self._handle_client_frame, self._disconnect_client)
+
+    def _connect_committee(self) -> None:
+        """Disconnect replaced validators. Each pair shares one connection, which the higher index opens."""
+        previous, node = self._committee, self.node
+        committee = self._committee = max(previous, node.committee, key=lambda item: item.epoch)
+        for peer, card in enumerate(committee.cards):
+            if card != previous.cards[peer]:
+                if dialer := self._dialers.pop(peer, None):
+                    dialer.close()
+                if connection := self._peer_connections.pop(peer, None):
+                    connection.close()
+                    node.disconnect_peer(peer)
+            if peer < node.index and peer not in self._dialers:
+                handler = self._create_peer_handler(peer)
+                self._dialers[peer] = network.Dialer(
+                    card, self._signing_key, committee.district, self._peer_limits, handler
+                )
 
     def _create_peer_handler(self, peer: int) -> network.Handler:
         def connect(connection: Connection) -> None:
@@ -329,6 +346,7 @@ class ValidatorProcess:
         wake_ms = self.node.step()
         if self._roster is not self.node.chain.tip.state.roster:
             self._close_revoked_connections()
+            self._connect_committee()
         delay_ms = wake_ms - self._clock.get_monotonic_ms()
         if delay_ms <= 0:
             self._queue_step()

@@ -2,6 +2,7 @@
 
 A block with entries, or one that closes a round, extends the finalized tip. Any other block is empty and
 opens a term, so however long finalization fails, an unfinalized chain holds one block's entries at most.
+An empty proposal on a handover that is not finalized repeats that block, instead of extending it.
 """
 
 from collections import defaultdict
@@ -73,8 +74,8 @@ class Proposer:
         simplex, view = self._simplex, self._simplex.view
         if view <= self._proposed_view or not simplex.can_vote(VoteKind.NOTARIZE):
             return None
-        parents = (self._chain.resolve(parent.digest) for parent in simplex.list_parents())
-        parent = next(filter(None, parents), None)
+        parents = ((item.view, self._chain.resolve(item.digest)) for item in simplex.list_parents())
+        parent_view, parent = next((item for item in parents if item[1]), (0, None))
         batches: list[PooledBatch] | None = None
         if parent is self._chain.tip:
             batches = self._select_due_batches(timer)
@@ -88,7 +89,7 @@ class Proposer:
             simplex.committee.epoch,
             view,
             parent.context.height + 1,
-            parent.context.view,
+            parent_view,
             parent.header.digest,
             max(timer.time_ms, parent.context.time_ms + 1),
             closes_round=parent is self._chain.tip and self._dissemination.collection is not None,
@@ -144,7 +145,6 @@ class Voter:
         # The latest term whose leader sent an invalid proposal, or two for one view.
         self.faulty_term = -1
         self._simplex = simplex
-        self._committee = simplex.committee
         self._chain = chain
         self._dissemination = dissemination
         self._pacemaker = pacemaker
@@ -171,9 +171,16 @@ class Voter:
             return True
         return candidate.executed is None and self._find_parent(candidate.proposal) is None
 
+    def start_epoch(self) -> None:
+        """Drop the proposals that the previous committee made for later views."""
+        self._candidates.clear()
+
     def receive(self, sender: int, proposal: Proposal, now_ms: float) -> None:
         context = proposal.context
-        if sender != self._committee.get_leader(context.view) or context.epoch != self._committee.epoch:
+        if (
+            sender != self._simplex.committee.get_leader(context.view)
+            or context.epoch != self._simplex.committee.epoch
+        ):
             return
         candidates = self._candidates[sender]
         if context.view not in candidates:
@@ -185,7 +192,10 @@ class Voter:
         """Execute one proposal. One of a past view saves fetching its block."""
         candidates = self._candidates[self._simplex.leader]
         for view, candidate in list(candidates.items()):
-            if view <= self._chain.tip.context.view or self._committee.get_term(view) < self._simplex.term:
+            if (
+                view <= self._chain.tip.context.view
+                or self._simplex.committee.get_term(view) < self._simplex.term
+            ):
                 del candidates[view]
             elif self._executed_view < view <= self._simplex.view and self._execute(candidate, timer):
                 self._executed_view = view
@@ -197,7 +207,7 @@ class Voter:
         candidate = self._candidates[simplex.leader].get(simplex.view)
         if not (candidate and candidate.executed and simplex.can_vote(VoteKind.NOTARIZE)):
             return
-        context, digest = candidate.executed.context, candidate.executed.header.digest
+        context, digest = candidate.proposal.context, candidate.executed.header.digest
         parent = BlockId(context.parent_view, context.parent_digest)
         if (
             simplex.can_extend(parent)
@@ -218,6 +228,9 @@ class Voter:
         if not self._is_well_formed(proposal, parent):
             self._reject(proposal.context.view)
             return False
+        if self._is_repeated(parent):
+            candidate.executed = parent
+            return True
         candidate.batches = self._gather_batches(candidate, timer)
         if candidate.batches is None:
             return False
@@ -235,21 +248,28 @@ class Voter:
             return self._chain.tip
         is_empty = not (proposal.batch_digests or context.closes_round)
         parent = BlockId(context.parent_view, context.parent_digest)
-        if is_empty and self._committee.is_term_start(context.view) and self._simplex.can_extend(parent):
+        if (
+            is_empty
+            and self._simplex.committee.is_term_start(context.view)
+            and self._simplex.can_extend(parent)
+        ):
             return self._chain.resolve(context.parent_digest)
         return None
+
+    def _is_repeated(self, parent: ExecutedBlock) -> bool:
+        return parent.state.roster.committee.epoch > self._simplex.committee.epoch
 
     def _is_well_formed(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
         context = proposal.context
         # A new leader may not know that the parent is finalized, and then it must not close the round.
-        is_handover = self._committee.is_term_start(context.view) and not proposal.batch_digests
+        is_leader_change = self._simplex.committee.is_term_start(context.view) and not proposal.batch_digests
         is_round_open = market.get_open_round(parent.state) is not None
         return (
             context.height == parent.context.height + 1
-            and context.parent_view == parent.context.view
+            and (context.parent_view == parent.context.view or self._is_repeated(parent))
             and context.time_ms > parent.context.time_ms
             and len(set(proposal.batch_digests)) == len(proposal.batch_digests)
-            and (context.closes_round == is_round_open or (is_handover and not context.closes_round))
+            and (context.closes_round == is_round_open or (is_leader_change and not context.closes_round))
         )
 
     def _gather_batches(self, candidate: _Candidate, timer: Timer) -> list[PooledBatch] | None:
@@ -272,7 +292,7 @@ class Voter:
         if all(pooled.is_authentic for pooled in batches):
             return True
         statement = Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest)
-        return self._simplex.tally.count(statement) > self._committee.max_faulty
+        return self._simplex.tally.count(statement) > self._simplex.committee.max_faulty
 
     def _may_close_round(self, batches: list[PooledBatch], timer: Timer) -> bool:
         collection = self._dissemination.collection
@@ -281,5 +301,5 @@ class Voter:
         )
 
     def _reject(self, view: int) -> None:
-        if self._committee.get_term(view) == self._simplex.term:
+        if self._simplex.committee.get_term(view) == self._simplex.term:
             self.faulty_term = self._simplex.term

@@ -2,6 +2,8 @@
 
 from typing import Protocol
 
+from msgspec import structs
+
 from gridquorum.market import Roster
 from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.client_messages import (
@@ -14,6 +16,7 @@ from gridquorum.protocol.client_messages import (
     get_own_keys,
 )
 from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
@@ -43,11 +46,20 @@ def answer_read(read: Read, reader_key: PublicKey, store: Ledger, roster: Roster
         cause = "height 0 is the genesis, which has no block"
     elif height > store.height:
         cause = f"height {height} is not finalized here yet"
+    elif (handovers := read_handovers(store, roster.members.epochs)) is None:
+        cause = "this validator does not hold every handover yet"
     elif (proof := store.read_proof(height)) and (result := _read(read, proof, reader_key, store, roster)):
-        return result
+        return structs.replace(result, handovers=handovers)
     else:
         cause = f"this validator does not hold the data of height {height}"
     return ReadFailure(read.request_id, store.height, cause)
+
+
+def read_handovers(store: Ledger, epochs: Epochs, known_height: int = 0) -> tuple[Proof, ...] | None:
+    """Return the proofs of those above `known_height`; None if one is missing, as below a snapshot."""
+    heights = [height for height in epochs.handover_heights if height > known_height]
+    proofs = tuple(filter(None, map(store.read_proof, heights)))
+    return proofs if len(proofs) == len(heights) else None
 
 
 def find_denial_cause(query: Query, reader_key: PublicKey, members: Members) -> str | None:

@@ -13,7 +13,7 @@ from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Rejoin
-from gridquorum.protocol.votes import Certificate
+from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage.store import Store
 from gridquorum.validator.messages import Greeting
 from gridquorum.validator.timer import Timer
@@ -23,11 +23,25 @@ REJOIN_RETRY_MS: Final = 1000.0
 logger = logging.getLogger(__name__)
 
 
+def select_records(store: Store, epoch: int) -> list[Vote | Certificate]:
+    """Return the stored records from which Simplex resumes in the epoch of the chain's tip."""
+    records = [record for record in store.recovered_records if not isinstance(record, Block)]
+    # Damage has put the tip before a handover, and the store has kept no votes of that epoch.
+    if store.voting_floor is not None and any(record.statement.epoch > epoch for record in records):
+        store.set_voting_floor(None)
+    return [
+        record
+        for record in records
+        if record.statement.epoch == epoch or (isinstance(record, Vote) and record.statement.epoch < epoch)
+    ]
+
+
 class Recovery:
     def __init__(self, simplex: Simplex, index: int, key: SigningKey, store: Store, nonce: Digest) -> None:
         self._simplex = simplex
         self._index = index
         self._store = store
+        self._public_key = key.public_key
         self._rejoin = sign_entry(Rejoin(index, nonce), key, simplex.committee.district)
         self._retry_ms = 0.0
         self._greeted_peers: set[int] = set()
@@ -38,13 +52,19 @@ class Recovery:
         return self._store.voting_floor is None
 
     @property
+    def has_seat(self) -> bool:
+        """False for a successor before its epoch, and for a validator that has been replaced."""
+        return self._simplex.committee.cards[self._index].signing_key == self._public_key
+
+    @property
     def is_ready(self) -> bool:
         """Whether the disk is known to be current, as far as a quorum can tell, so clients may be served."""
-        return not self.has_lost_votes and len(self._greeted_peers) >= self._simplex.committee.quorum - 1
+        is_greeted = len(self._greeted_peers) >= self._simplex.committee.quorum - 1
+        return is_greeted and not self.has_lost_votes and self.has_seat
 
     def receive_greeting(self, peer: int, greeting: Greeting) -> None:
         for vote in greeting.votes:
-            if vote.signer == self._index and self._simplex.committee.is_vote_valid(vote):
+            if self._is_own(vote):
                 self._simplex.tally.note_latest(vote)
         self._greeted_peers.add(peer)
         self.check_votes()
@@ -55,10 +75,14 @@ class Recovery:
         for vote in self._simplex.tally.get_latest_votes(self._index) if floor is not None else ():
             seen, logged = vote.statement, self._simplex.own_votes.get(vote.statement.kind)
             is_lost = logged is None or (logged.statement.view <= seen.view and logged.statement != seen)
-            if is_lost and floor is not None and seen.view >= floor:
+            if is_lost and floor is not None and seen.view >= floor and self._is_own(vote):
                 logger.warning("the log lacks this validator's vote of view %d; rejoining", seen.view)
                 self._store.set_voting_floor(floor := None)
         self._simplex.set_voting_floor(floor if self.is_ready else None)
+
+    def _is_own(self, vote: Vote) -> bool:
+        """In any epoch: a rollback may span a handover, and the seat's earlier holder had another key."""
+        return vote.signer == self._index and self._simplex.committee.is_signed_by(vote, self._public_key)
 
     def take_rejoin_entry(self, timer: Timer) -> Entry | None:
         if not self.has_lost_votes or not timer.has_passed(self._retry_ms):

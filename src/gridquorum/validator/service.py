@@ -17,6 +17,7 @@ from gridquorum.config.assembly import check_genesis
 from gridquorum.config.client_config import resolve_path
 from gridquorum.config.durable_files import PRIVATE_MODE, create_file
 from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.roster_file import write_roster_file
 from gridquorum.network import SystemClock
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.storage.errors import StorageError
@@ -62,6 +63,7 @@ def initialize_validator(setup: ValidatorSetup) -> None:
             f"{marker_path}: this validator was initialized before, and may have voted; "
             "use `gridquorum validator run`, which rejoins safely even with an empty data directory"
         )
+    write_roster_file(key_path.parent, setup.members)
     with explain_storage_errors(setup.data_directory):
         initialize_data_directory(setup.genesis, setup.data_directory)
     create_file(marker_path, b"", PRIVATE_MODE)
@@ -73,7 +75,13 @@ class ValidatorService:
         self.clock = SystemClock()
         keys, host = (setup.signing_key, setup.tls_key), setup.config.listen_host
         self.process = ValidatorProcess(
-            setup.genesis, setup.index, *keys, setup.data_directory, self.clock, host
+            setup.genesis,
+            setup.index,
+            *keys,
+            setup.data_directory,
+            self.clock,
+            host,
+            setup.members.epochs.committee,
         )
 
     def assess_health(self) -> Health:
@@ -82,7 +90,7 @@ class ValidatorService:
     async def run(self) -> None:
         """Run until cancelled."""
         setup = self.setup
-        card, district = setup.genesis.validators[setup.index], format_fingerprint(setup.genesis.fingerprint)
+        card, district = setup.card, format_fingerprint(setup.genesis.fingerprint)
         logger.info(
             "%s of district %s starts at height %d", card.name, district, self.process.node.chain.height
         )

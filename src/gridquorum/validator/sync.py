@@ -7,6 +7,7 @@ from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.proofs import is_finalization_of
 from gridquorum.protocol.votes import Certificate, Committee
@@ -30,7 +31,7 @@ MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
 HISTORY_TIMEOUT_MS: Final = 2000.0
 
 
-def verify_blocks(blocks: Sequence[FinalizedBlock], committee: Committee) -> None:
+def verify_blocks(blocks: Sequence[FinalizedBlock], epochs: Epochs) -> None:
     """Check that the blocks are linked, and that their bodies and certificates match their headers."""
     for index, finalized in enumerate(blocks):
         header = finalized.block.header
@@ -38,6 +39,9 @@ def verify_blocks(blocks: Sequence[FinalizedBlock], committee: Committee) -> Non
             raise VerificationError(
                 f"the block at height {header.context.height} is not linked to its parent"
             )
+        committee = epochs.get_committee(header)
+        if finalized.certificate is None and header.context.height in epochs.handover_heights:
+            raise VerificationError(f"the handover at height {header.context.height} has no certificate")
         if finalized.certificate and not is_finalization_of(finalized.certificate, header, committee):
             raise VerificationError(f"the certificate at height {header.context.height} is invalid")
         if not finalized.block.matches_header():
@@ -145,26 +149,36 @@ class CatchUp:
     def _apply(self, response: SyncResponse) -> None:
         blocks = response.finalized_blocks
         if blocks and blocks[-1].block.header.context.height > self._chain.height:
-            self._apply_finalized(blocks, response.snapshot)
+            self._apply_finalized(response)
         for certificate in response.certificates:
             self._simplex.add_certificate(certificate)
         for block in response.blocks:
             if block.header.digest in self._list_missing_digests() and block.matches_header():
                 self._chain.add_block(block)
 
-    def _apply_finalized(self, blocks: Sequence[FinalizedBlock], snapshot: bytes | None) -> None:
+    def _apply_finalized(self, response: SyncResponse) -> None:
+        blocks, snapshot, epochs = response.finalized_blocks, response.snapshot, self._chain.epochs
         first_height = blocks[0].block.header.context.height
         is_jump = first_height > self._chain.height + 1
-        if blocks[-1].certificate is None or (is_jump and snapshot is None):
+        if is_jump:
+            epochs = epochs.follow_handovers(response.handovers)
+        # The blocks after a handover are fetched again once it has been executed.
+        blocks = tuple(item for item in blocks if item.block.header.context.epoch <= epochs.committee.epoch)
+        if not blocks or blocks[-1].certificate is None or (is_jump and snapshot is None):
             raise VerificationError(f"the blocks from height {first_height} cannot be proved final")
-        verify_blocks(blocks, self._simplex.committee)
+        verify_blocks(blocks, epochs)
         if is_jump and snapshot is not None:
             if not all(finalized.matches_header() for finalized in blocks):
                 raise VerificationError(f"a document from height {first_height} on is invalid")
             self._chain.install_snapshot(blocks, snapshot)
         for finalized in blocks:
             self._chain.add_block(finalized.block)
-            if finalized.certificate and finalized.block.header.context.height >= self._chain.height:
+            context = finalized.block.header.context
+            # A snapshot of a later epoch is installed before Simplex enters that epoch.
+            is_current = (
+                context.height >= self._chain.height and context.epoch == self._simplex.committee.epoch
+            )
+            if finalized.certificate and is_current:
                 self._simplex.add_verified_certificate(finalized.certificate)
                 self._commit(finalized.certificate)
 
@@ -202,7 +216,6 @@ class Backfill:
         peers: Peers,
         transport: PeerTransport,
     ) -> None:
-        self._committee = committee
         self._chain = chain
         self._store = store
         self._peers = peers
@@ -231,7 +244,10 @@ class Backfill:
         blocks = [item for item in response.finalized_blocks if item.block.header.context.height in gap]
         if not blocks or blocks[-1].block.header.digest != self._get_expected_digest(gap[-1]):
             return
-        verify_blocks(blocks, self._committee)
+        # While damage keeps the tip below the gap, the gap's committee may be unknown.
+        if blocks[-1].block.header.context.epoch > self._chain.epochs.committee.epoch:
+            return
+        verify_blocks(blocks, self._chain.epochs)
         if not all(finalized.matches_header() for finalized in blocks):
             raise VerificationError(f"a document up to height {gap[-1]} is invalid")
         # Otherwise a peer could strip every certificate, leaving no short proof of these heights.

@@ -16,6 +16,7 @@ from gridquorum.validator.messages import (
     SyncResponse,
 )
 from gridquorum.validator.pool import get_batch_size
+from gridquorum.validator.reads import read_handovers
 
 # A response ends at the first block with a certificate past this size, so that serving it delays no vote.
 TARGET_RESPONSE_BYTES: Final = 1 << 20
@@ -31,12 +32,13 @@ def answer_sync_request(
     request: SyncRequest, simplex: Simplex, chain: Chain, store: Store, snapshot_lag: int
 ) -> SyncResponse:
     """A peer that is more than snapshot_lag blocks behind gets the snapshot."""
-    blocks, state_bytes = [], None
+    blocks, state_bytes, handovers = [], None, None
     if store.height - request.height <= snapshot_lag:
         blocks = _read_blocks(store, range(request.height + 1, store.height + 1), TARGET_RESPONSE_BYTES)
     if not blocks and store.height > request.height:
         height, state_bytes = store.read_snapshot() or (0, None)
-        if height <= request.height + 1:
+        handovers = read_handovers(store, chain.epochs, request.height)
+        if height <= request.height + 1 or handovers is None:
             height, state_bytes = request.height + 1, None
         blocks = _read_blocks(
             store, range(height, store.height + 1), 0 if state_bytes else TARGET_RESPONSE_BYTES
@@ -52,6 +54,7 @@ def answer_sync_request(
         state_bytes if blocks else None,
         tuple(certificates[:MAX_SYNC_CERTIFICATE_COUNT]),
         tuple(filter(None, map(chain.get_unfinalized_block, dict.fromkeys(request.block_digests)))),
+        handovers if handovers and state_bytes else (),
     )
 
 

@@ -50,10 +50,14 @@ class LedgerChecker:
         if self.headers.setdefault(height, header).digest != header.digest:
             raise CheckError(f"fork: {holder} holds a second header at height {height}")
         self.height = max(self.height, height)
+        epochs = self._cluster.epochs
+        epochs.get_committee(header)
+        if header.outcome.handover and height not in epochs.handover_heights:
+            self._cluster.epochs = epochs.replace_seat(height, header.outcome.handover)
 
     def check_served_message(self, host, message):
         if isinstance(message, Update | ReadResult):
-            self.check_header(message.proof.verify(self._cluster.committee), host.name)
+            self.check_header(self._cluster.epochs.verify_proof(message.proof), host.name)
 
     def check_history(self, host):
         """Read the whole ledger back. Return False if the store found damage, which it now has to repair."""
@@ -64,7 +68,7 @@ class LedgerChecker:
                 return False
             if (
                 not finalized.matches_header()
-                or proof.verify(self._cluster.committee) != finalized.block.header
+                or self._cluster.epochs.verify_proof(proof) != finalized.block.header
             ):
                 raise CheckError(f"{host.name} stores an invalid block at height {height}")
             self.check_header(finalized.block.header, host.name)
@@ -77,6 +81,8 @@ class LedgerChecker:
         header = finalized.block.header
         height, view = header.context.height, header.context.view
         self.check_header(header, host.name)
+        if finalized.certificate and header.outcome.handover:
+            view = finalized.certificate.statement.view
         is_finalized = self._cluster.votes.could_be_certified(VoteKind.FINALIZE, view, header.digest)
         if finalized.certificate and not is_finalized:
             raise CheckError(f"{host.name} committed height {height} without a finalization")

@@ -100,7 +100,12 @@ class VoteChecker:
             VoteKind.NOTARIZE, context.parent_view, context.parent_digest
         ):
             return "on a parent without a notarization"
-        if not self._are_views_nullified(context.parent_view + 1, context.view):
+        committee = self._cluster.epochs.committees[statement.epoch]
+        if committee.cards[host.index].signing_key != host.key.public_key:
+            return "without a seat"
+        if context.view != statement.view:
+            return None if block.header.outcome.handover else "for a block of another view"
+        if not self._are_views_nullified(max(context.parent_view + 1, committee.first_view), context.view):
             return "skipping a view without a nullification"
         skew_ms = abs(context.time_ms - host.clock.get_time_ms())
         if statement.kind == VoteKind.NOTARIZE and skew_ms > MAX_CLOCK_SKEW_MS:

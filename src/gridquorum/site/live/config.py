@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Annotated
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -12,11 +12,10 @@ from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, check_private_file
+from gridquorum.config.roster_file import read_roster_file
 from gridquorum.config.times import load_timezone
 from gridquorum.config.toml_files import read_toml
-from gridquorum.config.versioned_files import read_versioned_file
 from gridquorum.network.addresses import is_loopback
-from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, SiteCard
@@ -24,8 +23,6 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.site.device_file import create_bounds, is_grid_connection, list_device_names, read_device_file
 from gridquorum.site.specification import SiteSpecification
-
-ROSTER_KIND: Final = "roster"
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
 
@@ -83,10 +80,6 @@ class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=
     mqtt: MqttConfig | None = None
 
 
-class StoredRoster(msgspec.Struct, frozen=True):
-    changes: tuple[AppliedChange, ...]
-
-
 @dataclass(frozen=True)
 class SiteSetup:
     config_path: Path
@@ -111,22 +104,11 @@ class SiteSetup:
         return resolve_path(self.config_path, value)
 
 
-def get_roster_path(state_directory: Path, genesis: Genesis) -> Path:
-    return state_directory / f"roster-{genesis.fingerprint[:8].hex()}"
-
-
 def load_site_setup(path: Path, members: Members | None = None) -> SiteSetup:
     """By default the members are those that `site init` stored, so the agent starts without a validator."""
     config = read_toml(path, SiteConfig)
     genesis, key = config.load_credentials(path, KeyRole.BIDDING)
-    if members is None:
-        members, roster_path = (
-            Members(genesis),
-            get_roster_path(resolve_path(path, config.state_directory), genesis),
-        )
-        if roster_path.exists():
-            roster_file = read_versioned_file(roster_path, ROSTER_KIND)
-            members = Members(genesis, roster_file.decode_content(StoredRoster).changes)
+    members = members or read_roster_file(resolve_path(path, config.state_directory), genesis)
     index_by_key = {card.bidding_key: index for index, card in enumerate(members.sites)}
     if (index := index_by_key.get(key.public_key)) is None:
         raise InputError(

@@ -6,11 +6,11 @@ from contextlib import closing
 from typing import Any
 
 from gridquorum.config.durable_files import PRIVATE_MODE, lock_directory, replace_file, sync_directory
-from gridquorum.config.versioned_files import encode_versioned_file
+from gridquorum.config.roster_file import write_roster_file
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.site.agent_store import FileSolveStore
-from gridquorum.site.live.config import ROSTER_KIND, SiteSetup, StoredRoster, get_roster_path
+from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.http_gateway import TOKEN_FILE_NAME, serve_http
 from gridquorum.site.live.mqtt_gateway import MqttGateway
@@ -29,9 +29,7 @@ def initialize_site(setup: SiteSetup) -> None:
         )
     replace_file(directory / TOKEN_FILE_NAME, f"{secrets.token_urlsafe()}\n".encode(), PRIVATE_MODE)
     write_site_record(directory, SiteRecord())
-    if changes := setup.members.changes:
-        roster_bytes = encode_versioned_file(ROSTER_KIND, StoredRoster(changes))
-        replace_file(get_roster_path(directory, setup.genesis), roster_bytes, PRIVATE_MODE)
+    write_roster_file(directory, setup.members)
     FileSolveStore.create(directory / _get_solve_file_name(setup)).close()
 
 

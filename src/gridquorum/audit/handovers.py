@@ -1,0 +1,33 @@
+"""Follows a ledger copy's handovers from the genesis."""
+
+from bisect import bisect_right
+from contextlib import suppress
+
+from gridquorum.audit.findings import FaultError
+from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.proofs import Proof
+
+
+def find_epochs(genesis: Genesis, copy: LedgerCopy) -> Epochs:
+    """Stop at the first handover that is damaged or invalid, which the audit of its height then reports."""
+    epochs = Epochs.from_genesis(genesis)
+
+    def read_epoch(height: int) -> int:
+        # A damaged block must not hide the handovers before it.
+        with suppress(FaultError):
+            return copy.read_block(height).block.header.context.epoch
+        return epochs.committee.epoch + 1
+
+    with suppress(FaultError, DecodeError, VerificationError):
+        while height := bisect_right(range(1, copy.height + 1), epochs.committee.epoch, key=read_epoch):
+            stored = copy.read_block(height)
+            header = stored.block.header
+            if stored.certificate is None or header.context.epoch != epochs.committee.epoch:
+                break
+            if header.outcome.handover is None:
+                break
+            epochs = epochs.follow_handovers([Proof((header,), stored.certificate)])
+    return epochs

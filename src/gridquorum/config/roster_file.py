@@ -1,0 +1,35 @@
+"""The verified changes of membership with which a party that is not in the genesis starts offline."""
+
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
+from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.changes import AppliedChange
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
+
+_KIND: Final = "roster"
+
+
+class _StoredRoster(msgspec.Struct, frozen=True):
+    changes: tuple[AppliedChange, ...]
+
+
+def write_roster_file(directory: Path, members: Members) -> None:
+    if members.changes:
+        data = encode_versioned_file(_KIND, _StoredRoster(members.changes))
+        replace_file(_get_path(directory, members.genesis), data, PRIVATE_MODE)
+
+
+def read_roster_file(directory: Path, genesis: Genesis) -> Members:
+    """Without a file, return the founders."""
+    if not (path := _get_path(directory, genesis)).exists():
+        return Members(genesis)
+    return Members(genesis, read_versioned_file(path, _KIND).decode_content(_StoredRoster).changes)
+
+
+def _get_path(directory: Path, genesis: Genesis) -> Path:
+    return directory / f"roster-{genesis.fingerprint[:8].hex()}"

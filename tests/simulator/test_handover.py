@@ -1,0 +1,110 @@
+"""Validator seats are replaced. The cluster's checkers judge every step."""
+
+from collections import Counter
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Certificate, Statement, VoteKind
+from gridquorum.storage.store import StoreLimits
+from gridquorum.validator.proposals import Voter
+from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_progress, wait_until
+from tests.simulator.district import get_key
+from tests.simulator.handover import Replacement, drop_handover_finalize_votes, run_handover_seed
+from tests.simulator.scripting import FOREVER_MS, run_to_height
+
+SMALL_STORE = {"checkpoint_block_count": 2, "store_limits": StoreLimits(1 << 15, 8)}
+
+
+def replace_seat(cluster, seat):
+    replacement = Replacement(cluster, seat)
+    wait_until(cluster, "the handover", SOLVE_TIMEOUT_MS, lambda: replacement.is_final)
+    return replacement.start_successor()
+
+
+def certify(committee, header):
+    statement = Statement(VoteKind.FINALIZE, header.context.epoch, header.context.view, header.digest)
+    votes = [committee.sign_vote(statement, signer, get_key("validator", signer)) for signer in range(3)]
+    return Proof((header,), Certificate(statement, (0, 1, 2), tuple(vote.signature for vote in votes)))
+
+
+def test_seeds_with_handovers():
+    coverage = sum((run_handover_seed(seed, 4).coverage for seed in range(6)), Counter())
+    assert coverage["handovers"] > coverage["repeated_handovers"] > 0
+
+
+def test_successor_completes_the_quorum_and_the_replaced_validator_stops_voting(create_cluster):
+    cluster = create_cluster()
+    replaced = cluster.hosts[1]
+    successor = replace_seat(cluster, 1)
+    cluster.hosts.pop().crash(restart_delay_ms=FOREVER_MS)
+    check_progress(cluster)
+    assert successor.node.simplex.own_votes[VoteKind.FINALIZE].statement.epoch == 1
+    assert {vote.statement.epoch for vote in replaced.node.simplex.own_votes.values()} == {0}
+    assert (replaced.node.get_status().is_serving, replaced.links) == (False, {})
+
+
+def test_handover_is_repeated_until_it_is_finalized(create_cluster):
+    cluster = create_cluster()
+    drop_handover_finalize_votes(cluster, view_count=3)
+    successor = replace_seat(cluster, 2)
+    check_progress(cluster)
+    (height,) = cluster.epochs.handover_heights
+    proof = successor.node.store.read_proof(height)
+    assert proof.certificate.statement.view == 3 * cluster.committee.term_length > proof.header.context.view
+    assert cluster.ledger.headers[height + 1].context.epoch == 1
+
+
+def test_extending_a_handover_is_detected(create_cluster):
+    cluster = create_cluster()
+    drop_handover_finalize_votes(cluster, view_count=1)
+    with (
+        patch.object(Voter, "_is_repeated", lambda *_: False),
+        pytest.raises(VerificationError, match="epoch 0"),
+    ):
+        replace_seat(cluster, 2)
+        check_progress(cluster)
+
+
+def test_disk_from_before_two_handovers_is_detected_and_jumps_to_a_snapshot(create_cluster):
+    cluster = create_cluster(**SMALL_STORE)
+    host = cluster.hosts[0]
+    run_to_height(cluster, 5)
+    backup = host.disk.device.copy()
+    for seat in (1, 2):
+        replace_seat(cluster, seat)
+        check_progress(cluster)
+    snapshot_count = cluster.coverage["install_snapshot_calls"]
+    host.crash(restart_delay_ms=0)
+    host.disk.restore(backup)
+    cluster.votes.record_damage(host, may_go_unnoticed=True)
+    check_progress(cluster)
+    assert cluster.coverage["install_snapshot_calls"] > snapshot_count
+    assert host.node.store.voting_floor > cluster.epochs.committees[2].first_view
+
+
+def test_client_accepts_each_height_only_from_its_own_committee(create_cluster):
+    cluster = create_cluster()
+    store = replace_seat(cluster, 1).node.store
+    check_progress(cluster)
+    (height,) = cluster.epochs.handover_heights
+    handover, later, founding = store.read_proof(height), store.read_proof(height + 1), cluster.committee
+    genesis_epochs = Epochs.from_genesis(cluster.genesis)
+    epochs = genesis_epochs.follow_handovers([handover, handover])
+    assert epochs.verify_proof(later) == cluster.ledger.headers[height + 1]
+
+    stale_header = replace(later.header, context=replace(later.header.context, epoch=0))
+    other_handover = Proof((replace(handover.header, state_root=bytes(32)),), handover.certificate)
+    for verify, message in (
+        (lambda: genesis_epochs.verify_proof(later), "no known handover"),
+        (lambda: epochs.verify_proof(certify(founding, stale_header)), "no known handover"),
+        (lambda: epochs.verify_proof(certify(founding, later.header)), "no valid finalization"),
+        (lambda: genesis_epochs.follow_handovers([other_handover]), "no valid finalization"),
+        (lambda: genesis_epochs.follow_handovers([store.read_proof(1)]), "not a handover"),
+    ):
+        with pytest.raises(VerificationError, match=message):
+            verify()
