@@ -10,7 +10,7 @@ within two hours, a small one eventually, and no honest site at all. Current fig
   in one trace 16 of 21 meters scored 73-79. It cannot locate within two hours.
 - A meter that reads low also falls short of its own schedule by exactly the gap. That locates in 6 intervals.
 
-All three are in use. The regression is a fixed-point Kalman filter, O(n^2) per sample in int64, where solving
+All three are in use, with the step test below. The regression is a fixed-point Kalman filter, O(n^2) per sample in int64, where solving
 the normal equations would be O(n^3) in big integers. Its scores match floating point within 2%. The check
 meter is one of its regressors, so a lying check meter competes with the sites as an explanation.
 
@@ -30,6 +30,31 @@ an honest site named. That is why a finding only holds money, and a ruling decid
 
 Reading the code found one more hole. Samples with unmeasured time were skipped, so a feeder's owner could
 rebase its check meter in every interval and bill any lie as losses. Such samples now face the band.
+
+## Steps
+With those three tests only 48 of 60 feeders' largest sites were named within two hours. A site with 12% of a
+feeder that reads 25% low makes a gap of 3%, inside the band. The regression saw it as a sample that did not fit,
+and restarted: it discarded the best evidence. The step test keeps the regression from before that sample.
+
+Sixty cases were too few to develop on, so recorded honest samples are replayed with one column scaled
+(`tests/market/gain_study.py`). Each row adds to the one above, on seeds 1-3: sites with at least 10% of a feeder,
+and lying check meters. The first two rows cover electricity only.
+
+| Rule | Named within 2 h | Honest site named, per lying check meter |
+| --- | --- | --- |
+| Band, shortfall and regression | 50% | 3 of 1,800 |
+| A step of 6 standard deviations, matched by a change of shortfall | 90% | 1 of 1,800 |
+| The step's shape against each meter; the baseline in Wh and not per throughput | 95.8% | 0 of 3,600 |
+| Begin at 3 standard deviations and confirm at 10; a baseline of the last 6 samples | 98.8% | 3 of 3,600 |
+| No second step in a case; a site that returns to its schedule is no suspect | 98.8% | 0 of 3,600 |
+| A close shortfall without the shape counts outside the band; the first sample counts twice; 6 samples | 98.5% | 0 of 3,600 |
+
+- The high threshold was the wrong guess. It missed the first interval, which then entered the baseline and hid the
+  change of shortfall.
+- Requiring the shape failed an existing test: a meter that reads zero has none.
+- Allowing a close shortfall inside the band as well named an honest site whose deviation began in the same interval.
+- The rest are sites whose own deviation began or ended within hours of the lie. They get `feeder_gap`.
+- Holding the money of every site that has the shape would close that remainder, but holds honest sites' money.
 
 ## Glitch or rollback
 A value that falls and is then continued is a rollback even if the next reading is above the base again;

@@ -43,13 +43,14 @@ def test_currency_changes_only_the_scale_of_prices_and_bills(tmp_path, factor):
     assert float(total) == pytest.approx(factor * expected.bills[0][1][0].total_micros / 1e6, rel=1e-3)
 
 
-def test_curtailment_above_the_default_infeasible_price_is_scheduled(tmp_path):
-    load = build_load(400) | {"type": "curtailable_load", "min_fraction": 0, "cost_per_kwh": 600}
+@pytest.mark.parametrize("cost", [600, 1000, 5000])
+def test_curtailment_above_the_default_infeasible_price_is_scheduled(tmp_path, cost):
+    load = build_load(400) | {"type": "curtailable_load", "min_fraction": 0, "cost_per_kwh": cost}
     document = build_document([load])
     document["sites"][0]["devices"][0]["max_import_kw"] = 300
     district, prices = run_district(tmp_path, document)
     assert get_plant_power_kw(district) == pytest.approx(np.full(96, 300), abs=10)
-    assert prices[0] == pytest.approx(np.full(96, 600), rel=0.01)
+    assert prices[0] == pytest.approx(np.full(96, cost), rel=0.01)
 
 
 def test_unlimited_grid_connection_gives_the_same_plan_at_any_size(tmp_path):

@@ -2,18 +2,26 @@
 
 import numpy as np
 
-from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.money import MAX_EXPONENT, AccountUnit
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Grid, Series
+
+# In units of account. Prices overshoot before they settle, and end at 1,024.
+MAX_CLEARING_PRICE = 600
 
 
 def choose_account_unit(scenario: Scenario) -> AccountUnit:
     """Use the import tariff or, without one, the costs of generation and then of curtailment."""
     for prices in _list_prices(scenario):
         if prices.any():
-            return AccountUnit.from_typical_price(float(np.median(prices[prices > 0])))
+            unit = AccountUnit.from_typical_price(float(np.median(prices[prices > 0])))
+            # A unit more than ten times too large would cost accuracy in every ordinary solve.
+            is_exceeded = (
+                MAX_CLEARING_PRICE < find_highest_price(scenario) / unit.value <= 10 * MAX_CLEARING_PRICE
+            )
+            return AccountUnit(min(unit.exponent + is_exceeded, MAX_EXPONENT))
     return AccountUnit()
 
 
