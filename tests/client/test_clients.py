@@ -256,6 +256,18 @@ async def test_submit_only_client_fails_over_and_returns_to_one_connection(mode,
 
 
 @run_in_loop
+async def test_client_whose_candidates_are_all_gone_tries_the_other_validators(monkeypatch):
+    monkeypatch.setattr(links_module, "ISOLATED_TIMEOUT_MS", 50)
+    cluster = await FakeCluster.start(4)
+    order = create_validator_order(4, KEY.public_key, None)
+    for index in order[:2]:
+        cluster.validators[index].listener.close()
+    client = Client(Verifier(cluster.genesis), KEY)
+    assert (await finalize_until(cluster, client.submit(sign_solve_request(cluster, 1)))).is_saved
+    assert client.links.relay in order[2:]
+
+
+@run_in_loop
 async def test_queue_is_bounded_and_closing_cancels_it(monkeypatch):
     monkeypatch.setattr(outbox_module, "MAX_QUEUED_COUNT_PER_KEY", 2)
     cluster = await FakeCluster.start()

@@ -13,11 +13,13 @@ from gridquorum.audit.statement.table import create_statement
 from gridquorum.client import ReadError, Verifier
 from gridquorum.market.proposals import MAX_OPEN_APPROVALS_PER_OWNER
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.cases import MeterService
-from gridquorum.protocol.changes import KeyReplacement, SiteExit, SiteJoin
-from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.cases import MeterService, Ruling, Verdict
+from gridquorum.protocol.changes import KeyReplacement, SeatReplacement, SiteExit, SiteJoin
+from gridquorum.protocol.encoding import ZERO_DIGEST, encode
+from gridquorum.protocol.genesis import Bounds, ValidatorCard, sign_card
+from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import BoundsChange
+from gridquorum.protocol.payloads import BoundsChange, Reading
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from tests.audit.ledgers import write_copy
 from tests.market.district import create_key
@@ -35,6 +37,12 @@ JOIN = SiteJoin(create_site_card(NEW_SITE))
 
 def get_key(role, name):
     return create_key(role, name).public_key
+
+
+def create_replacement(seat, owner=None, **fields):
+    owner_key, name = create_key("holder", seat if owner is None else owner), f"successor-{seat}"
+    card = ValidatorCard(name, owner_key.public_key, get_key("vote", name), get_key("tls", name), name, 1)
+    return SeatReplacement(seat, get_key("vote", seat), sign_card(replace(card, **fields), owner_key))
 
 
 def join_site(district):
@@ -90,6 +98,13 @@ def test_change_waits_for_a_quorum_and_for_the_end_of_the_solve():
         SiteJoin(create_site_card(3, bidding_key=get_key("vote", 0))),
         SiteJoin(create_site_card(3, bidding_key=get_key("owner", 3))),
         SiteJoin(replace(JOIN.card, site_id="altered")),
+        create_replacement(4),
+        create_replacement(1, owner=2),
+        create_replacement(1, name="V2"),
+        create_replacement(1, host="h"),
+        create_replacement(1, signing_key=get_key("vote", 1)),
+        replace(create_replacement(1), revoked_key=get_key("vote", 2)),
+        replace(create_replacement(1), card=replace(create_replacement(1).card, port=2)),
         SiteExit(0),
         SiteExit(FOUNDER_COUNT),
         KeyReplacement(get_key("bid", 1), None),
@@ -108,6 +123,32 @@ def test_only_the_first_of_two_conflicting_changes_applies():
     district, rival = start_district(), SiteJoin(create_site_card(4, site_id="site-3"))
     assert district.list_reasons(district.sign_approvals(JOIN) + district.sign_approvals(rival)) == []
     assert [applied.change for applied in district.members.changes] == [JOIN]
+
+
+def test_two_seats_approved_in_one_block_end_one_epoch_each():
+    district, first, second = start_district(), create_replacement(1), create_replacement(3, owner="new")
+    assert district.commit(district.sign_approvals(first) + district.sign_approvals(second)).handover == first
+    assert [district.commit().handover, district.commit().handover] == [second, None]
+    committee = district.state.roster.committee
+    assert (committee.epoch, committee.cards[1], committee.cards[3]) == (2, first.card, second.card)
+    assert not district.state.roster.is_member(get_key("holder", 3))
+
+
+def test_deposit_of_a_site_that_has_left_waits_for_its_case():
+    district = start_district()
+    district.commit([district.sign(Reading(1, district.time_ms, (0, 0, 0, 0), ZERO_DIGEST), 1)])
+    district.commit(district.sign_approvals(SiteExit(1)))
+    district.sites.remove(1)
+    district.run_solve()
+    district.run_intervals(HORIZON + 2)
+    bill = district.bills[-1][1]
+    assert (bill.interval, bill.deposit_micros) == (district.members.final_intervals[1], 2000 * 1_000_000)
+    del district.meters[1]
+    district.commit([district.sign_with(Ruling(1, 1, Verdict.DISMISSED), "holder", i) for i in range(3)])
+    district.run_intervals(1)
+    bill = district.bills[-1][1]
+    assert (bill.held_micros, bill.deposit_micros) == (0, 0)
+    assert bill.salt != derive_salt(encode((b"", bill.interval)))
 
 
 def test_approvals_are_limited_and_expire():

@@ -11,7 +11,7 @@ from gridquorum.market import reconciliation
 from gridquorum.market.accounts import Accounts
 from gridquorum.market.arithmetic import PPM, QWH_PER_WH
 from gridquorum.market.cases import Cases
-from gridquorum.market.delivery import NO_DELIVERY, Delivery, settle_usage
+from gridquorum.market.delivery import NO_DELIVERY, Delivery, Usage, settle_usage
 from gridquorum.market.drift import record_repayment
 from gridquorum.market.history import record_interval
 from gridquorum.market.metering import Meter
@@ -66,7 +66,7 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
         meters.append(replace(meter, usage=usage))
         deliveries.append(delivery)
     for site in topology.get_departed_sites(interval):
-        meters[site] = Meter(meters[site].card, is_suspended=True, service_count=meters[site].service_count)
+        meters[site] = replace(meters[site], is_suspended=True, usage=Usage())
         deliveries[site] = NO_DELIVERY
     net_wh = np.array([delivery.net_wh for delivery in deliveries], np.int64)
     accounts = replace(
