@@ -15,6 +15,13 @@ def stack_vectors(vectors: Iterable[bytes]) -> Int32Array:
     return np.frombuffer(b"".join(vectors), "<i4").reshape(-1, *VECTOR_SHAPE)
 
 
+def split_rows(array: Int32Array | Int64Array) -> list[bytes]:
+    """Return the bytes of each site's vector."""
+    rows = np.ascontiguousarray(array).reshape(len(array), -1)
+    row_bytes: list[bytes] = rows.view(f"V{rows.shape[1] * rows.itemsize}").ravel().tolist()
+    return row_bytes
+
+
 def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, Int64Array]:
     """Return the lower and upper limits in W, in a shape that broadcasts against stacked vectors."""
     limits_w = np.array(

@@ -15,7 +15,7 @@ from gridquorum.market.admission import (
     is_round_answerable,
     reject_forgeries,
 )
-from gridquorum.market.arrays import Mask
+from gridquorum.market.arrays import Mask, split_rows
 from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT, Attendance
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.convexity import Answers
@@ -33,7 +33,7 @@ from gridquorum.market.exchange import (
 from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import Plan
 from gridquorum.protocol.encoding import encode, encode_vector32
-from gridquorum.protocol.merkle import Document, LazyLeaves
+from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, SolveFailure, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
@@ -110,15 +110,13 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def request_document(self) -> Document:
-        requests, limits = self.exchange.requests, self.register.limits.by_site
-        reference_w, step_w = requests.reference_w.astype("<i4"), requests.step_w.astype("<i8", copy=False)
+        requests = self.exchange.requests
+        references = split_rows(requests.reference_w.astype("<i4"))
+        steps = split_rows(requests.step_w.astype("<i8", copy=False))
         heard_rounds = self.attendance.heard_rounds.tolist()
-
-        def encode_request(site: int) -> bytes:
-            vectors = reference_w[site].tobytes(), step_w[site].tobytes()
-            return encode(Request(site, heard_rounds[site], *vectors, limits[site], self.salts[site]))
-
-        return Document(LazyLeaves(encode_request, len(heard_rounds)))
+        limits = self.register.limits.by_site
+        columns = (range(len(steps)), heard_rounds, references, steps, limits, self.salts)
+        return Document(map(encode, map(Request, *columns)))
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:

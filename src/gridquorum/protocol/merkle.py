@@ -1,8 +1,8 @@
 """Merkle trees, by which a reader checks its own entry, request or row without seeing the others."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable
 from hashlib import sha256
-from typing import Annotated, Any, Final
+from typing import Annotated, Final
 
 from msgspec import Meta
 
@@ -74,28 +74,11 @@ class MerkleTree:
         return Path(index, tuple(groups))
 
 
-class LazyLeaves(Sequence[bytes]):
-    """Encodes a leaf on each access, for a large document of which few leaves are read after hashing."""
-
-    def __init__(self, encode_leaf: Callable[[int], bytes], leaf_count: int) -> None:
-        self._encode_leaf = encode_leaf
-        self._indexes = range(leaf_count)
-
-    def __len__(self) -> int:
-        return len(self._indexes)
-
-    def __iter__(self) -> Iterator[bytes]:
-        return map(self._encode_leaf, self._indexes)
-
-    def __getitem__(self, index: Any) -> Any:
-        return self._encode_leaf(self._indexes[index])
-
-
 class Document:
     """A sequence of leaves with its tree: a round's requests, a schedule, an interval's bills."""
 
     def __init__(self, leaves: Iterable[bytes]) -> None:
-        self.leaves: Sequence[bytes] = leaves if isinstance(leaves, LazyLeaves) else tuple(leaves)
+        self.leaves = tuple(leaves)
         self._tree = MerkleTree(map(hash_leaf, self.leaves))
         self.root = self._tree.root
 

@@ -96,7 +96,7 @@ def _read(
         if roster.members.is_outdated(reference):
             return None
         leaves = roster.members.document.leaves[: reference.change_count if reference else 0]
-        return ReadResult(read.request_id, proof, roster_leaves=tuple(leaves))
+        return ReadResult(read.request_id, proof, roster_leaves=leaves)
     if read.query is Query.SCHEDULE:
         if (schedule := proof.header.outcome.schedule) is None:
             return ReadResult(read.request_id, proof)
