@@ -1,0 +1,74 @@
+# Containing sites that lie in their bids
+
+## Problem
+A constant vector fits a convex cost, so admission accepted phantom supply and maximum draw. In the prototype
+40 sites at maximum draw blocked 24 of 24 solves. Any cure has to leave honest sites alone, although their
+ADMM iterates leave the metered range all the time: a third of all honest bids in a two-day-old 400-site
+district exceed it.
+
+All figures are from `benchmarks/attacks.py`. *Tight* is a 400-site winter district without standby plant,
+attacked after two intervals. *Generated* is `gridquorum scenario generate`, attacked after a day.
+
+## The notice
+| Option | Result |
+| --- | --- |
+| A standing notice, filed before the solve | Not built. The agent cannot know its iterates in advance, so it would announce its devices' range, which reveals them. |
+| A separate entry beside the bid | Not built. It travels through another queue, and a bid that overtakes it is a violation by an honest site. |
+| **A flag inside the signed bid, with the limits in the request** | No round and no schedule changes (tested bit for bit). 0.09 ms per round for the check, 0.04 ms for the requests. |
+
+An attacker sets the flag too, and the default deposit covers a whole connection, so the notice alone stops
+only a careless one. It matters once the cover is gone, after a violation or with an open case.
+
+## Missed promises
+A miss is no proof: a load step on a supplier looks like phantom supply at the meter. So a cap is a limit that
+the agent obeys, and only a bid past it is flagged. Two cases narrowed which promises are tested, both found by
+reasoning and not by a run:
+
+- If an outage makes solves fail, the stale schedule is missed in every interval. A cap would then keep the
+  repaired plant out for hours. Only a plan's first interval counts.
+- A factory that stops unforeseen would have its draw capped near 0 for its restart. A promise to draw counts
+  only beyond the metered range.
+
+## The retry
+| Version | What happened |
+| --- | --- |
+| 1. Hold each site beyond its range at its last row | Published against maximum draw. But in an honest 6-site district that was really infeasible, the failed energy centre ran its heat pump beyond its history, was held at its old row, and **a schedule with supply that did not exist was published**. |
+| 2. Limit it instead, in the failing direction only | An attacker that ignores the limit is flagged in the retry: after 0.2 minutes instead of 15. |
+| 3. Also hold sites that stopped answering | 40 sites that bid once and left: 3 failed solves of 7 before, 0 of 6 after (tight). |
+| 4. Also hold sites whose last answer contradicts their first | Adaptive energy centre: 2 of 7 before, 0 of 6 after. 40 adaptive sites: 4 of 7, then 1 of 6 (tight). |
+| 5. Take a short history's range from the last row, not the fallback, and name silent sites | A false fallback had made itself plausible: 3 failures that named no attacker before, none after. |
+| 6. Hold a suspect that withdrew supply, at a vector without that supply | Before, it sat at its limit untouched. 40 sites alternating between their extremes: 2 failures of 13 before, 1 after (generated, two intervals of history), but up to 15 honest sites were held. |
+| 7. Count only intervals at a scarcity price as failing | The solve ends early, when other intervals have not converged, and those had made the honest suspects. The same run: no failure. |
+
+The rows of versions 1 to 4 were measured with the earlier exchange algorithm, which took 60 to 85 rounds to fail.
+
+With version 7, the generated district published all 1,428 solves of 108 attacks. The tight one failed 17 of 96
+in 16 attacks, all in modes in which the energy centre withdraws its supply (`false_fallback`, `flip_bounds`,
+`poison_warm_start`). Each failure named an attacker, and the 12 that the central solver judged were infeasible
+at the contained vectors. Under version 5, whose contained vector was the last row, `poison_warm_start`
+failures counted as feasible there: version 6 changed that definition, not their outcome.
+
+Through 31 real validators, on a loaded machine, 40 sites at maximum draw failed a solve in 1.3 s, which named
+all 40, and its retry was published 1.4 s later.
+
+No version can publish when a site consistently withdraws supply that the district needs. That is exactly what
+an outage looks like, and version 1 shows the cost of guessing. Not tried: once a failed solve leaves the old
+schedule in force, the meter shows whether the site delivers what it had claimed it could not.
+
+## Money
+| Rule | Why |
+| --- | --- |
+| A fee per violation, and reclaiming price gains | Holding the energy centre raises the price of its own held row. It gains about 3,400 in 150 minutes merely by not bidding, so containment alone would be a reward. |
+| A fee per solve in quarantine | With the first two rules an equivocating energy centre still gained 1,141, since yesterday's price is an imperfect reference and it commits no second violation. |
+| A minimum penalty in a ruling | A reversed or forged meter is billed at its schedule, and so gained 14 to 31 (60 sites) in deviation adders even after restitution. |
+
+The first comparison of bills alone would have been meaningless, because a plan trades 24 hours ahead and a site
+that supplies less also burns less fuel. Valuing all energy at the honest run's prices needs no private costs,
+and by convexity bounds the gain from above.
+
+## Also found
+- An honest fallback that a `BoundsChange` overtook was flagged `out_of_bounds`. A fallback is now checked
+  against the connection, and clipped when it is used.
+- One site could start a solve every minute. Requests are now rate-limited.
+- A site can make every solve wait for the grace period. Not waiting for repeat offenders would let a leader
+  strip an honest site of that protection by censoring it twice, so the delay stays.
