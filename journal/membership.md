@@ -52,7 +52,7 @@ earlier votes another key's.
 
 ## What the tests found
 
-- `python -m tests.simulator.handover` passed 160 seeds with 4 validators and 30 with 7: 280 handovers, of which 180
+- `python -m tests.simulator.handover` passed 430 seeds with 4 validators and 65 with 7: 733 handovers, of which 493
   were finalized in a repetition. Its first failures were the checker's, which assumed that a certificate has its
   header's view, and the scenario's, which never reset connections that had lost a greeting.
 - With real processes, an approval got no receipt within 30 s. The client's f + 1 candidates from the genesis were
