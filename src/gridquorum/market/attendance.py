@@ -10,6 +10,8 @@ from gridquorum.protocol.units import Int64Array
 
 # A bid counts until this many rounds after the one that it answers.
 MAX_LATE_ROUND_COUNT: Final = 12
+# A site without an accepted vector for more rounds than this is held, and takes no share of the imbalance.
+MAX_STALE_ROUND_COUNT: Final = 6
 # A site stays awaited for this many rounds after its last punctual bid.
 PUNCTUAL_ROUND_COUNT: Final = 4
 # Every so many rounds, late sites are awaited too, so that they can catch up.
@@ -44,8 +46,12 @@ class Attendance(Record, frozen=True):
         return (self.arrival_rounds > 0) & (round_number - self.arrival_rounds <= MAX_LATE_ROUND_COUNT)
 
     def find_unheard(self, round_number: int) -> Mask:
-        """Return the sites that a leader may be censoring, from the start or after their first bids."""
-        return (self.is_expected | (self.arrival_rounds > 0)) & ~self.find_responsive(round_number)
+        """Return the sites that a leader may be censoring, from the start or after their first bids.
+
+        A site is unheard as soon as the exchange holds it, since the others then converge without it.
+        """
+        is_stale = round_number - self.arrival_rounds > MAX_STALE_ROUND_COUNT
+        return np.where(self.arrival_rounds > 0, is_stale, self.is_expected)
 
     def find_awaited(self, round_number: int, is_in_grace: bool) -> Mask:
         is_responsive = self.find_responsive(round_number)

@@ -15,7 +15,7 @@ from gridquorum.market.conduct import record_suspects
 from gridquorum.market.exchange import start_exchange
 from gridquorum.market.penalties import charge_quarantine, reclaim_price_gains
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
-from gridquorum.market.solve import Solve, Task, advance_time, close_round, compute_grace_end_ms
+from gridquorum.market.solve import Solve, Task, advance_time, close_round, start_grace
 from gridquorum.market.state import State
 from gridquorum.market.suspects import Diagnosis, diagnose_failure
 from gridquorum.market.trading_limits import clip_to_range, compute_limits
@@ -89,7 +89,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         attendance=Attendance.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
-        grace_end_ms=compute_grace_end_ms(parameters, task, block.time_ms),
+        grace=start_grace(parameters, task, block.time_ms, round_number=1),
         salts=tuple([standing.salt for standing in state.standings]),
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)

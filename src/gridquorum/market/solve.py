@@ -16,7 +16,7 @@ from gridquorum.market.admission import (
     reject_forgeries,
 )
 from gridquorum.market.arrays import Mask, split_rows
-from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT, Attendance
+from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT, MAX_STALE_ROUND_COUNT, Attendance
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.convexity import Answers
 from gridquorum.market.exchange import (
@@ -39,8 +39,6 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import HORIZON, Int64Array
 
-# A site without an accepted vector for more rounds than this is held, and takes no share of the imbalance.
-MAX_STALE_ROUND_COUNT: Final = 6
 MIN_COLD_CLOSING_ROUND: Final = 16
 # Applies while a site has not answered, so that one which returns from silence can still join.
 MIN_WARM_CLOSING_ROUND: Final = 8
@@ -53,6 +51,8 @@ PAUSE_STEP_DIVISOR: Final = 8
 PAUSE_STALE_ROUND_COUNT: Final = 4
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
+# Enough to change relay and to remove a censor, both of which count rounds.
+MIN_GRACE_ROUND_COUNT: Final = 16
 
 
 class Task(Struct, frozen=True):
@@ -67,6 +67,18 @@ class Task(Struct, frozen=True):
     held_w: Int64Array | None = None
 
 
+class Grace(Struct, frozen=True):
+    """The period in which a solve waits for unheard sites.
+
+    A leader can advance block time by twice the allowed clock skew at once, which is all of the default
+    grace_ms. So the period also lasts until end_round, unless block time has advanced by twice grace_ms.
+    """
+
+    end_ms: int
+    end_round: int
+    max_end_ms: int
+
+
 class Solve(Struct, frozen=True, dict=True):
     number: int
     task: Task
@@ -77,7 +89,7 @@ class Solve(Struct, frozen=True, dict=True):
     # Of the latest block.
     term: int
     time_ms: int
-    grace_end_ms: int
+    grace: Grace
     # By site.
     salts: tuple[bytes, ...]
     # The round that sites are to answer now.
@@ -98,6 +110,11 @@ class Solve(Struct, frozen=True, dict=True):
     @property
     def is_closing(self) -> bool:
         return self.closing.round_count > 0
+
+    @property
+    def is_in_grace(self) -> bool:
+        grace = self.grace
+        return self.time_ms < (grace.max_end_ms if self.round < grace.end_round else grace.end_ms)
 
     @cached_property
     def imbalance_w(self) -> Int64Array:
@@ -120,7 +137,7 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
-        is_awaited = self.attendance.find_awaited(self.round, self.time_ms < self.grace_end_ms)
+        is_awaited = self.attendance.find_awaited(self.round, self.is_in_grace)
         return frozenset(np.flatnonzero(is_awaited & ~self.register.is_contained).tolist())
 
     def is_bid_pending(self, bid: Bid) -> bool:
@@ -165,25 +182,36 @@ class Solve(Struct, frozen=True, dict=True):
         )
 
 
-def compute_grace_end_ms(parameters: MarketParameters, task: Task, time_ms: int) -> int:
-    return min(time_ms + parameters.grace_ms, _get_forced_closing_time_ms(parameters, task))
+def start_grace(parameters: MarketParameters, task: Task, time_ms: int, round_number: int) -> Grace:
+    closing_ms = _get_forced_closing_time_ms(parameters, task)
+    return Grace(
+        min(time_ms + parameters.grace_ms, closing_ms),
+        round_number + MIN_GRACE_ROUND_COUNT,
+        min(time_ms + 2 * parameters.grace_ms, closing_ms),
+    )
 
 
 def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) -> Solve:
-    """Apply a block's time and term. The solve fails if its deadline has passed."""
-    is_interrupted = solve.is_interrupted or block.time_ms - solve.time_ms > MAX_BLOCK_GAP_MS
+    """Apply a block's time and term. The solve fails past its deadline, or if a halt left it no grace."""
+    follows_halt = block.time_ms - solve.time_ms > MAX_BLOCK_GAP_MS
+    is_interrupted = solve.is_interrupted or follows_halt
     failure_cause = None
     if block.time_ms > solve.task.deadline_ms:
         failure_cause = FailureCause.INTERRUPTED if is_interrupted else FailureCause.TIMEOUT
-    grace_end_ms = solve.grace_end_ms
+    elif follows_halt and block.time_ms + parameters.grace_ms > _get_forced_closing_time_ms(
+        parameters, solve.task
+    ):
+        # Closing would be forced without the sites that have yet to reconnect.
+        failure_cause = FailureCause.INTERRUPTED
+    grace = solve.grace
     # A leader that survives a whole grace period is not censoring; a new one has yet to show that.
-    if block.term != solve.term or not solve.attendance.heard_rounds.any():
-        grace_end_ms = compute_grace_end_ms(parameters, solve.task, block.time_ms)
+    if block.term != solve.term or follows_halt or not solve.attendance.heard_rounds.any():
+        grace = start_grace(parameters, solve.task, block.time_ms, solve.round)
     return structs.replace(
         solve,
         term=block.term,
         time_ms=block.time_ms,
-        grace_end_ms=grace_end_ms,
+        grace=grace,
         is_interrupted=is_interrupted,
         failure_cause=failure_cause,
     )
@@ -263,7 +291,7 @@ def _is_waiting(solve: Solve) -> bool:
     if not solve.register.accepted_rounds.any():
         return True
     is_unheard = solve.attendance.find_unheard(solve.round) & ~solve.register.is_contained
-    return solve.time_ms < solve.grace_end_ms and bool(is_unheard.any())
+    return solve.is_in_grace and bool(is_unheard.any())
 
 
 def _may_begin_closing(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:

@@ -9,9 +9,10 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.arrays import Mask
+from gridquorum.market.attendance import MAX_STALE_ROUND_COUNT
 from gridquorum.market.conduct import DRAW, SUPPLY, Conduct, measure_range
 from gridquorum.market.convexity import find_non_convex
-from gridquorum.market.solve import MAX_STALE_ROUND_COUNT, Solve
+from gridquorum.market.solve import Solve
 from gridquorum.market.trading_limits import clip_to_range
 from gridquorum.protocol.units import Int64Array
 
