@@ -1,12 +1,14 @@
 """Catching up from peers that lie, stall or hide certificates."""
 
+from contextlib import suppress
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.validator.messages import Proposal, SyncResponse
+from gridquorum.validator.messages import HistoryResponse, Proposal, SyncResponse
 from tests.simulator.adversaries.certificate_hider import CertificateHider
 from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.adversaries.mutator import mutate_value
@@ -115,3 +117,27 @@ def test_nullification_missed_before_a_later_one_is_fetched(create_cluster):
     cluster.hosts[0].crash(restart_delay_ms=FOREVER_MS)
     cluster.network.conditions.clear()
     wait_until(cluster, "a block", 5000, lambda: laggard.node.chain.height > 0)
+
+
+def test_old_snapshot_between_blocks_of_a_later_epoch_does_not_roll_back_the_tip(create_cluster):
+    cluster = create_cluster(checkpoint_block_count=8)
+    laggard, source = cluster.hosts[3], cluster.hosts[0].node.store
+    laggard.crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 20)
+    wait_until(cluster, "a snapshot", 5000, source.read_snapshot)
+    old_height, old_state_bytes = source.read_snapshot()
+    old = source.read_block(old_height)
+    run_to_height(cluster, old_height + 40)
+    wait_until(cluster, "a later snapshot", 5000, lambda: source.read_snapshot()[0] > old_height + 1)
+    drop_messages(cluster, lambda _, __, message: type(message) is HistoryResponse)
+    laggard.boot()
+    wait_until(cluster, "catching up", 5000, lambda: laggard.node.chain.height > old_height + 1)
+    height, header = laggard.node.chain.height, old.block.header
+    later_header = replace(header, context=replace(header.context, epoch=1, height=10**6))
+    invented = replace(old, block=replace(old.block, header=later_header))
+
+    laggard.node._catch_up._asked_peers.add(0)
+    with suppress(VerificationError):
+        laggard.node.receive_from_peer(0, SyncResponse((invented, old, invented), old_state_bytes, (), ()))
+
+    assert laggard.node.chain.height == height

@@ -1,6 +1,7 @@
 """Fetches what this validator lacks from one peer at a time, trusting nothing that it cannot prove."""
 
 from collections.abc import Callable, Sequence
+from itertools import takewhile
 from typing import Final
 
 from gridquorum.consensus.pacemaker import Pacemaker
@@ -162,8 +163,10 @@ class CatchUp:
         is_jump = first_height > self._chain.height + 1
         if is_jump:
             epochs = epochs.follow_handovers(response.handovers)
-        # The blocks after a handover are fetched again once it has been executed.
-        blocks = tuple(item for item in blocks if item.block.header.context.epoch <= epochs.committee.epoch)
+        # The blocks after a handover are fetched again once it has been executed. Only a prefix is kept:
+        # an unverified first block could otherwise pass an old snapshot off as a jump.
+        epoch = epochs.committee.epoch
+        blocks = tuple(takewhile(lambda item: item.block.header.context.epoch <= epoch, blocks))
         if not blocks or blocks[-1].certificate is None or (is_jump and snapshot is None):
             raise VerificationError(f"the blocks from height {first_height} cannot be proved final")
         verify_blocks(blocks, epochs)
