@@ -4,13 +4,14 @@ import pytest
 from gridquorum.market import regression
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
+from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.outcome import Reason, ScheduleRow
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.meter_adversaries import ScaledMeter
 from tests.market.district import District, create_key
-from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
+from tests.market.metered_district import NOISE, START_INTERVAL, MeteredDistrict, create_scenario
 
 LOADS_KW = [2_000, 1_500, 800, 400, 200, 100]
 
@@ -99,6 +100,26 @@ def test_deviation_of_the_size_of_a_check_meters_lie_names_no_site(start_index, 
         if index == 8:
             district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.04))
         district.run(1)
+    assert list_findings(district) == [("feeder_gap", None)]
+
+
+def test_site_with_the_same_shape_as_a_deviating_liar_is_not_named():
+    district = MeteredDistrict(create_scenario(LOADS_KW, meter_noise_fraction=0.003))
+    power_w = np.zeros((len(LOADS_KW) + 1, 2, 96))
+    power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None]
+    power_w[:2, 0, ::2] /= 4
+    district.publish(power_w)
+    district.run(8)
+    # Site 0 doubles its draw at the same moment, which hides its shortfall.
+    power_w[0] *= 2
+    district.physics.adopt_schedule(
+        [
+            ScheduleRow(site, START_INTERVAL, 1, encode_vector32(row.astype(np.int32)))
+            for site, row in enumerate(power_w)
+        ]
+    )
+    attack(district, "meter_scale", 0.75)
+    district.run(8)
     assert list_findings(district) == [("feeder_gap", None)]
 
 

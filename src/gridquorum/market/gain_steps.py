@@ -123,9 +123,11 @@ def locate_step(step: Step, meter_count: int, is_outside_band: bool) -> int | No
         if misfit < limit or (is_outside_band and is_close[meter])
     ]
     best, *others = sorted(candidates, key=shortfall_misfits.__getitem__)
+    # A rival whose shortfall is far off must not favour a site whose shortfall explains nothing.
+    rival_misfits = [min(misfit, shortfall_misfits[check_meter]) for misfit in shortfall_misfits]
     is_located = (
         best != check_meter
         and (is_close[best] or (check_meter not in others and shape_misfits[best] < MAX_SHAPE_MISFIT))
-        and all(SITE_MARGIN * shortfall_misfits[best] < shortfall_misfits[other] for other in others)
+        and all(SITE_MARGIN * shortfall_misfits[best] < rival_misfits[other] for other in others)
     )
     return best if is_located else None
