@@ -136,8 +136,6 @@ class Node:
             case Vote():
                 if message.signer == peer:
                     self.simplex.add_vote(message)
-            case Certificate() if peer == self.committee.get_leader(message.statement.view):
-                self.simplex.add_certificate(message)
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
             case messages.BatchMessage():
@@ -174,9 +172,6 @@ class Node:
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         timer = Timer(self._clock)
-        # A collected certificate leaves before the leader's own commit, which would delay all followers.
-        if self.simplex.leader == self.index:
-            self._send_votes()
         self._follow_roster()
         self._follow_certificates()
         if self.simplex.term != self._term:
@@ -270,9 +265,6 @@ class Node:
         records: list[Certificate | Vote] = [*output.certificates, *output.votes]
         for record in records:
             self.store.append(record)
-        for certificate in output.certificates:
-            if self.index == self.committee.get_leader(certificate.statement.view):
-                self._transport.broadcast(certificate)
         if output.certificates:
             for peer in self.peers.list_fetching(self._clock.get_monotonic_ms()):
                 for certificate in output.certificates:
@@ -283,11 +275,7 @@ class Node:
                 self.store.sync()
             self.durable_term = self.simplex.term
         for vote in output.votes:
-            collector = self.committee.get_leader(vote.statement.view)
-            if vote.statement.kind == VoteKind.NULLIFY:
-                self._transport.broadcast(vote)
-            elif collector != self.index:
-                self._transport.send(collector, vote)
+            self._transport.broadcast(vote)
             self.simplex.add_vote(vote)
             is_notarize = vote.statement.kind == VoteKind.NOTARIZE
             self.stage_times.mark(Stage.NOTARIZE_VOTE if is_notarize else Stage.FINALIZE_VOTE)
