@@ -56,6 +56,14 @@ and lying check meters. The first two rows cover electricity only.
 - The rest are sites whose own deviation began or ended within hours of the lie. They get `feeder_gap`.
 - Holding the money of every site that has the shape would close that remainder, but holds honest sites' money.
 
+On fresh seeds 4-6, 3 of 8,943 large liars got an honest site named. Each liar was also far off its schedule, so an
+honest site with the same shape won with a shortfall that explained nothing. A winner now has to explain half of the
+step. One of 3,600 check meters began to lie in the interval of an outage of the same size; no rule separates those.
+Seeds 7-9 then gave the figures in `docs/market.md`.
+
+Honest runs with the step test raised no flag: `benchmarks.honest_runs` for 30 days across both clock changes, four
+times with 20 sites and twice with 12.
+
 ## Glitch or rollback
 A value that falls and is then continued is a rollback even if the next reading is above the base again;
 otherwise a thief could remove a little less than one reading's energy each time. Zero is exempt, because
