@@ -1,6 +1,7 @@
 """Array types, and conversions between a site's vector and arrays of all sites."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +10,29 @@ from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.units import VECTOR_SHAPE, Int32Array, Int64Array
 
 Mask = NDArray[np.bool_]
+
+# An array of this many sites takes 75 KB, so that a formula's temporaries fit a core's own cache.
+BLOCK_SITE_COUNT: Final = 50
+
+
+def map_site_blocks(
+    compute: Callable[[slice], Sequence[Int64Array]], site_count: int
+) -> Sequence[Int64Array]:
+    """Evaluate a formula over blocks of sites, and join each of its results.
+
+    On whole arrays every operation would be a pass over main memory, which is the limit for a large
+    district, and for validators that share a machine.
+    """
+    if site_count <= BLOCK_SITE_COUNT:
+        return compute(slice(None))
+    results: list[Int64Array] = []
+    for start in range(0, site_count, BLOCK_SITE_COUNT):
+        sites = slice(start, start + BLOCK_SITE_COUNT)
+        blocks = compute(sites)
+        results = results or [np.empty((site_count, *block.shape[1:]), block.dtype) for block in blocks]
+        for result, block in zip(results, blocks, strict=True):
+            result[sites] = block
+    return results
 
 
 def stack_vectors(vectors: Iterable[bytes]) -> Int32Array:

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import Mask, divide_magnitudes, sum_products
+from gridquorum.market.arrays import Mask, divide_magnitudes, map_site_blocks, sum_products
 from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
 
 # A vector is compared with this many of the site's last accepted ones.
@@ -30,7 +30,7 @@ class Answers(Struct, frozen=True, dict=True):
 
     @cached_property
     def max_gradient(self) -> Int64Array:
-        max_gradient: Int64Array = np.abs(self.gradient).max((1, 2))
+        max_gradient: Int64Array = np.maximum(self.gradient.max((1, 2)), -self.gradient.min((1, 2)))
         return max_gradient
 
     def select(self, sites: Mask) -> "Answers":
@@ -50,13 +50,18 @@ def derive_answers(
     power_w: Int64Array, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array
 ) -> Answers:
     """Return the marginal costs that vectors reveal, given the request that they answer."""
-    offset_w = reference_w - power_w
-    scaled_w = np.abs(offset_w)
-    scaled_w <<= PRICE_BITS
-    gradient = divide_magnitudes(scaled_w, np.maximum(step_w, 1))
-    gradient *= np.sign(offset_w)
-    gradient -= prices
-    gradient[step_w[:, :, 0] == 0] = 0
+
+    def compute_gradient(sites: slice) -> tuple[Int64Array]:
+        offset_w = reference_w[sites] - power_w[sites]
+        scaled_w = np.abs(offset_w)
+        scaled_w <<= PRICE_BITS
+        gradient = divide_magnitudes(scaled_w, np.maximum(step_w[sites], 1))
+        gradient *= np.sign(offset_w)
+        gradient -= prices
+        gradient[step_w[sites, :, 0] == 0] = 0
+        return (gradient,)
+
+    (gradient,) = map_site_blocks(compute_gradient, len(power_w))
     return Answers(power_w, gradient, step_w)
 
 
@@ -84,6 +89,15 @@ def _is_sum_negative(gradient: NDArray[Any], power_w: NDArray[Any], rounding: ND
     return np.asarray(terms.sum((1, 2)) < 0, np.bool_)
 
 
+def _compute_lenient_products(answers: Answers, earlier: Answers, sites: slice) -> Int64Array:
+    """Most answers pass without allowances, and nearly all without the expensive one for rounding."""
+    gradient_change = answers.gradient[sites] - earlier.gradient[sites]
+    products = sum_products(gradient_change, answers.power_w[sites] - earlier.power_w[sites])
+    if (is_negative := products < 0).any():
+        products[is_negative] += 4 * np.abs(gradient_change[is_negative]).sum((1, 2))
+    return products
+
+
 class History(Struct, frozen=True):
     """Each site's last accepted answers, newest first, and how many of them it has."""
 
@@ -100,12 +114,13 @@ class History(Struct, frozen=True):
         """A checked site's vectors must differ by at most its width_w."""
         is_violation = np.zeros_like(is_checked)
         max_gradient = _MAX_TERM // (width_w + 4) - answers.max_gradient
-        for age, slot in enumerate(self.slots[: self.counts.max()]):
-            gradient_change = answers.gradient - slot.gradient
-            products = sum_products(gradient_change, answers.power_w - slot.power_w)
-            # Most answers pass without allowances, and nearly all without the expensive one for rounding.
-            is_negative = products < 0
-            products[is_negative] += 4 * np.abs(gradient_change[is_negative]).sum((1, 2))
+        slots = self.slots[: self.counts.max()]
+
+        def compute_products(sites: slice) -> list[Int64Array]:
+            return [_compute_lenient_products(answers, slot, sites) for slot in slots]
+
+        for age, products in enumerate(map_site_blocks(compute_products, len(is_checked))):
+            slot = slots[age]
             is_suspect = (
                 is_checked & (self.counts > age) & ((products < 0) | (slot.max_gradient > max_gradient))
             )

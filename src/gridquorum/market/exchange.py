@@ -11,7 +11,7 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 
-from gridquorum.market.arrays import Mask, clip_values, divide_magnitudes, sum_products
+from gridquorum.market.arrays import Mask, clip_values, divide_magnitudes, map_site_blocks, sum_products
 from gridquorum.market.convexity import Answers
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
@@ -158,8 +158,13 @@ def has_converged(requests: Requests, observation: Observation) -> bool:
     """Whether moving each site by its step times its cost difference would save next to nothing."""
     answers, shift = observation.answers, PRICE_BITS - _CONVERGENCE_BITS
     prices = requests.prices + observation.imbalance_price
-    difference = clip_values(answers.gradient + prices, BASE_PRICE_CHANGE) >> shift
-    savings = sum_products(_multiply_scaled(requests.step_w, difference, _CONVERGENCE_BITS), difference)
+
+    def compute_savings(sites: slice) -> tuple[Int64Array]:
+        difference = clip_values(answers.gradient[sites] + prices, BASE_PRICE_CHANGE) >> shift
+        movement_w = _multiply_scaled(requests.step_w[sites], difference, _CONVERGENCE_BITS)
+        return (sum_products(movement_w, difference),)
+
+    (savings,) = map_site_blocks(compute_savings, len(answers.gradient))
     is_counted = ~observation.is_held & (observation.is_accepted | observation.has_previous)
     # Each site's sum fits int64; the district's needs Python integers.
     saving: int = sum(savings[is_counted].tolist())
@@ -187,30 +192,39 @@ def update_exchange(
     The new price is the mean of the sites' marginal costs, weighted by their new steps. With unchanged steps
     that is ADMM's multiplier update; with changed ones, it keeps the change itself from causing imbalance.
     """
-    weights, movement_w, resistance_w = exchange.weights, exchange.movement_w, exchange.resistance_w
-    if adapts_weights:
-        weights, movement_w, resistance_w = _adapt_weights(exchange, observation)
     prices, is_held = exchange.requests.prices, observation.is_held
-    step_w = _compute_steps(exchange.width_w, weights, level, prices, exchange.scarcity_price)
+    is_pulling = observation.is_accepted & ~is_held
+
+    def compute_steps_and_pulls(sites: slice) -> tuple[Int64Array, ...]:
+        weights, movement_w, resistance_w = (
+            _adapt_weights(exchange, observation, sites) if adapts_weights else _get_weights(exchange, sites)
+        )
+        step_w = _compute_steps(exchange.width_w[sites], weights, level, prices, exchange.scarcity_price)
+        difference = observation.answers.gradient[sites] + prices
+        difference[~is_pulling[sites]] = 0
+        # How much less each site would draw at the old price.
+        pull_w = _multiply_scaled(step_w, clip_values(difference, MAX_PRICE_DIFFERENCE), PRICE_BITS)
+        # A late answer revealed its cost under a smaller step, which must not multiply its say in the price.
+        max_pull_w = WEIGHT_GAIN * exchange.width_w[sites]
+        np.maximum(np.minimum(pull_w, max_pull_w, out=pull_w), -max_pull_w, out=pull_w)
+        return weights, movement_w, resistance_w, step_w, pull_w
+
+    weights, movement_w, resistance_w, step_w, pull_w = map_site_blocks(compute_steps_and_pulls, len(is_held))
     total_step_w = _sum_steps(step_w, is_held)
-    difference = observation.answers.gradient + prices
-    difference[is_held | ~observation.is_accepted] = 0
-    # How much less each site would draw at the old price.
-    pull_w = _multiply_scaled(step_w, clip_values(difference, MAX_PRICE_DIFFERENCE), PRICE_BITS)
-    # A late answer revealed its cost under a smaller step, which must not multiply its say in the price.
-    max_pull_w = WEIGHT_GAIN * exchange.width_w
-    np.maximum(np.minimum(pull_w, max_pull_w, out=pull_w), -max_pull_w, out=pull_w)
     price_change = _divide_by_steps(-pull_w.sum(0), total_step_w, prices)
     # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
     correction = _divide_by_steps(observation.imbalance_w, total_step_w, prices) * 5 // 4
     if is_relaxed:
         correction += price_change >> 1
-    share_w = _multiply_scaled(step_w, correction, PRICE_BITS)
-    if is_relaxed:
-        pull_w >>= 1
-        share_w += pull_w
-    share_w[is_held] = 0
-    reference_w = clip_values(np.subtract(observation.assumed_w, share_w, out=share_w), MAX_REFERENCE_W)
+
+    def compute_references(sites: slice) -> tuple[Int64Array]:
+        share_w = _multiply_scaled(step_w[sites], correction, PRICE_BITS)
+        if is_relaxed:
+            share_w += pull_w[sites] >> 1
+        share_w[is_held[sites]] = 0
+        return (clip_values(observation.assumed_w[sites] - share_w, MAX_REFERENCE_W),)
+
+    (reference_w,) = map_site_blocks(compute_references, len(is_held))
     requests = Requests(clip_values(prices + price_change, MAX_PRICE), reference_w, step_w)
     return Exchange(
         requests, exchange.width_w, exchange.scarcity_price, weights, level, movement_w, resistance_w
@@ -224,33 +238,40 @@ def _limit_widths(width_w: Int64Array) -> Int64Array:
     return np.where(others_w > 0, np.minimum(width_w, MAX_WIDTH_RATIO * others_w), width_w)
 
 
-def _adapt_weights(exchange: Exchange, observation: Observation) -> tuple[Int64Array, Int64Array, Int64Array]:
+def _get_weights(exchange: Exchange, sites: slice) -> tuple[Int64Array, Int64Array, Int64Array]:
+    return exchange.weights[sites], exchange.movement_w[sites], exchange.resistance_w[sites]
+
+
+def _adapt_weights(
+    exchange: Exchange, observation: Observation, sites: slice
+) -> tuple[Int64Array, Int64Array, Int64Array]:
     """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case."""
-    requests, answers, previous = exchange.requests, observation.answers, observation.previous
-    share_w = _multiply_scaled(requests.step_w, observation.imbalance_price, PRICE_BITS)
-    surprise_w = answers.power_w - requests.reference_w
-    surprise_w -= share_w
-    cost_change = clip_values(answers.gradient - previous.gradient, MAX_PRICE_DIFFERENCE)
-    movement_w = _accumulate(
-        exchange.movement_w, surprise_w, answers.power_w - previous.power_w, observation.has_previous
+    answers, previous, has_previous = (
+        observation.answers,
+        observation.previous,
+        observation.has_previous[sites],
     )
+    step_w, power_w = exchange.requests.step_w[sites], answers.power_w[sites]
+    old_weights, old_movement_w, old_resistance_w = _get_weights(exchange, sites)
+    share_w = _multiply_scaled(step_w, observation.imbalance_price, PRICE_BITS)
+    surprise_w = power_w - exchange.requests.reference_w[sites]
+    surprise_w -= share_w
+    cost_change = clip_values(answers.gradient[sites] - previous.gradient[sites], MAX_PRICE_DIFFERENCE)
+    movement_w = _accumulate(old_movement_w, surprise_w, power_w - previous.power_w[sites], has_previous)
     resistance_w = _accumulate(
-        exchange.resistance_w,
-        share_w,
-        _multiply_scaled(requests.step_w, cost_change, PRICE_BITS),
-        observation.has_previous,
+        old_resistance_w, share_w, _multiply_scaled(step_w, cost_change, PRICE_BITS), has_previous
     )
     base_w = movement_w + resistance_w
     base_w += WEIGHT_DAMPING_W
     numerator, denominator = movement_w * (WEIGHT_GAIN - 1), resistance_w * (WEIGHT_GAIN - 1)
     numerator += base_w
-    numerator *= exchange.weights
+    numerator *= old_weights
     denominator += base_w
     weights = divide_magnitudes(numerator, denominator).clip(MIN_WEIGHT, MAX_WEIGHT)
-    is_missing = ~observation.is_accepted
-    weights[is_missing] = exchange.weights[is_missing]
-    movement_w[is_missing] = exchange.movement_w[is_missing]
-    resistance_w[is_missing] = exchange.resistance_w[is_missing]
+    if (is_missing := ~observation.is_accepted[sites]).any():
+        weights[is_missing] = old_weights[is_missing]
+        movement_w[is_missing] = old_movement_w[is_missing]
+        resistance_w[is_missing] = old_resistance_w[is_missing]
     return weights, movement_w, resistance_w
 
 
