@@ -226,14 +226,14 @@ class Backfill:
         self._rotation = PeerRotation(nonce, committee)
         self._deadline_ms = 0.0
         self._asked_peers: set[int] = set()
-        self._was_page_full = False
 
     def step(self, timer: Timer) -> None:
         gap = self._store.get_gap()
         if gap and timer.has_passed(self._deadline_ms) and (candidates := self._peers.list_connected()):
-            peer = self._rotation.select(candidates, keep_current=self._was_page_full)
+            # One peer would serve a long history only at the rate of its budgets for this validator.
+            peer = self._rotation.select(candidates, keep_current=False)
             self._asked_peers.add(peer)
-            self._deadline_ms, self._was_page_full = timer.now_ms + HISTORY_TIMEOUT_MS, False
+            self._deadline_ms = timer.now_ms + HISTORY_TIMEOUT_MS
             # Damage shows only on reading, and a gap that grew meanwhile would void the response.
             while self._store.read_block(gap.stop) is None and gap.stop in (self._store.get_gap() or ()):
                 gap = range(gap.start, gap.stop + 1)
@@ -257,7 +257,7 @@ class Backfill:
         if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
             self._store.fill_gap(blocks)
             self._rotation.record_answer(peer, is_useful=True)
-            self._deadline_ms, self._was_page_full = 0.0, _is_full_page(blocks)
+            self._deadline_ms = 0.0
 
     def _get_expected_digest(self, height: int) -> Digest | None:
         if height == self._chain.height:
