@@ -72,3 +72,12 @@ liveness and bounds. A seed number holds only for the commit before its fix, sin
   batches than three blocks hold, which makes an honest leader look like a censor.
 - Execution, syncs and bandwidth take no virtual time, so the simulator says nothing about overload. Its sites change
   relay by a simple rule of their own, not by `RelayMonitor`, and do not collude except in `MacSplitter`.
+
+## 100,000 seeds
+
+Each sweep has 90,000 seeds at n = 4, 9,000 at n = 7 and 1,000 at n = 31, and takes about 32 core-hours.
+
+| Commit | Result |
+| --- | --- |
+| a5b9180 | One failure, n = 4 seed 77371. Damage shows only when a block is read, so a reader that met one damaged block after another kept raising the top of the gap. Each history response then ended below it and was discarded, at 2 s a try. The repair now reads up to the top first. |
+| a3e2164 | All passed: 7.5 million views, 1.8 million leader changes, 1.1 million crashes (231,000 of them between two writes), 123,000 damaged disks, 70,000 rejoins and 53,000 installed snapshots. |

@@ -66,7 +66,7 @@ The times of splits and of the kill include the 6 s without a quorum.
 | `split` 20/11 and 15/16 | 11.7; a block 0.3 s after healing | Mixes | 16.2 |
 | All 31 killed | 14.4; a block 5.9 s after the restart began | Three-hour halt | 3.3; a block 0.5 s after healing |
 
-## What is still slow
+## What was still slow
 
 - **Faulty leaders in a row each cost a timeout**, which is four times the allowance and so grows with the
   machine's load. In one run ten withholding leaders caused a gap of 12.5 s between blocks. That fails the
@@ -77,3 +77,32 @@ The times of splits and of the kill include the 6 s without a quorum.
   51 s against 16 s, so a slower machine would miss the 60 s.
 - **A relay that is cut off or paused can cost two rounds of 2 s.** The cause was not traced; 2 s is the collection window
   for when most awaited sites are silent.
+
+## On separate machines
+
+31 validators on 2-vCPU machines, and the sites on six more; `phases outages halts byzantine mixed`, at least 20 rounds a solve.
+
+- **The two 2 s rounds** came from sites that had gathered on the relays that failed next; see
+  [relay-failover.md](relay-failover.md).
+- **The timeouts were twice as long as needed.** A validator's work was taken as three times its slowest step, which is
+  execution. It is now one execution and two syncs.
+- **A new leader closed the overdue round empty**, before its followers had acknowledged anything to it.
+- **Two of the five validators that were wiped last had not filled in 2,400 blocks of history a minute after the run**
+  (a3e2164). All twelve checks held, but the comparison of the replicas failed. The validator fetched every page from one peer,
+  within that peer's budgets for it; it now asks another peer for each page.
+
+Worst solve in seconds, one run each, before (a5b9180) and after (14afd5c) these and the other changes of that period. Both runs
+passed every check.
+
+| Fault | Before | After | Fault | Before | After |
+| --- | --- | --- | --- | --- | --- |
+| `crash` at each phase | 5.7 | 3.9 | `withhold` | 11.2 | 10.8 |
+| `pause` at each phase | 11.5 | 7.1 | `censor` | 7.2 | 6.9 |
+| `pause` | 8.4 | 3.2 | `delay` | 6.9 | 4.9 |
+| `partition` | 8.1 | 3.7 | `corrupt_tags` | 5.6 | 9.1 |
+| `split` 21/10 | 7.9 | 7.0 | `forge`, `equivocate` | 4.2 | 4.1 |
+| `wipe`, `rollback` | 5.1 | 3.2 | Mixes | 7.8 | 6.2 |
+
+Faults from outside, during solves of 100 rounds, on a3e2164: power loss on all 31 machines twice, and network partitions of
+21/10, 20/11 and 15/16. All checks held, among them 446,720 receipts. The next block came at most 5.4 s after a partition began to heal, and
+7.1 s after the restart began; how much of that is replay since the last snapshot was not measured.

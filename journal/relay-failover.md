@@ -40,3 +40,13 @@ and no duplicates; that is the cost of not being able to tell it from a delaying
   would look like the site's own backlog.
 - **Demote every validator that disconnects.** After a restart of all validators, the sites would gather on those
   that stopped first. Only the relay is demoted, and the order is restored when no connection is left.
+
+## Returning to the default relay
+
+At first a site kept whichever relay it had last moved to. In a campaign that failed ten validators at a time, in
+rotation, sites gathered on those that had not failed lately: 69% used the next ten victims, and some relays carried 40
+sites. With more than half of the sites behind paused relays the collection window never started, and two rounds took 2 s
+each. An adaptive maximum for the window would have hidden that, but validators would disagree on it after a restart.
+
+A site now returns when its default relay next delivers a schedule. A Byzantine relay can use that to win the site back,
+so the wait doubles with each failure in a solve, up to 255 solves.

@@ -126,3 +126,19 @@ Short runs, in ms per round. The first series had a base of 84.5 / 73.1 / 69.8, 
 - MACs for votes, with signatures checked only when a certificate is passed on, would save up to 2 ms in the
   notarize phase. They change what a tally holds. Sites need the finalize signatures in any case.
 - Executing before the proposal arrives moves work and removes none, so it can recover only part of the idle 18%.
+
+## On separate machines
+
+Validators on 2-vCPU machines need about 60 ms of CPU per round, on one thread, and the slowest of them sets the pace: its
+sites get their requests late, and the round awaits them. 200 rounds took 18.8 s on the LAN before the last changes and
+19.4 s after them, on different machines.
+
+At 20 Mbit/s and a 20 ms round trip, one set of machines needed 294 ms a round before the relay's batch delay was extended
+(d6c0ce1), and another 348 ms after it, which misses the solve's 60 s. On a third set, alternating runs of about 65 rounds
+gave 310 and 322 ms with that change, and 287 and 300 ms without. So it gains 3 to 5 ms on one machine and loses about 22 ms
+on a slow link, probably because an early partial batch keeps the link busy while the other bids arrive. It is still in
+place; choosing the delay by the link's speed is untried. The bytes alone take 123 ms there, and a third of them are updates
+to sites, which are not compressed.
+
+One run of three re-solves with 4,000 sites on the LAN took 5.8 to 7.1 s each, and 22.3 s cold. Execution was 214 ms of a
+587 ms round, and a validator's memory peaked at 700 MB.
