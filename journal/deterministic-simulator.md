@@ -81,3 +81,4 @@ Each sweep has 90,000 seeds at n = 4, 9,000 at n = 7 and 1,000 at n = 31, and ta
 | --- | --- |
 | a5b9180 | One failure, n = 4 seed 77371. Damage shows only when a block is read, so a reader that met one damaged block after another kept raising the top of the gap. Each history response then ended below it and was discarded, at 2 s a try. The repair now reads up to the top first. |
 | a3e2164 | All passed: 7.5 million views, 1.8 million leader changes, 1.1 million crashes (231,000 of them between two writes), 123,000 damaged disks, 70,000 rejoins and 53,000 installed snapshots. |
+| 14afd5c | All passed. |
