@@ -1,7 +1,8 @@
 """A process that floods a campaign's own district with one kind of traffic at a time.
 
 Its input is a line with the district and the keys, and then a line per kind; an empty one stops the traffic.
-It answers each with the numbers of messages sent and of connections lost under the previous kind.
+Once the new kind has effect, it answers with the numbers of messages sent and of connections lost under the
+previous kind.
 """
 
 import asyncio
@@ -33,6 +34,15 @@ STRANGER_CONNECTION_COUNT = 8
 IDLE_CONNECTION_COUNT = 500
 BURST_SIZE = 100
 RECONNECT_DELAY_S = 0.01
+EFFECT_TIMEOUT_S = 5
+# A validator has to close the connection on each of these.
+REFUSED_KINDS = (
+    "stranger_garbage",
+    "stranger_handshakes",
+    "site_oversized",
+    "site_malformed",
+    "validator_malformed",
+)
 
 
 class Setup(msgspec.Struct):
@@ -103,11 +113,16 @@ TRAFFIC = {
 }
 
 
+def has_effect(kind, sent_count, lost_count):
+    return (lost_count if kind in REFUSED_KINDS else sent_count) > 0
+
+
 class Flood:
     """Also the handler of its connections, which discards every answer."""
 
     def __init__(self, setup, kind):
         self.sent_count = self.lost_count = 0
+        self._kind = kind
         genesis, role = setup.genesis, kind.partition("_")[0]
         keys = {
             "stranger": [(None, SigningKey.generate()) for _ in range(STRANGER_CONNECTION_COUNT)],
@@ -119,6 +134,13 @@ class Flood:
             sender = Sender(genesis, key, index, target)
             run = self._send_frames(sender, kind) if TRAFFIC[kind] else self._send_garbage(sender)
             self._tasks.append(asyncio.create_task(run))
+
+    async def wait_for_effect(self):
+        """After the timeout the campaign goes on, and reports a flood that never had effect."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(EFFECT_TIMEOUT_S):
+                while self._tasks and not has_effect(self._kind, self.sent_count, self.lost_count):
+                    await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def stop(self):
         for task in self._tasks:
@@ -193,7 +215,7 @@ async def main():
     while line := await asyncio.to_thread(sys.stdin.readline):
         await flood.stop()
         previous, flood = flood, Flood(setup, line.strip())
-        await asyncio.sleep(0)
+        await flood.wait_for_effect()
         print(previous.sent_count, previous.lost_count, flush=True)
     await flood.stop()
 

@@ -7,16 +7,7 @@ from pathlib import Path
 import msgspec
 
 from gridquorum.simulation.progress import PrintingListener
-from tests.promises.flooder import Setup
-
-# A validator has to close the connection on each of these.
-REFUSED_KINDS = (
-    "stranger_garbage",
-    "stranger_handshakes",
-    "site_oversized",
-    "site_malformed",
-    "validator_malformed",
-)
+from tests.promises.flooder import Setup, has_effect
 
 
 class FloodingListener(PrintingListener):
@@ -41,9 +32,12 @@ class FloodingListener(PrintingListener):
         print(msgspec.json.encode(setup).decode(), file=self._process.stdin)
 
     def handle_header(self, header):
-        """Each kind lasts from the opening of its solve until the end."""
-        solve = header.outcome.open_solve
-        kind = self._kinds_by_solve.get(solve.solve, "") if solve else ""
+        """Each kind lasts from the end of the previous solve until the end of its own.
+
+        A solve can be shorter than a flood's start-up, so the launcher blocks until the flood has effect.
+        """
+        end = header.outcome.solve_end
+        kind = self._kinds_by_solve.get(end.solve + 1, "") if end else self._kind
         if kind != self._kind:
             print(kind, file=self._process.stdin, flush=True)
             sent_count, lost_count = map(int, self._process.stdout.readline().split())
@@ -56,7 +50,7 @@ class FloodingListener(PrintingListener):
         problems = []
         for kind in self._kinds_by_solve.values():
             sent_count, lost_count = self.counts.get(kind, (0, 0))
-            if not (lost_count if kind in REFUSED_KINDS else sent_count):
+            if not has_effect(kind, sent_count, lost_count):
                 problems.append(
                     f"the flood {kind} sent {sent_count} messages and lost {lost_count} connections"
                 )
