@@ -7,15 +7,15 @@ import bisect
 import statistics
 import tempfile
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import numpy as np
 import typer
 
+from benchmarks.faults import FAULT_HELP, Faults, create_fault_events
 from gridquorum.cli import simulate
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON
-from gridquorum.simulation.events import SiteSilent, ValidatorFault
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.progress import PrintingListener
@@ -26,39 +26,14 @@ from tests.oracle.checker import check_run
 
 INTERVAL_MINUTES = 15
 LOAD_STEP_MINUTES = 4
-SILENT_SITE_SPACING = 10
-FAULT_ROUND = 3
-FAULT_HELP = (
-    "crash, pause, partition: f validators, the leader first, from the second solve on. "
-    "crash-silent: also a tenth of the sites. "
-    "kill-leader, kill-leaders: the leader, or the next f leaders, in every re-solve."
-)
-Faults = Literal["none", "crash", "pause", "partition", "crash-silent", "kill-leader", "kill-leaders"]
 
 
-def create_events(scenario, solve_count, validator_count, faults):
+def create_load_steps(scenario, solve_count):
     """One load step per interval, so that roll and drift solves alternate. Their signs do too."""
-    events = [
+    return [
         create_load_step(scenario, INTERVAL_MINUTES * index + 6, LOAD_STEP_MINUTES, sign=(-1) ** index)
         for index in range(solve_count)
     ]
-    max_faulty = (validator_count - 1) // 3
-    if faults != "none" and max_faulty == 0:
-        raise InputError(f"--faults needs at least 4 validators, not {validator_count}")
-    if faults.startswith("kill-"):
-        count = 1 if faults == "kill-leader" else max_faulty
-        return events + [
-            ValidatorFault(
-                at_solve=solve, at_round=FAULT_ROUND, duration_minutes=1, mode="crash", count=count
-            )
-            for solve in range(2, solve_count + 1)
-        ]
-    if faults != "none":
-        events.append(ValidatorFault(at_minute=0, mode=faults.removesuffix("-silent"), count=max_faulty))
-    if faults == "crash-silent":
-        consumers = [site.id for site in scenario.sites[:-3]]
-        events.append(SiteSilent(at_minute=0, sites=tuple(consumers[::SILENT_SITE_SPACING])))
-    return events
 
 
 def format_distribution(values, unit, precision=2):
@@ -117,42 +92,64 @@ def print_solves(report):
     print("Re-solve:", format_distribution([solve.duration_seconds for solve in re_solves], " s"))
 
 
+def check_schedules(scenario_directory, output_directory, solve_count):
+    """Return the problems and a summary."""
+    check = check_run(scenario_directory, output_directory, min(count_cores(), solve_count))
+    gap = max((abs(schedule.cost_gap) for schedule in check.schedules), default=0)
+    summary = f"Checked {len(check.schedules)} schedules: {len(check.problems)} problems"
+    return check.problems, f"{summary}, largest gap {gap:.4%}"
+
+
 def run_benchmark(
     solve_count: Annotated[int, typer.Option("--solves", min=0, help="Re-solves after the cold one.")] = 20,
     site_count: Annotated[int, typer.Option("--sites")] = 400,
     validator_count: simulate.ValidatorCount = 31,
     min_round_count: simulate.MinRoundCount = 0,
     faults: Annotated[Faults, typer.Option(help=FAULT_HELP)] = "none",
+    is_repeated: Annotated[
+        bool, typer.Option("--every-solve", help="Fault the next leaders anew in every re-solve.")
+    ] = False,
     season: str = "winter",
     seed: int = 1,
     output_directory: Annotated[Path | None, typer.Option(help="Keep the run's files here.")] = None,
+    is_checked: Annotated[
+        bool, typer.Option("--check/--no-check", help="Without the check, run python -m tests.oracle later.")
+    ] = True,
     listen_address: simulate.ListenAddress = None,
     validator_host_count: simulate.ValidatorHostCount = None,
     site_host_count: simulate.SiteHostCount = None,
 ):
     """Exit 1 unless every solve is published and passes the check."""
+    if not (is_checked or output_directory):
+        raise typer.BadParameter("--no-check needs --output-directory, so that the check can run later")
     with tempfile.TemporaryDirectory(prefix="gridquorum-") as temporary_directory:
         directory = output_directory or Path(temporary_directory)
         scenario_directory = directory / "scenario"
         try:
             workers = simulate.create_worker_plan(listen_address, validator_host_count, site_host_count)
             generate_scenario(scenario_directory, site_count, season, 1 + solve_count // HORIZON, seed)
-            events = create_events(
-                load_scenario(scenario_directory), solve_count + 1, validator_count, faults
+            scenario = load_scenario(scenario_directory)
+            events = create_load_steps(scenario, solve_count + 1)
+            events += create_fault_events(scenario, solve_count + 1, validator_count, faults, is_repeated)
+            options = RunOptions(
+                directory,
+                validator_count,
+                solve_count + 1,
+                min_round_count=min_round_count,
+                workers=workers,
+                awaits_recovery=is_repeated,
             )
-            options = RunOptions(directory, validator_count, solve_count + 1, None, min_round_count, workers)
             report = simulate.run_or_exit(add_events(scenario_directory, events), options, PrintingListener())
         except InputError as error:
             raise typer.BadParameter(str(error)) from error
-        check = check_run(scenario_directory, directory, min(count_cores(), len(report.solves)))
-    problems = check.problems + [f"solve {solve.solve} failed" for solve in report.solves if solve.failure]
+        problems, summary = [], f"Not checked: run python -m tests.oracle {scenario_directory} {directory}"
+        if is_checked:
+            problems, summary = check_schedules(scenario_directory, directory, len(report.solves))
+    problems += [f"solve {solve.solve} failed" for solve in report.solves if solve.failure]
     problems += [f"solve {solve.solve} lacks rows" for solve in report.solves if solve.missing_row_count]
     print(f"\n{site_count} sites, {validator_count} validators, faults: {faults}, {season}, seed {seed}")
     print_usage(report)
-    largest_gap = max((abs(schedule.cost_gap) for schedule in check.schedules), default=0)
-    print(
-        f"Checked {len(check.schedules)} schedules: {len(problems)} problems, largest gap {largest_gap:.4%}"
-    )
+    print(f"Wall time: {report.wall_seconds:.0f} s. {summary}")
     print_solves(report)
     if problems:
         simulate.exit_with_failure("\n".join(problems))
