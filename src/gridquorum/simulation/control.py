@@ -139,6 +139,10 @@ class GetDeviceStates(Message, frozen=True):
     solve: int
 
 
+class GetPlannerStates(Message, frozen=True):
+    interval: int
+
+
 class HashReplica(Message, frozen=True):
     """Read and verify everything that `validator` serves to an auditor, up to `height`."""
 
@@ -165,6 +169,7 @@ ProcessRequest = (
     | StartEvent
     | EndEvent
     | GetDeviceStates
+    | GetPlannerStates
     | HashReplica
     | StartHistory
     | StopHistory
@@ -212,6 +217,10 @@ class DeviceStates(Message, frozen=True):
     by_site: dict[int, list[DeviceState]]
 
 
+class ProjectedStates(Message, frozen=True):
+    by_site: dict[int, list[float | None]]
+
+
 class ReplicaHash(Message, frozen=True):
     """`error` says why the replica could not be read, and then the digests are empty."""
 
@@ -221,7 +230,9 @@ class ReplicaHash(Message, frozen=True):
     error: str | None = None
 
 
-Result = Ports | ValidatorStatus | SiteHostStatus | Usage | DeviceStates | ReplicaHash | None
+Result = (
+    Ports | ValidatorStatus | SiteHostStatus | Usage | DeviceStates | ProjectedStates | ReplicaHash | None
+)
 
 
 class Reply(Message, frozen=True):

@@ -12,8 +12,10 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.simulation.events import Event
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.devices.model import State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.input_checks import list_column_names
+from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import SiteSpecification
 
 # A round's work in units of one site's receiving, signing and sending. Other device types count 1.
@@ -27,14 +29,24 @@ STEP_COST_BY_DEVICE_TYPE: Final = {
 }
 
 
+class PlannerStates(msgspec.Struct, frozen=True):
+    """Each device's state at the start of `interval`, by site."""
+
+    interval: int
+    by_site: dict[int, list[State]]
+
+
 class HostedSite(msgspec.Struct, frozen=True):
     index: int
     specification: SiteSpecification
     bidding_seed: bytes
+    # At the setup's `start_interval`; None unless the run is resumed.
+    states: list[State] | None
 
 
 class SiteHostSetup(msgspec.Struct, frozen=True):
     genesis: Genesis
+    start_interval: int
     sites: tuple[HostedSite, ...]
     events: tuple[Event, ...]
     seed: int
@@ -48,13 +60,26 @@ class SiteHostSetup(msgspec.Struct, frozen=True):
         columns = {name: np.frombuffer(data, "<f8") for name, data in self.forecast_columns.items()}
         return Forecast(self.forecast_first_interval, columns, ZoneInfo(self.timezone))
 
+    def create_planner(self, site: HostedSite, forecast: Forecast) -> SitePlanner:
+        planner = SitePlanner(site.specification, forecast, self.start_interval, self.genesis.first_interval)
+        for device_index, state in enumerate(site.states or ()):
+            if state is not None:
+                planner.record_state(device_index, self.start_interval, state)
+        return planner
 
-def create_setup(scenario: Scenario, district: District, site_indexes: Sequence[int]) -> SiteHostSetup:
+
+def create_setup(
+    scenario: Scenario, district: District, site_indexes: Sequence[int], states: PlannerStates | None = None
+) -> SiteHostSetup:
     keys, forecast = district.keys, scenario.forecast
-    sites = tuple(HostedSite(i, scenario.sites[i], keys.sites[i].bidding.seed) for i in site_indexes)
+    sites = tuple(
+        HostedSite(i, scenario.sites[i], keys.sites[i].bidding.seed, states.by_site[i] if states else None)
+        for i in site_indexes
+    )
     column_names = list_column_names(tuple(site.specification for site in sites))
     return SiteHostSetup(
         district.genesis,
+        states.interval if states else scenario.start_interval,
         sites,
         scenario.events,
         scenario.seed,
