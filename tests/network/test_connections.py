@@ -1,12 +1,15 @@
 import asyncio
+import socket
 import ssl
 
 import pytest
 import uvloop
+from msgspec import structs
 
 from gridquorum.network import Dialer, HandshakeError, Limits, connect, handshake, listen
 from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
+from gridquorum.network.dialer import CONNECT_TIMEOUT_S
 from gridquorum.network.rate_limiter import RateLimiter
 from gridquorum.network.tls import get_client_context
 from gridquorum.protocol.errors import DecodeError
@@ -200,3 +203,21 @@ async def test_dialer_reconnects_after_a_server_restart_until_closed():
     dialer.close()
     await wait_until(lambda: len(server.closed) == 2)
     assert client.closed == client.connections
+
+
+@run_in_loop
+async def test_dialer_outlasts_a_slow_lookup_and_an_address_that_never_answers(monkeypatch):
+    _, card = await start_server(RecordingHandler())
+    # The kernel drops SYNs while the accept queue is full.
+    with (
+        socket.create_server(("127.0.0.2", card.port), backlog=0) as silent,
+        socket.create_connection(silent.getsockname()),
+    ):
+
+        async def resolve_slowly(host, port, **options):
+            await asyncio.sleep(CONNECT_TIMEOUT_S + 0.1)
+            return [(socket.AF_INET, 0, 0, "", (address, port)) for address in ("127.0.0.2", "127.0.0.1")]
+
+        monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_slowly)
+        connection = await connect_member(structs.replace(card, host="localhost"))
+    assert connection.remote_key == TLS_KEY.public_key

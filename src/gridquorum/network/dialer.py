@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import random
+import socket
+from collections.abc import Callable
 from typing import Final
 
 from gridquorum.network.connection import TlsConnection
@@ -73,11 +75,9 @@ async def connect(
     card: ValidatorCard, key: SigningKey, district: Digest, limits: Limits, handler: Handler
 ) -> DialedConnection:
     """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError."""
-    connection = DialedConnection(card, key, district, limits, handler)
     name = f"validator {card.name!r} at {card.host}:{card.port}"
     try:
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            await asyncio.get_running_loop().create_connection(lambda: connection, card.host, card.port)
+        connection = await _open_tcp(card, lambda: DialedConnection(card, key, district, limits, handler))
     except (OSError, UnicodeError) as error:  # UnicodeError: `host` is not a valid host name.
         raise ConnectionError(f"{name}: {str(error) or 'the connection attempt timed out'}") from error
     try:
@@ -89,6 +89,18 @@ async def connect(
         error_type = HandshakeError if connection.is_mismatched else ConnectionError
         raise error_type(f"{name}: {connection.close_cause}")
     return connection
+
+
+async def _open_tcp(card: ValidatorCard, create_protocol: Callable[[], DialedConnection]) -> DialedConnection:
+    """The timeout applies to each address, and not to the lookup: a name server that is down costs 5 s."""
+    loop, last_error = asyncio.get_running_loop(), OSError("the host has no address")
+    for *_, address in await loop.getaddrinfo(card.host, card.port, type=socket.SOCK_STREAM):
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                return (await loop.create_connection(create_protocol, str(address[0]), card.port))[1]
+        except OSError as error:
+            last_error = error
+    raise last_error
 
 
 class Dialer:
