@@ -55,6 +55,13 @@ class Chain:
         if block.header.context.height > self.height:
             self._blocks.setdefault(block.header.digest, block)
 
+    def execute_proposal(
+        self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]
+    ) -> ExecutedBlock:
+        """The disk writes the batches during the execution."""
+        self._store.stage_batches(batches)
+        return self.execute(parent, context, batches)
+
     def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
         executed = execute_batches(self._committee, parent.state, context, batches)
         self._blocks[executed.header.digest] = executed.block

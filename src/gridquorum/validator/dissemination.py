@@ -94,14 +94,14 @@ class Dissemination:
         self, sender: int, message: BatchMessage, state: market.State, now_ms: float, tick: float
     ) -> None:
         budget = self._budgets[sender]
-        has_budget = budget.get_level(tick) > 0
+        has_budget = budget.has_credit(tick)
         if not (has_budget or self._request_times_ms):
             return
         batch = message.batch
         is_pushed = has_budget and batch.relay == sender
         is_requested = self._request_times_ms.pop(batch.digest, None) is not None
         if has_budget and not is_requested:
-            budget.charge(len(batch.entry_bytes))
+            budget.charge(batch.entry_bytes)
         if batch.digest in self.pool.batches or not (is_requested or is_pushed):
             return
         if is_requested or not self.pool.is_known(batch.digest):

@@ -1,13 +1,20 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
-from collections.abc import Hashable
+from bisect import bisect_right
+from collections.abc import Hashable, Iterable, Sequence
+from itertools import accumulate
 from typing import Final, Generic, TypeVar
+
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 
 KeyT = TypeVar("KeyT", bound=Hashable)
 ValueT = TypeVar("ValueT")
 
 # Budgets refill by one tick per finalized block and per TICK_MS, so they follow the pace of the rounds.
 TICK_MS: Final = 100
+MAX_BATCHES_PER_RELAY: Final = 128
+# A bid's entry, rounded up.
+_BID_BYTES: Final = 1024
 
 
 class Budget:
@@ -49,6 +56,26 @@ class BoundedMap(dict[KeyT, ValueT], Generic[KeyT, ValueT]):
             del self[next(iter(self))]
 
 
+class RelayBudget:
+    """Limits a relay's entries, which cost signature checks, and their bytes, which fill blocks."""
+
+    def __init__(self, entries: Budget, size: Budget) -> None:
+        self._entries = entries
+        self._size = size
+
+    def has_credit(self, tick: float) -> bool:
+        return self._entries.get_level(tick) > 0 and self._size.get_level(tick) > 0
+
+    def count_affordable(self, entries: Iterable[bytes], tick: float) -> int:
+        """Return the length of the longest prefix of `entries` that the budget covers."""
+        total_sizes = list(accumulate(map(len, entries)))
+        return min(bisect_right(total_sizes, self._size.get_level(tick)), int(self._entries.get_level(tick)))
+
+    def charge(self, entries: Sequence[bytes]) -> None:
+        self._entries.charge(len(entries))
+        self._size.charge(sum(map(len, entries)))
+
+
 class Limits:
     """Limits that depend on the district's size."""
 
@@ -56,10 +83,24 @@ class Limits:
         # Four times an even share, for sites that fail over and for meters.
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
         self.relay_entry_burst = site_count + 256
-        self.max_pool_bytes_per_relay = 2048 * self.relay_entry_burst
-        self.max_block_bytes = 2048 * site_count + (2 << 20)
+        self.max_block_bytes = 2 * _BID_BYTES * site_count + (2 << 20)
+        # The full pools of f relays fit in one block beside a round's bids. Otherwise those relays could
+        # make an honest leader omit batches, and its followers would replace it as a censor.
+        max_faulty = max((validator_count - 1) // 3, 1)
+        self.max_pool_bytes_per_relay = min(
+            2 * _BID_BYTES * self.relay_entry_burst,
+            (self.max_block_bytes - _BID_BYTES * site_count) // max_faulty,
+        )
+        self.max_pool_batches_per_relay = min(
+            MAX_BATCHES_PER_RELAY, (MAX_BLOCK_BATCH_COUNT - 2 * validator_count) // max_faulty
+        )
         # A snapshot, or a sync response of several blocks, travels in one frame.
         self.max_peer_frame_bytes = 32_768 * site_count + (32 << 20)
 
-    def create_relay_budget(self, burst_factor: int) -> Budget:
-        return Budget(self.relay_entries_per_tick, burst_factor * self.relay_entry_burst)
+    def create_relay_budget(self, burst_factor: int) -> RelayBudget:
+        return RelayBudget(
+            Budget(self.relay_entries_per_tick, burst_factor * self.relay_entry_burst),
+            Budget(
+                _BID_BYTES * self.relay_entries_per_tick, burst_factor * self.max_pool_bytes_per_relay / 2
+            ),
+        )

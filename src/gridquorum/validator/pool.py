@@ -11,9 +11,8 @@ from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.limits import BoundedMap, Limits
+from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, BoundedMap, Limits
 
-MAX_BATCHES_PER_RELAY: Final = 128
 MAX_WITNESSED_DIGESTS_PER_VALIDATOR: Final = 8 * MAX_BLOCK_BATCH_COUNT
 WITNESS_BLOCK_COUNT: Final = 32
 MAX_INCLUDED_DIGEST_COUNT: Final = 4 * MAX_BLOCK_BATCH_COUNT
@@ -132,7 +131,7 @@ class BatchPool:
         sizes = self._by_source[pooled.source]
         self.batches[pooled.batch.digest] = pooled
         sizes[pooled.batch.digest] = pooled.size
-        max_count, max_bytes = MAX_BATCHES_PER_RELAY, self._limits.max_pool_bytes_per_relay
+        max_count, max_bytes = self._limits.max_pool_batches_per_relay, self._limits.max_pool_bytes_per_relay
         if pooled.source is None:
             max_count, max_bytes = MAX_BLOCK_BATCH_COUNT, self._limits.max_block_bytes
         while len(sizes) > max_count or sum(sizes.values()) > max_bytes:

@@ -87,14 +87,13 @@ class Relay:
             self._has_all_bids(collection) or timer.has_passed(self._get_deadline_ms(collection))
         ):
             return None
-        count = min(len(self._queue), MAX_BATCH_ENTRY_COUNT, int(self._budget.get_level(tick)))
-        queued = self._select(count)
-        self._budget.charge(count)
+        queued = self._sort_queue()[:MAX_BATCH_ENTRY_COUNT]
+        del queued[self._budget.count_affordable((item.entry.data for item in queued), tick) :]
         for item in queued:
             del self._queue[item.entry.digest]
             self._queued_counts[item.charged_key] -= 1
         if self._queue:
-            is_throttled = count < MAX_BATCH_ENTRY_COUNT
+            is_throttled = len(queued) < MAX_BATCH_ENTRY_COUNT
             timer.wake_ms = min(timer.wake_ms, timer.now_ms + (TICK_MS if is_throttled else 0))
         if not queued:
             return None
@@ -102,6 +101,7 @@ class Relay:
         self._sequence = max(self._sequence + 1, timer.time_ms)
         forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
         batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
+        self._budget.charge(batch.entry_bytes)
         return RelayedBatch(batch, [item.authenticator for item in queued])
 
     def _get_deadline_ms(self, collection: Collection | None) -> float:
@@ -117,14 +117,12 @@ class Relay:
             return False
         return all(self._latest_rounds.get(site) == collection.round_id for site in sites)
 
-    def _select(self, count: int) -> list[_QueuedEntry]:
+    def _sort_queue(self) -> list[_QueuedEntry]:
         """Take from each key in turn, so that a flooding client cannot starve the others."""
-        queued = list(self._queue.values())
-        if count == len(queued):
-            return queued
+        queued = self._queue.values()
         ranks = {}
         taken_counts: defaultdict[PublicKey, int] = defaultdict(int)
         for item in queued:
             ranks[item.entry.digest] = taken_counts[item.charged_key]
             taken_counts[item.charged_key] += 1
-        return sorted(queued, key=lambda item: ranks[item.entry.digest])[:count]
+        return sorted(queued, key=lambda item: ranks[item.entry.digest])
