@@ -83,6 +83,11 @@ class Block(Record, frozen=True, tag=3, dict=True):
         return tuple(entry for batch in self.batches for entry in batch.entries)
 
     @cached_property
+    def entry_indexes(self) -> dict[Digest, int]:
+        """By digest, the index of the entry's first occurrence."""
+        return {entry.digest: index for index, entry in reversed(list(enumerate(self.entries)))}
+
+    @cached_property
     def entry_tree(self) -> MerkleTree:
         return build_entry_tree(self.batches)
 

@@ -35,6 +35,8 @@ class Subscribe(Record, frozen=True, tag=1):
 class Submit(Record, frozen=True, tag=2):
     entry: EntryBytes
     authenticator: Authenticator = b""
+    # A site's next request shows whether its bid was heard, so it can do without a receipt of 800 bytes.
+    needs_receipt: bool = True
 
 
 class Query(IntEnum):

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Final, Protocol
 
 from gridquorum import market
+from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.client_messages import (
     ClientMessage,
     Read,
@@ -55,12 +56,12 @@ class _Session:
         default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
     )
 
-    def take_receipts(self, executed: ExecutedBlock, entry_indexes: dict[Digest, int]) -> tuple[Receipt, ...]:
-        digests = [digest for digest in self.awaited_digests if digest in entry_indexes]
+    def take_receipts(self, block: Block) -> tuple[Receipt, ...]:
+        digests = [digest for digest in self.awaited_digests if digest in block.entry_indexes]
         for digest in digests:
             del self.awaited_digests[digest]
         return tuple(
-            Receipt(digest, executed.block.entry_tree.get_path(entry_indexes[digest])) for digest in digests
+            Receipt(digest, block.entry_tree.get_path(block.entry_indexes[digest])) for digest in digests
         )
 
 
@@ -101,12 +102,13 @@ class ClientService:
         match message:
             case Submit():
                 entry = parse_entry(message.entry)
-                if self._relay.submit(entry, client.remote_key, state, now_ms, tick, message.authenticator):
-                    session.awaited_digests.put(entry.digest, None)
-                else:
+                key, authenticator = client.remote_key, message.authenticator
+                if not self._relay.submit(entry, key, state, now_ms, tick, authenticator):
                     self._send(
                         client, Refusal(entry.digest, "this key has submitted too many entries; retry")
                     )
+                elif message.needs_receipt:
+                    session.awaited_digests.put(entry.digest, None)
             case Subscribe():
                 # Not the site's meter: a request reveals the site's previous bid.
                 if message.site not in (None, find_own_site(client.remote_key, state.roster.sites)):
@@ -151,12 +153,9 @@ class ClientService:
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
         outcome, closes_round = executed.header.outcome, executed.context.closes_round
         is_news = bool(closes_round or outcome.solve_end or outcome.open_solve)
-        entry_indexes = {
-            entry.digest: index for index, entry in reversed(list(enumerate(executed.block.entries)))
-        }
         unserved_sites = _find_unserved_sites(executed) if closes_round else set()
         for client, session in list(self._sessions.items()):
-            receipts = session.take_receipts(executed, entry_indexes) if session.awaited_digests else ()
+            receipts = session.take_receipts(executed.block) if session.awaited_digests else ()
             subscription = session.subscription
             is_due = subscription is not None and (
                 (is_news or subscription.site is None)
