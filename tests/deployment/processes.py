@@ -8,7 +8,6 @@ import socket
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import paho.mqtt.client as paho
 import pytest
@@ -61,9 +60,9 @@ class Service:
 class Broker(Service):
     def __init__(self, directory, port):
         self.port, self.process = port, None
-        config = Path(directory) / "mosquitto.conf"
-        config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\n")
-        self._command, self._log_path = [MOSQUITTO, "-c", config], directory / "mosquitto.log"
+        self.config = directory / "mosquitto.conf"
+        self.config.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\n")
+        self._command, self._log_path = [MOSQUITTO, "-c", self.config], directory / "mosquitto.log"
 
     def start(self):
         super().start()
@@ -75,7 +74,7 @@ class Equipment:
 
     def __init__(self, port):
         self.outputs = {}
-        self._results = queue.Queue()
+        self.results = queue.Queue()
         self._client = paho.Client(paho.CallbackAPIVersion.VERSION2)
         self._client.on_connect = lambda client, *_: client.subscribe("gridquorum/out/#", qos=1)
         self._client.on_message = self._handle_message
@@ -86,19 +85,22 @@ class Equipment:
         self._client.disconnect()
         self._client.loop_stop()
 
+    def publish_input(self, kind, payload):
+        self._client.publish(f"gridquorum/in/{kind}", payload, qos=1).wait_for_publish(TIMEOUT_S)
+
     def send_input(self, kind, payload):
         """Return the agent's error, or None."""
-        self._client.publish(f"gridquorum/in/{kind}", payload, qos=1)
-        result = self._results.get(timeout=TIMEOUT_S)
+        self.publish_input(kind, payload)
+        result = self.results.get(timeout=TIMEOUT_S)
         assert result["input"] == kind
         return result["error"]
 
     def get_status(self, key):
-        return self.outputs.get("status", {}).get(key)
+        return (self.outputs.get("status") or {}).get(key)
 
     def _handle_message(self, client, userdata, message):
         topic, value = message.topic.removeprefix("gridquorum/out/"), json.loads(message.payload)
         if topic == "result":
-            self._results.put(value)
+            self.results.put(value)
         else:
             self.outputs[topic] = value

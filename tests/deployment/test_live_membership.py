@@ -12,6 +12,7 @@ from gridquorum.client import Reader, ReadError, Verifier
 from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 from gridquorum.config.key_files import read_key_file
 from gridquorum.gateway.endpoints import Endpoints, HeightParameters, NoParameters
+from gridquorum.gateway.metrics import Metrics
 from gridquorum.protocol.encoding import decode_vector32
 from tests.deployment import founders
 from tests.deployment.founders import format_time, run_command
@@ -81,7 +82,12 @@ async def read_gateway(root, key_name):
     async with asyncio.timeout(TIMEOUT_S):
         while follower.documents is None:
             await asyncio.sleep(0.05)
+        while follower.health.count_tolerable_failures() is None:
+            await asyncio.sleep(0.05)
     await endpoints.get_schedule(HeightParameters())
+    up = next(family for family in Metrics(follower).collect() if family.name == "gridquorum_validator_up")
+    names = [card.name for card in follower.members.validators]
+    assert [sample.labels["validator"] for sample in up.samples] == names
     answer = await endpoints.get_site(NoParameters())
     task.cancel()
     return answer
@@ -127,7 +133,7 @@ def test_members_change_while_solves_go_on(tmp_path):
         assert asyncio.run(read_gateway(root, "bakery/owner.key")).site_id == "bakery"
 
         # The agent with the revoked key keeps running, as a thief's would.
-        new_key = run_command("member", "key", root / "bakery/new.key", "--role", "bidding").strip()
+        new_key = run_command("member", "key", root / "bakery/new.key", "--role", "bidding").split()[0]
         revoked_key = get_fingerprint(root / "bakery/bidding.key")
         apply_change(root, "revoke", "--revoked-key", revoked_key, "--new-key", new_key)
         wait_until(lambda: "cut off from the validators" in [line["message"] for line in bakery.read_log()])

@@ -1,6 +1,8 @@
 """A live site with no validator running, under a clock that the test sets."""
 
 import asyncio
+import errno
+import io
 import json
 import time
 from contextlib import closing
@@ -20,7 +22,7 @@ from gridquorum.site.live.controller import Controller
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.http_gateway import create_application
-from gridquorum.site.live.messages import InputKind
+from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
 from gridquorum.site.live.optimizer import load_optimizer
 from gridquorum.site.live.records import Commitment
 from gridquorum.site.live.site import LiveSite
@@ -269,10 +271,34 @@ def test_http_needs_the_token(setup):
     run_with_site(setup, check)
 
 
+def test_http_refuses_a_large_input_and_reports_a_full_disk(setup, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "full")
+
+    async def check(site):
+        errors = []
+        asyncio.get_running_loop().set_exception_handler(lambda _, item: errors.append(item["exception"]))
+        monkeypatch.setattr("gridquorum.site.live.forecasts.replace_file", fail_write)
+        async with TestClient(TestServer(create_application(site, "secret"), host="127.0.0.1")) as client:
+            client.session.headers["Authorization"] = "Bearer secret"
+            response = await client.post("/forecast", data=io.BytesIO(bytes(MAX_INPUT_BYTES + 1)))
+            assert (response.status, await response.json()) == (413, {"error": "the input exceeds 4 MiB"})
+            assert (await client.post("/forecast", data=create_forecast(START, 0.25))).status == 500
+        assert [error.errno for error in errors] == [errno.ENOSPC]
+
+    run_with_site(setup, check)
+
+
 def test_config_errors(root):
     config = root / "cold-store" / "site.toml"
-    config.write_text(founders.SITE_CONFIG + '[http]\nhost = "0.0.0.0"\n')
-    assert "is not loopback" in run_command("site", "init", config, exit_code=2)
+    for table, expected in (
+        ('[http]\nhost = "0.0.0.0"', "is not loopback"),
+        ('[mqtt]\nhost = "mqtt://broker:1883"', "is not a host name"),
+        ('[mqtt]\npassword_file = "password"', "needs `username`"),
+        ('[mqtt]\ntls = false\nca_file = "ca.pem"', "needs `tls`"),
+    ):
+        config.write_text(founders.SITE_CONFIG + table)
+        assert expected in run_command("site", "init", config, exit_code=2)
     config.write_text(founders.SITE_CONFIG)
     for old, new, expected in (
         ("900", "950", "differs from the card"),

@@ -8,7 +8,8 @@ from zoneinfo import ZoneInfo
 
 import typer
 
-from gridquorum.cli.simulate import MAX_VALIDATOR_COUNT, exit_with_failure, run_or_exit
+from gridquorum.cli.simulate import MAX_VALIDATOR_COUNT, run_or_exit
+from gridquorum.protocol.errors import ServiceError
 
 # The least number of cores, the sites and the validators.
 SIZES = ((24, 400, 31), (8, 120, 10), (1, 40, 4))
@@ -71,7 +72,7 @@ def run_demo(
             scenario, options, LiveListener(status, ZoneInfo(scenario.timezone), dashboard.open)
         )
     if not any(solve.outcome == "published" for solve in report.solves):
-        exit_with_failure(f"no schedule was published; see {directory / 'report.json'}")
+        raise ServiceError(f"no schedule was published; see {directory / 'report.json'}")
     print_summary(console, report)
     draw_run(scenario, report, directory, directory / "plan.png")
     console.print(f"Plot: {directory / 'plan.png'}\nSchedules and report: {directory}", soft_wrap=True)

@@ -11,8 +11,9 @@ from pathlib import Path
 from rich.console import Console
 
 from gridquorum.cli.serve import create_follower, get_dashboard_url
+from gridquorum.config.secret_files import ensure_token
 from gridquorum.gateway.background import BackgroundGateway
-from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, ensure_token
+from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding
 
 
 class DemoDashboard:

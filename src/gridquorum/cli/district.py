@@ -7,8 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
-from gridquorum.cli.simulate import exit_with_failure
-from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.errors import InputError, ServiceError
 
 if TYPE_CHECKING:
     from gridquorum.client import Reader
@@ -36,7 +35,10 @@ def find_site(sites: "Sequence[SiteCard]", site_id: str) -> int:
     for site, card in enumerate(sites):
         if card.site_id == site_id:
             return site
-    raise InputError(f"the district has no site {site_id!r}")
+    from gridquorum.config.toml_files import suggest_name
+
+    suggestion = suggest_name(site_id, (card.site_id for card in sites))
+    raise InputError(f"the district has no site {site_id!r}{suggestion}")
 
 
 def load_credentials(
@@ -122,7 +124,7 @@ def run_reads(reader: "Reader", reads: Coroutine[Any, Any, T]) -> T:
     try:
         return asyncio.run(run_and_close())
     except ReadError as error:
-        exit_with_failure(f"no validator gave a valid answer: {error}")
+        raise ServiceError(f"no validator gave a valid answer: {error}") from error
 
 
 @contextmanager

@@ -4,7 +4,7 @@ Subcommand modules import the packages that they run inside their functions. Sta
 validator's process never loads scipy, `site` or `simulation`.
 """
 
-from typing import Any
+from typing import Annotated, Any
 
 import typer
 from typer.core import TyperGroup
@@ -52,6 +52,23 @@ app = typer.Typer(
     # A rich traceback can print local variables, which include private keys.
     pretty_exceptions_enable=False,
 )
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        typer.echo(f"gridquorum {version('gridquorum')}")
+        raise typer.Exit
+
+
+@app.callback()
+def accept_root_options(
+    _: Annotated[bool, typer.Option("--version", help="Print the release.", callback=_print_version)] = False,
+) -> None:
+    pass
+
+
 app.add_typer(founding.card_app, name="card")
 app.add_typer(founding.genesis_app, name="genesis")
 app.add_typer(validator.app, name="validator")

@@ -2,7 +2,7 @@
 
 import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Final
+from typing import TYPE_CHECKING, Annotated, Final, Literal
 
 import typer
 
@@ -53,17 +53,17 @@ def run_list(district_path: DistrictPath, key_path: KeyPath = None, fingerprint:
 @app.command("key")
 def run_key(
     path: Annotated[Path, typer.Argument(help="The key file to create.")],
-    role: Annotated[str, typer.Option(help="owner, bidding or auditor.")],
+    role: Annotated[Literal["owner", "bidding", "auditor"], typer.Option()],
 ) -> None:
     """Make the successor of a key, and print its public half for `propose revoke --new-key`."""
+    from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.config.key_files import KeyRole, write_key_file
     from gridquorum.protocol.keys import SigningKey
 
-    if role not in (KeyRole.OWNER, KeyRole.BIDDING, KeyRole.AUDITOR):
-        raise InputError(f"--role is {role!r}; expected owner, bidding or auditor")
     key = SigningKey.generate()
     write_key_file(path, key, KeyRole(role))
     typer.echo(key.public_key.hex())
+    typer.echo(f"Approvers will see this key as {format_fingerprint(key.public_key)}", err=True)
 
 
 @propose_app.command("join")
@@ -75,12 +75,11 @@ def run_join(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Propose that a site joins."""
-    from gridquorum.config.cards import get_card_role, read_card_file
+    from gridquorum.config.cards import read_card_of_type
     from gridquorum.protocol.changes import SiteJoin
     from gridquorum.protocol.genesis import SiteCard
 
-    if not isinstance(card := read_card_file(card_path), SiteCard):
-        raise InputError(f"{card_path}: holds a {get_card_role(card)} card; expected a site card")
+    card = read_card_of_type(card_path, SiteCard)
     _write_proposal(_load_members(district_path, fingerprint, key_path), SiteJoin(card), output_path)
 
 
@@ -109,16 +108,16 @@ def run_replace_validator(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Propose to give a validator's seat to a successor, which starts a new epoch."""
-    from gridquorum.config.cards import get_card_role, read_card_file
+    from gridquorum.config.cards import read_card_of_type
+    from gridquorum.config.toml_files import suggest_name
     from gridquorum.protocol.changes import SeatReplacement
     from gridquorum.protocol.genesis import ValidatorCard
 
-    if not isinstance(card := read_card_file(card_path), ValidatorCard):
-        raise InputError(f"{card_path}: holds a {get_card_role(card)} card; expected a validator card")
+    card = read_card_of_type(card_path, ValidatorCard)
     members = _load_members(district_path, fingerprint, key_path)
     names = [validator.name for validator in members.validators]
     if name not in names:
-        raise InputError(f"the district has no validator {name!r}")
+        raise InputError(f"the district has no validator {name!r}{suggest_name(name, names)}")
     seat = names.index(name)
     _write_proposal(members, SeatReplacement(seat, members.validators[seat].signing_key, card), output_path)
 

@@ -1,20 +1,17 @@
 """`gridquorum meter`: what a meter's gateway runs."""
 
-import datetime
 import time
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
 from gridquorum.cli.services import ConfigPath
-from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.cli.submission import submit_entry
+from gridquorum.protocol.errors import InputError
 
-if TYPE_CHECKING:
-    from gridquorum.client import SubmitResult
-    from gridquorum.config.client_config import Credentials
-    from gridquorum.protocol.entries import Entry
-
-SUBMIT_TIMEOUT_S = 30
+_TIMEOUT_ADVICE = (
+    "check that the validators are reachable and know this meter. The next reading covers this one's energy"
+)
 
 app = typer.Typer(help="Sign a meter's readings.", no_args_is_help=True)
 
@@ -36,6 +33,7 @@ def run_sign(
     """Print one signed reading as a line of text, which the site's agent accepts."""
     import asyncio
 
+    from gridquorum.client import Verifier
     from gridquorum.client.meter import sign_reading
     from gridquorum.client.readings import format_reading
     from gridquorum.config.client_config import ClientConfig, resolve_path
@@ -50,44 +48,19 @@ def run_sign(
     )
     typer.echo(format_reading(entry))
     if is_submitted:
-        result = asyncio.run(_submit_entry(credentials, entry))
-        if result.rejection is not None and not result.is_saved:
-            raise ServiceError(
-                f"height {result.height} rejected the reading: {result.rejection.name.lower()}"
-            )
-        typer.echo(f"Saved at height {result.height}", err=True)
+        verifier = Verifier(credentials.genesis)
+        height = asyncio.run(submit_entry(verifier, credentials.key, entry, {}, _TIMEOUT_ADVICE))
+        typer.echo(f"Saved at height {height}", err=True)
 
 
 def parse_time(text: str | None) -> int:
-    from gridquorum.config.times import convert_to_ms
+    from gridquorum.config.times import parse_time_ms
     from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
 
     now_ms = time.time_ns() // 1_000_000
     if text is None:
         return now_ms
-    try:
-        timestamp = datetime.datetime.fromisoformat(text)
-    except ValueError:
-        timestamp = None
-    if timestamp is None or timestamp.tzinfo is None:
-        raise InputError(f"--time {text!r}: write ISO 8601 with an offset, such as 2027-01-11T07:30:00Z")
     # A reading from the future would block the chain until that time.
-    if not 0 <= convert_to_ms(timestamp) <= now_ms + MAX_CLOCK_SKEW_MS:
+    if not 0 <= (time_ms := parse_time_ms("--time", text)) <= now_ms + MAX_CLOCK_SKEW_MS:
         raise InputError(f"--time {text!r}: must be between 1970 and now")
-    return convert_to_ms(timestamp)
-
-
-async def _submit_entry(credentials: "Credentials", entry: "Entry") -> "SubmitResult":
-    import asyncio
-    from contextlib import closing
-
-    from gridquorum.client import Client, Verifier
-
-    with closing(Client(Verifier(credentials.genesis), credentials.key)) as client:
-        try:
-            return await asyncio.wait_for(client.submit(entry), SUBMIT_TIMEOUT_S)
-        except TimeoutError as error:
-            raise ServiceError(
-                f"no receipt within {SUBMIT_TIMEOUT_S} s; check that the validators are reachable and know "
-                "this meter. The next reading covers this one's energy"
-            ) from error
+    return time_ms

@@ -16,8 +16,7 @@ from gridquorum.cli.district import (
     load_credentials,
     run_reads,
 )
-from gridquorum.cli.simulate import exit_with_failure
-from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.errors import InputError, ServiceError
 
 if TYPE_CHECKING:
     from gridquorum.client import Verified
@@ -71,7 +70,7 @@ def run_read(
         entries = dict(enumerate(result.value.entries)) if subject == "block" else result.value
         typer.echo(format_block(header, entries))
     elif result.value is None:
-        exit_with_failure(f"no schedule has been published up to height {result.height}")
+        raise ServiceError(f"no schedule has been published up to height {result.height}")
     else:
         csv.writer(sys.stdout, lineterminator="\n").writerows(_create_table(subject, reader.members, result))
 

@@ -44,7 +44,8 @@ def run_serve(
 ) -> None:
     """Serve the read API, Prometheus metrics and the dashboard, with what one member's key may read."""
     prepare_environment()
-    from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, ensure_token, run_gateway
+    from gridquorum.config.secret_files import ensure_token
+    from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, run_gateway
     from gridquorum.network.addresses import is_loopback
     from gridquorum.network.http_server import load_tls_context
 

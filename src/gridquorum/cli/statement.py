@@ -1,5 +1,6 @@
 """`gridquorum statement`."""
 
+import contextlib
 import csv
 import datetime
 import sys
@@ -17,8 +18,7 @@ from gridquorum.cli.district import (
     run_reads,
     show_progress,
 )
-from gridquorum.cli.simulate import exit_with_failure
-from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.errors import InputError, ServiceError
 
 MAX_INTERVAL = 1 << 40
 _TIME_HELP = "an ISO 8601 time with an offset, or a date in UTC"
@@ -65,22 +65,16 @@ def run_statement(
         summary += f", {held} held, {deposit} deposited"
     typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:
-        exit_with_failure(f"{statement.differing_row_count:,} rows differ from their recomputed values")
+        raise ServiceError(f"{statement.differing_row_count:,} rows differ from their recomputed values")
 
 
 def _parse_interval(option: str, text: str | None, default: int) -> int:
     """Return the first interval that begins at or after the time."""
+    from gridquorum.config.times import parse_time_ms
     from gridquorum.protocol.units import INTERVAL_MS
 
     if text is None:
         return default
-    try:
-        time = datetime.datetime.combine(datetime.date.fromisoformat(text), datetime.time(), datetime.UTC)
-    except ValueError:
-        try:
-            time = datetime.datetime.fromisoformat(text)
-        except ValueError:
-            raise InputError(f"{option} is {text!r}; expected {_TIME_HELP}") from None
-    if time.tzinfo is None:
-        raise InputError(f"{option} is {text!r}, which has no offset; append one, such as Z or +01:00")
-    return -(-round(time.timestamp() * 1000) // INTERVAL_MS)
+    with contextlib.suppress(ValueError):
+        text = f"{datetime.date.fromisoformat(text)}T00:00Z"
+    return -(-parse_time_ms(option, text) // INTERVAL_MS)

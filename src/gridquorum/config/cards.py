@@ -1,14 +1,12 @@
 """Public cards: their files, and the checks that need only one card."""
 
-import ipaddress
-import re
 from pathlib import Path
-from typing import Final, assert_never
+from typing import Final, TypeVar, assert_never
 
 import msgspec
 
 from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
-from gridquorum.config.identifiers import check_identifier, check_site_identity
+from gridquorum.config.identifiers import check_identifier, check_site_identity, is_host_valid
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
@@ -33,8 +31,9 @@ _TYPE_BY_KIND: Final[dict[str, type[Card]]] = {
     "auditor card": AuditorCard,
     "meter card": SignedMeterCard,
 }
-_KIND_BY_TYPE: Final = {card_type: kind for kind, card_type in _TYPE_BY_KIND.items()}
-_HOST_NAME: Final = re.compile(r"[\w-]+(\.[\w-]+)*\.?", re.ASCII)
+_KIND_BY_TYPE: Final[dict[type, str]] = {card_type: kind for kind, card_type in _TYPE_BY_KIND.items()}
+
+CardT = TypeVar("CardT", bound=Card)
 
 
 def get_card_name(card: Card) -> str:
@@ -84,7 +83,7 @@ def check_card(location: str, card: Card) -> None:
         check_identifier(location, "name", get_card_name(card))
     if meter := get_meter(card):
         check_identifier(location, "serial", meter.serial)
-    if isinstance(card, ValidatorCard) and not _is_host_valid(card.host):
+    if isinstance(card, ValidatorCard) and not is_host_valid(card.host):
         raise InputError(
             f"{location}: host {card.host!r} is not a host name or an IP address at which others can reach it"
         )
@@ -110,11 +109,14 @@ def read_card_file(path: Path) -> Card:
     return card
 
 
+def read_card_of_type(path: Path, card_type: type[CardT]) -> CardT:
+    if not isinstance(card := read_card_file(path), card_type):
+        raise InputError(f"{path}: holds a {get_card_role(card)} card; expected a {_KIND_BY_TYPE[card_type]}")
+    return card
+
+
 def read_meter_card(path: Path) -> MeterCard:
-    card = read_card_file(path)
-    if not isinstance(card, SignedMeterCard):
-        raise InputError(f"{path}: holds a {get_card_role(card)} card; expected a meter card")
-    return card.meter
+    return read_card_of_type(path, SignedMeterCard).meter
 
 
 def _check_meter_rating(location: str, card: SiteCard) -> None:
@@ -124,10 +126,3 @@ def _check_meter_rating(location: str, card: SiteCard) -> None:
                 f"{location}: the meter is rated {rating_w / 1000:g} kW of {market}, below the connection's "
                 f"{limit_w / 1000:g} kW, so true readings would be refused; correct the meter's card"
             )
-
-
-def _is_host_valid(host: str) -> bool:
-    try:
-        return not ipaddress.ip_address(host).is_unspecified
-    except ValueError:
-        return _HOST_NAME.fullmatch(host) is not None

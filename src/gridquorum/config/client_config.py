@@ -7,7 +7,6 @@ import msgspec
 
 from gridquorum.config.genesis_file import read_genesis_file
 from gridquorum.config.key_files import KeyRole, read_key_file
-from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 
@@ -29,10 +28,6 @@ class ClientConfig(msgspec.Struct, frozen=True, kw_only=True):
     def load_credentials(self, config_path: Path, role: KeyRole | None = None) -> Credentials:
         genesis = read_genesis_file(resolve_path(config_path, self.genesis), self.fingerprint)
         return Credentials(genesis, read_key_file(resolve_path(config_path, self.key), role))
-
-
-def load_client_config(path: Path) -> Credentials:
-    return read_toml(path, ClientConfig).load_credentials(path)
 
 
 def resolve_path(config_path: Path, value: str) -> Path:

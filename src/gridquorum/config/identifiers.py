@@ -1,5 +1,6 @@
 """Rules for the names that members choose, which end up in file names, spreadsheets and terminals."""
 
+import ipaddress
 import re
 from typing import Final
 
@@ -8,6 +9,14 @@ from gridquorum.protocol.errors import InputError
 DEMAND_RESPONSE_SITE_ID: Final = "demand-response"
 MAX_IDENTIFIER_LENGTH: Final = 128
 _UNSAFE_IDENTIFIER: Final = re.compile(r"^[=+\-@.\s]|\s$|[/\\\x00-\x1f\x7f-\x9f]")
+_HOST_NAME: Final = re.compile(r"[\w-]{1,63}(\.[\w-]{1,63})*\.?", re.ASCII)
+
+
+def is_host_valid(host: str) -> bool:
+    try:
+        return not ipaddress.ip_address(host).is_unspecified
+    except ValueError:
+        return _HOST_NAME.fullmatch(host) is not None
 
 
 def check_identifier(location: str, key: str, identifier: str) -> None:

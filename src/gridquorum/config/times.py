@@ -22,6 +22,16 @@ def convert_to_ms(timestamp: datetime.datetime) -> int:
     return round(timestamp.timestamp() * 1000)
 
 
+def parse_time_ms(option: str, text: str) -> int:
+    try:
+        timestamp = datetime.datetime.fromisoformat(text)
+    except ValueError:
+        raise InputError(f"{option} is {text!r}; expected ISO 8601, such as 2027-01-11T07:30:00Z") from None
+    if timestamp.tzinfo is None:
+        raise InputError(f"{option} is {text!r}, which has no offset; append one, such as Z or +01:00")
+    return convert_to_ms(timestamp)
+
+
 def load_timezone(path: Path, name: str) -> ZoneInfo:
     try:
         return ZoneInfo(name)

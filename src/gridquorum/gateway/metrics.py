@@ -108,7 +108,7 @@ class Metrics(Collector):
 
     def _collect_validators(self) -> Iterator[Metric]:
         labels = ["validator"]
-        cards = self._follower.genesis.validators
+        cards = self._follower.members.validators
         named = [
             (card.name, item) for card, item in zip(cards, self._follower.health.validators, strict=True)
         ]

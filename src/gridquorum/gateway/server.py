@@ -1,21 +1,15 @@
 """Runs a gateway."""
 
-import secrets
 import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Final
 
-from gridquorum.config.durable_files import PRIVATE_MODE, create_file
-from gridquorum.config.secret_files import read_secret
 from gridquorum.gateway.application import create_application
 from gridquorum.gateway.follower import Follower
 from gridquorum.network.http_server import listen_http
-from gridquorum.protocol.errors import InputError
 
 TOKEN_FILE_NAME: Final = "gateway.token"
-MIN_TOKEN_LENGTH: Final = 16
 
 
 @dataclass(frozen=True)
@@ -29,22 +23,6 @@ class Binding:
     def url(self) -> str:
         host = f"[{self.host}]" if ":" in self.host else self.host
         return f"{'https' if self.tls_context else 'http'}://{host}:{self.port}/"
-
-
-def ensure_token(path: Path) -> str:
-    """Return the file's token, which is generated if there is no file."""
-    if not path.exists():
-        try:
-            create_file(path, f"{secrets.token_urlsafe()}\n".encode(), PRIVATE_MODE)
-        except OSError as error:
-            raise InputError(f"{path}: {error.strerror}; choose another --token-file") from error
-    token = read_secret(path)
-    if len(token) < MIN_TOKEN_LENGTH or not all("!" <= character <= "~" for character in token):
-        raise InputError(
-            f"{path}: a token needs {MIN_TOKEN_LENGTH} or more ASCII characters and no spaces; "
-            "remove the file to generate one"
-        )
-    return token
 
 
 async def run_gateway(

@@ -19,7 +19,8 @@ class ValidatorConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fi
 
     tls_key: PathText
     data_directory: PathText
-    listen_host: str = "0.0.0.0"
+    # By default every IPv4 and IPv6 address. "::" would be IPv6 alone.
+    listen_host: str = ""
 
 
 @dataclass(frozen=True)

@@ -106,7 +106,7 @@ class ValidatorService:
             else:
                 raise
             raise ServiceError(
-                f"cannot listen on {setup.config.listen_host} port {card.port}: {cure}"
+                f"cannot listen on {setup.config.listen_host or '*'} port {card.port}: {cure}"
             ) from error
         finally:
             monitor.cancel()

@@ -11,6 +11,7 @@ from msgspec import Meta
 from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.identifiers import is_host_valid
 from gridquorum.config.key_files import KeyRole, check_private_file
 from gridquorum.config.roster_file import read_roster_file
 from gridquorum.config.times import load_timezone
@@ -51,7 +52,7 @@ class HttpConfig(_Table, frozen=True, kw_only=True):
 
 
 class MqttConfig(_Table, frozen=True, kw_only=True):
-    host: Annotated[str, Meta(min_length=1)] = "127.0.0.1"
+    host: str = "127.0.0.1"
     # By default 8883 with TLS and 1883 without; and TLS unless `host` is loopback.
     port: Port | None = None
     tls: bool | None = None
@@ -59,6 +60,14 @@ class MqttConfig(_Table, frozen=True, kw_only=True):
     username: str | None = None
     password_file: PathText | None = None
     topic_prefix: Annotated[str, Meta(pattern=r"^[^+#\x00]*[^+#\x00/]\Z")] = "gridquorum"
+
+    def __post_init__(self) -> None:
+        if not is_host_valid(self.host):
+            raise ValueError(f"`host` = {self.host!r} is not a host name or an IP address, without a port")
+        if self.password_file is not None and self.username is None:
+            raise ValueError("`password_file` needs `username`")
+        if self.ca_file is not None and self.tls is False:
+            raise ValueError("`ca_file` needs `tls` = true")
 
     @property
     def has_tls(self) -> bool:
@@ -73,7 +82,7 @@ class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=
     state_directory: PathText
     # Of a meter that replaced the one in the genesis.
     meter_card: PathText | None = None
-    # "module:function", which returns an Optimizer.
+    # "module:name" of a class or function that returns an Optimizer.
     optimizer: str | None = None
     files: FilesConfig | None = None
     http: HttpConfig | None = None

@@ -6,7 +6,7 @@ from typing import Final
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from gridquorum.config.secret_files import read_secret
+from gridquorum.config.secret_files import ensure_token
 from gridquorum.network.http_server import (
     create_json_response,
     has_bearer_token,
@@ -31,11 +31,21 @@ def create_application(site: LiveSite, token: str) -> web.Application:
         )
 
     async def post_input(request: web.Request) -> web.Response:
-        kind, data = InputKind(request.match_info["kind"]), await request.read()
+        kind = InputKind(request.match_info["kind"])
+        try:
+            data = await request.read()
+        except web.HTTPRequestEntityTooLarge:
+            return create_json_response({"error": f"the input exceeds {MAX_INPUT_BYTES >> 20} MiB"}, 413)
         try:
             site.accept_input(kind, f"POST /{kind}", data)
         except InputError as error:
             return create_json_response({"error": str(error)}, 400)
+        except Exception as error:
+            # aiohttp would only log it, and the agent would go on with a state that is not on disk.
+            asyncio.get_running_loop().call_exception_handler(
+                {"message": "an input failed", "exception": error}
+            )
+            raise web.HTTPInternalServerError from error
         return web.Response(status=204)
 
     async def get_set_points(request: web.Request) -> web.Response:
@@ -57,6 +67,6 @@ async def serve_http(site: LiveSite, config: HttpConfig) -> None:
         context = load_tls_context(
             setup.resolve_path(config.certificate), setup.resolve_path(config.private_key)
         )
-    application = create_application(site, read_secret(setup.state_directory / TOKEN_FILE_NAME))
+    application = create_application(site, ensure_token(setup.state_directory / TOKEN_FILE_NAME))
     async with listen_http(application, config.host, config.port, context, "`http.port`"):
         await asyncio.Future()

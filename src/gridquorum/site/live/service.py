@@ -1,12 +1,12 @@
 """Initializes a site's state directory, and runs its agent with the configured gateways."""
 
 import asyncio
-import secrets
 from contextlib import closing
 from typing import Any
 
-from gridquorum.config.durable_files import PRIVATE_MODE, lock_directory, replace_file, sync_directory
+from gridquorum.config.durable_files import lock_directory, sync_directory
 from gridquorum.config.roster_file import write_roster_file
+from gridquorum.config.secret_files import ensure_token
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.site.agent_store import FileSolveStore
@@ -27,7 +27,7 @@ def initialize_site(setup: SiteSetup) -> None:
             f"{directory}: already initialized; use `gridquorum site run` or, for a new bidding key, "
             "a new `state_directory`"
         )
-    replace_file(directory / TOKEN_FILE_NAME, f"{secrets.token_urlsafe()}\n".encode(), PRIVATE_MODE)
+    ensure_token(directory / TOKEN_FILE_NAME)
     write_site_record(directory, SiteRecord())
     write_roster_file(directory, setup.members)
     FileSolveStore.create(directory / _get_solve_file_name(setup)).close()
