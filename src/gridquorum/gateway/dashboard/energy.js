@@ -110,6 +110,7 @@ export function renderResponse({ intervals, balancing_account: account }, nowMs)
   ]);
   return [
     createHeading(title, createLegend(series)),
+    createNote("Cuts in draw repay drift: metered minus scheduled energy."),
     period.createChart(series, {
       title: "Cut in draw that repays drift",
       height: 150,
@@ -163,7 +164,8 @@ function createBill(site) {
     "div",
     {},
     createTable([`Bill for ${formatCount(bills.length, "interval")}`, "Amount"], rows, "totals"),
-    createNote(`Deposit ${formatNumber(deposit, 2)} · held ${formatNumber(held, 2)}`),
+    createNote(`Refundable deposit ${formatNumber(deposit, 2)}`),
+    Number(held) !== 0 && createNote(`Held for open cases ${formatNumber(held, 2)}`),
     estimatedCount > 0 && createNote(`${formatCount(estimatedCount, "interval")} estimated.`),
   );
 }

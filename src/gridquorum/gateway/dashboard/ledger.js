@@ -40,7 +40,10 @@ function createFigure(title, value, note, tone = "ink") {
 
 function createToleranceFigure({ tolerable_failure_count: count, quorum, validators }) {
   const title = "Fault tolerance";
-  if (count === null) return createFigure(title, "–", `A quorum is ${quorum} of ${validators.length}`);
+  if (count === null) {
+    const size = validators.length;
+    return createFigure(title, `${size - quorum} of ${size} may fail`, `By design; quorum is ${quorum}`);
+  }
   const note = `${countHealthy(validators)} of ${validators.length} healthy; quorum is ${quorum}`;
   const value = count < 0 ? "No quorum" : count === 0 ? "None to spare" : `${count} more may fail`;
   return createFigure(title, value, note, getToleranceTone(count));
@@ -106,6 +109,7 @@ export function renderSolve(solves, toleranceKw) {
   const { failure } = latest;
   return [
     createHeading(title, createBadge(`Solve ${latest.solve}: ${status}`, TONE_BY_OUTCOME[latest.outcome])),
+    createNote("The largest imbalance after each round. Earlier solves are grey."),
     createChart({
       title: "The largest imbalance after each round",
       height: 150,
@@ -134,8 +138,16 @@ function createSeat(validator, index) {
 
 export function renderValidators({ validators, quorum, tolerable_failure_count: spareCount }, isLive) {
   const title = "Validators";
-  if (!isLive)
-    return [createHeading(title), createPlaceholder("The run has ended, so no validator is running.")];
+  if (!isLive) {
+    const note = `The run has ended. At least ${quorum} of these ${validators.length} signed every value shown.`;
+    const rows = validators.map(({ name }) => [name, "Stopped"]);
+    return [
+      createHeading(title),
+      createNote(note),
+      html("div", "seats", validators.map(createSeat)),
+      html("div", "scrolling", createTable(["Validator", "Condition"], rows)),
+    ];
+  }
   const healthyCount = countHealthy(validators);
   const leader = validators.find((validator) => validator.is_leader);
   const problems = validators.filter(({ condition }) => condition !== "healthy" && condition !== "unknown");

@@ -1,0 +1,20 @@
+"""The example alert rules. tests/district/test_gateway.py checks that a gateway exports their metrics."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+DIRECTORY = Path(__file__).parents[2] / "deploy/prometheus"
+
+
+def test_every_rule_has_a_case():
+    rules, cases = ((DIRECTORY / name).read_text() for name in ("alerts.yml", "alerts.test.yml"))
+    assert re.findall(r"alert: (\w+)", rules) == re.findall(r'alertname="(\w+)"', cases)
+
+
+@pytest.mark.skipif(shutil.which("promtool") is None, reason="needs Prometheus' `promtool`")
+def test_rules_fire_on_faults_only():
+    subprocess.run(["promtool", "test", "rules", "alerts.test.yml"], cwd=DIRECTORY, check=True)
