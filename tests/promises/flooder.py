@@ -81,7 +81,7 @@ def create_votes(sender):
 
 def create_batches(sender):
     entries = tuple(sender.sign_bid(number) for number in range(256))
-    return [messages.BatchMessage.pack(Batch(sender.index, number, entries)) for number in range(BURST_SIZE)]
+    return [messages.BatchMessage(Batch(sender.index, number, entries)) for number in range(BURST_SIZE)]
 
 
 def create_requests(sender):

@@ -37,7 +37,7 @@ def test_block_holds_all_that_faulty_relays_can_pool(entry_count, character_coun
     bid_sized_entries = (create_entry(200).data,) * 13
     batches += [Batch(relay, 0, bid_sized_entries) for relay in range(1, 21)]
     for tick, batch in enumerate(batches):
-        leader.receive(batch.relay, BatchMessage.pack(batch), state, 0, tick)
+        leader.receive(batch.relay, BatchMessage(batch), state, 0, tick)
     for validator in range(committee.quorum):
         leader.pool.acknowledgements.add(validator, list(leader.pool.batches))
     assert {pooled.batch.relay for pooled in leader.pool.batches.values()} == set(range(1, 31))

@@ -8,19 +8,24 @@ from typing import Final, Protocol
 
 from gridquorum.network import Connection, Dialer, Limits, SystemClock
 from gridquorum.protocol.client_messages import ServerMessage
-from gridquorum.protocol.encoding import PublicKey, decode_union
+from gridquorum.protocol.encoding import PublicKey, get_decoder
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Committee
 
 # The largest update has a proof of several thousand headers, or a receipt for each meter of a simulation.
 UPDATE_LIMITS: Final = Limits(
-    max_frame_size=16 << 20, bytes_per_second=16 << 20, frames_per_second=4096, max_send_buffer_size=4 << 20
+    max_frame_size=16 << 20,
+    bytes_per_second=16 << 20,
+    frames_per_second=4096,
+    max_send_buffer_size=4 << 20,
+    accepts_compression=True,
 )
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
 ISOLATED_TIMEOUT_MS: Final = 3_000
 
 _logger: Final = logging.getLogger(__name__)
+_decode_message: Final = get_decoder(ServerMessage)
 
 
 def create_validator_order(validator_count: int, key: PublicKey, first_validator: int | None) -> list[int]:
@@ -136,7 +141,7 @@ class Links:
 
     def receive_frame(self, validator: int, frame: bytes) -> None:
         try:
-            self._handler.handle_message(validator, decode_union(frame, ServerMessage))
+            self._handler.handle_message(validator, _decode_message(frame))
         except (DecodeError, VerificationError) as error:
             self.invalid_counts[validator] += 1
             if self.invalid_counts[validator] == 1:

@@ -1,13 +1,15 @@
 """Authenticated connections, framing and limits."""
 
 from gridquorum.network.clock import Clock, SystemClock
+from gridquorum.network.compression import Compressor
 from gridquorum.network.dialer import Dialer, connect
 from gridquorum.network.handshake import HandshakeError
-from gridquorum.network.interfaces import Connection, Handler, Limits
+from gridquorum.network.interfaces import Connection, Handler, Limits, Traffic
 from gridquorum.network.listener import Listener, listen
 
 __all__ = [
     "Clock",
+    "Compressor",
     "Connection",
     "Dialer",
     "Handler",
@@ -15,6 +17,7 @@ __all__ = [
     "Limits",
     "Listener",
     "SystemClock",
+    "Traffic",
     "connect",
     "listen",
 ]

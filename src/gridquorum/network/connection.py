@@ -1,4 +1,4 @@
-"""Length-prefixed frames over TLS.
+"""Frames over TLS.
 
 TLS runs here on memory buffers instead of in the event loop's TLS transport. That transport hides a
 connection until its TLS handshake ends, so unauthenticated connections could not be counted or evicted.
@@ -7,10 +7,11 @@ connection until its TLS handshake ends, so unauthenticated connections could no
 import asyncio
 import socket
 import ssl
-from struct import Struct
 from typing import Final, cast
 
-from gridquorum.network.interfaces import Handler, Limits
+from gridquorum.network.compression import Compressor
+from gridquorum.network.framing import FrameDecoder, FrameEncoder
+from gridquorum.network.interfaces import Handler, Limits, Traffic
 from gridquorum.network.rate_limiter import RateLimiter
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
@@ -27,7 +28,6 @@ ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 4000
 DIALER_KEEPALIVE_S: Final = 1
 LISTENER_KEEPALIVE_S: Final = 30
 
-_LENGTH: Final = Struct(">I")
 _TLS_RECORD_SIZE: Final = 16 * 1024
 # A memory BIO never shrinks, so a large frame passes through it in chunks.
 _SEND_CHUNK_SIZE: Final = 128 * 1024
@@ -51,7 +51,8 @@ class TlsConnection(asyncio.Protocol):
         self._rate_limiter = RateLimiter(HANDSHAKE_LIMITS)
         self.max_frame_size = HANDSHAKE_LIMITS.max_frame_size
         self._requested_pause_s = 0.0
-        self._plaintext = bytearray()
+        self.traffic = Traffic()
+        self._encoder, self._decoder = FrameEncoder(), FrameDecoder()
         self._handshake_size = 0
         self._is_tls_up = self._is_paused = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
@@ -69,23 +70,21 @@ class TlsConnection(asyncio.Protocol):
     def pause_reading(self, duration_s: float) -> None:
         self._requested_pause_s = duration_s
 
-    def send(self, frame: bytes) -> None:
+    def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
         transport = self._transport
         if self._is_closed or transport.is_closing():
             return
         if transport.get_write_buffer_size() > self._rate_limiter.limits.max_send_buffer_size:
             self.close("the send buffer exceeds `max_send_buffer_size`")
             return
-        data = _LENGTH.pack(len(frame)) + frame
+        data = self._encoder.encode(frame, compressor, prefix_size)
         if len(data) <= _SEND_CHUNK_SIZE:
-            self.session.write(data)
-            transport.write(self._outgoing.read())
-            return
-        view, chunks = memoryview(data), []
-        for offset in range(0, len(data), _SEND_CHUNK_SIZE):
-            self.session.write(view[offset : offset + _SEND_CHUNK_SIZE])
-            chunks.append(self._outgoing.read())
-        transport.writelines(chunks)
+            transport.write(self._encrypt(data))
+        else:
+            view, offsets = memoryview(data), range(0, len(data), _SEND_CHUNK_SIZE)
+            transport.writelines(
+                [self._encrypt(view[offset : offset + _SEND_CHUNK_SIZE]) for offset in offsets]
+            )
 
     def close(self, cause: str = "closed locally") -> None:
         if not self._is_closed:
@@ -104,6 +103,7 @@ class TlsConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._incoming.write(data)
+        self.traffic.received_bytes += len(data)
         # Bytes are charged as ciphertext, so that padding and empty records are not free.
         pause_s = self._rate_limiter.consume(len(data), 0)
         self._process_input(pause_s)
@@ -117,7 +117,7 @@ class TlsConnection(asyncio.Protocol):
             self.close_cause = str(exc)
         self._is_closed = True
         self._cancel_timer()
-        self._plaintext.clear()
+        self._decoder = FrameDecoder()
         self._handler.handle_disconnect(self)
 
     def _process_input(self, pause_s: float = 0.0) -> None:
@@ -156,6 +156,12 @@ class TlsConnection(asyncio.Protocol):
         if self._is_tls_up:
             self._handler.handle_connect(self)
 
+    def _encrypt(self, plaintext: bytes | memoryview) -> bytes:
+        self.session.write(plaintext)
+        ciphertext = self._outgoing.read()
+        self.traffic.sent_bytes += len(ciphertext)
+        return ciphertext
+
     def _decrypt(self) -> None:
         try:
             # Each read takes one whole record. Testing `pending` avoids an exception per message.
@@ -163,7 +169,7 @@ class TlsConnection(asyncio.Protocol):
                 plaintext = self.session.read(_TLS_RECORD_SIZE)
                 if not plaintext:
                     raise DecodeError("the remote end closed the TLS session")
-                self._plaintext += plaintext
+                self._decoder.buffer += plaintext
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError as error:
@@ -171,17 +177,14 @@ class TlsConnection(asyncio.Protocol):
 
     def _deliver_frames(self) -> float:
         """Deliver complete frames until the peer is over its rate, and return the seconds to pause."""
-        buffer, pause_s = self._plaintext, 0.0
-        while len(buffer) >= _LENGTH.size and not (pause_s or self._is_closed):
-            (frame_size,) = _LENGTH.unpack_from(buffer)
-            if frame_size > (max_frame_size := self.max_frame_size):
-                raise DecodeError(f"a frame has {frame_size} bytes; `max_frame_size` is {max_frame_size}")
-            if len(buffer) < (end := _LENGTH.size + frame_size):
+        decoder, pause_s = self._decoder, 0.0
+        while (buffered_size := len(decoder.buffer)) and not (pause_s or self._is_closed):
+            frame = decoder.take_frame(self.max_frame_size, self._rate_limiter.limits.accepts_compression)
+            if frame is None:
                 break
-            frame = bytes(buffer[_LENGTH.size : end])
-            del buffer[:end]
             self._handler.handle_frame(self, frame)
-            pause_s = max(self._rate_limiter.consume(0, 1), self._requested_pause_s)
+            expansion_size = max(len(frame) + len(decoder.buffer) - buffered_size, 0)
+            pause_s = max(self._rate_limiter.consume(expansion_size, 1), self._requested_pause_s)
             self._requested_pause_s = 0.0
         return pause_s
 

@@ -1,7 +1,9 @@
 """What the users of a connection see and implement."""
 
+from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
+from gridquorum.network.compression import Compressor
 from gridquorum.protocol.encoding import PublicKey
 
 
@@ -13,6 +15,16 @@ class Limits(NamedTuple):
     frames_per_second: int
     # A send that finds more unsent bytes than this closes the connection.
     max_send_buffer_size: int
+    # Decompressing takes about 0.5 MB per connection.
+    accepts_compression: bool = False
+
+
+@dataclass(slots=True)
+class Traffic:
+    """Bytes as TCP carries them."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
 
 
 class Connection(Protocol):
@@ -24,12 +36,16 @@ class Connection(Protocol):
     # Of received frames. It starts as that of the connection's `Limits`.
     max_frame_size: int
 
+    # Replace it to add up several connections.
+    traffic: Traffic
+
     def pause_reading(self, duration_s: float) -> None:
         """Call from `handle_frame` to delay the next frame."""
 
     def get_unsent_size(self) -> int: ...
 
-    def send(self, frame: bytes) -> None: ...
+    def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
+        """`compressor` compresses the first `prefix_size` bytes, once for all sends that share them."""
 
     def close(self) -> None:
         """Stop delivering frames now. `handle_disconnect` follows in a later iteration of the loop."""

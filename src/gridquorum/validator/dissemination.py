@@ -20,7 +20,6 @@ from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.collection import Collection
 from gridquorum.validator.limits import BoundedMap, Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
-from gridquorum.validator.packing import pack_batch
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.pool import (
     MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
@@ -84,10 +83,9 @@ class Dissemination:
         return any(count >= CENSORSHIP_BLOCK_COUNT for count in self._obligations.values())
 
     def publish(self, relayed: RelayedBatch, state: market.State, now_ms: float) -> None:
-        packed_batch = pack_batch(relayed.batch)
         for peer in list_peers(self._index, self._committee.size):
             tags = b"".join([get_tag(authenticator, peer) for authenticator in relayed.authenticators])
-            self._transport.send(peer, BatchMessage(packed_batch, tags))
+            self._transport.send(peer, BatchMessage(relayed.batch, tags))
         self._add(relayed.batch, self._index, True, state, now_ms)
 
     def receive(
@@ -135,14 +133,14 @@ class Dissemination:
         available = self._proposed_batches | self.pool.batches
         held = [available[digest] for digest in dict.fromkeys(request.digests) if digest in available]
         for pooled in held:
-            self._transport.send(peer, BatchMessage.pack(pooled.batch))
+            self._transport.send(peer, BatchMessage(pooled.batch))
         return sum(pooled.size for pooled in held)
 
     def resend(self, peer: int, leader: int) -> None:
         """Repeat what a peer missed while it was disconnected."""
         for pooled in self.pool.batches.values():
             if pooled.source == self._index:
-                self._transport.send(peer, BatchMessage.pack(pooled.batch))
+                self._transport.send(peer, BatchMessage(pooled.batch))
         reported_digests = self.pool.omissions.get_digests(self._index)
         if reported := [digest for digest in self.pool.batches if digest in reported_digests]:
             self._transport.send(peer, Omission(tuple(reported[:MAX_BLOCK_BATCH_COUNT])))

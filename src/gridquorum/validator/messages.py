@@ -1,9 +1,9 @@
 """Messages between validators. The connection authenticates the sender."""
 
-from functools import cached_property
 from typing import Annotated, Final, Protocol
 
-from msgspec import Meta
+import msgspec
+from msgspec import Meta, Raw
 
 from gridquorum.protocol.authenticators import TAG_SIZE
 from gridquorum.protocol.blocks import (
@@ -14,10 +14,9 @@ from gridquorum.protocol.blocks import (
     Context,
     FinalizedBlock,
 )
-from gridquorum.protocol.encoding import Counter, Digest, Record
+from gridquorum.protocol.encoding import Counter, Digest, Record, encode
 from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.votes import Certificate, Vote
-from gridquorum.validator.packing import MAX_BATCH_SIZE, pack_batch, unpack_batch
 
 MAX_SYNC_BLOCK_COUNT: Final = 1024
 MAX_SYNC_CERTIFICATE_COUNT: Final = 64
@@ -48,21 +47,21 @@ class Status(Record, frozen=True, tag=11):
     time_ms: Counter = 0
 
 
-class BatchMessage(Record, frozen=True, tag=12, dict=True):
+class BatchMessage(Record, frozen=True, tag=12):
     """A relay's own batch, or the answer to a BatchRequest."""
 
-    packed_batch: Annotated[bytes, Meta(max_length=2 * MAX_BATCH_SIZE)]
+    batch: Batch
     # The receiver's tag from each entry's authenticator; or empty.
     tags: Annotated[bytes, Meta(max_length=TAG_SIZE * MAX_BATCH_ENTRY_COUNT)] = b""
 
-    @classmethod
-    def pack(cls, batch: Batch, tags: bytes = b"") -> "BatchMessage":
-        return cls(pack_batch(batch), tags)
 
-    @cached_property
-    def batch(self) -> Batch:
-        """Raises DecodeError."""
-        return unpack_batch(self.packed_batch)
+_BATCH_FRAME_START: Final = encode(BatchMessage(Batch(0, 0, ())))[:2]
+_split_batch_frame: Final = msgspec.msgpack.Decoder(tuple[int, Raw, Raw]).decode
+
+
+def get_batch_end(frame: bytes) -> int:
+    """Return the size of the prefix that an encoded BatchMessage has for every receiver; otherwise 0."""
+    return len(frame) - len(_split_batch_frame(frame)[2]) if frame.startswith(_BATCH_FRAME_START) else 0
 
 
 class BatchRequest(Record, frozen=True, tag=13):

@@ -39,7 +39,7 @@ class Adversary(Host):
         entry = sign_entry(
             Rejoin(self.index, self.random.randbytes(32)), self.key, self.cluster.committee.district
         )
-        return BatchMessage.pack(Batch(self.index, self.random.getrandbits(40), (entry.data,)))
+        return BatchMessage(Batch(self.index, self.random.getrandbits(40), (entry.data,)))
 
     def _act_periodically(self):
         self.cluster.scheduler.call_later(self.action_interval_ms, self._act_periodically)

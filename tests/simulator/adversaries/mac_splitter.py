@@ -37,7 +37,7 @@ class MacSplitter(Adversary):
         for peer in self.peers:
             tag = self._site.mac_keys[peer].compute_tag(entry.digest)
             self.inject_message(
-                peer, BatchMessage.pack(batch, tag if peer in convinced_validators else bytes(TAG_SIZE))
+                peer, BatchMessage(batch, tag if peer in convinced_validators else bytes(TAG_SIZE))
             )
         leader = self.cluster.get_leader().index
         for host in self.cluster.hosts:

@@ -49,7 +49,7 @@ class Equivocator(Colluder):
                 return [*map(self._sign_cached, statements), message]
             case BatchMessage() if message.batch.relay == self.node.index and message.batch.sequence % 2:
                 batch = structs.replace(message.batch, entry_bytes=message.batch.entry_bytes[::-1])
-                return [BatchMessage.pack(batch)]
+                return [BatchMessage(batch)]
         return [message]
 
     def filter_from_peer(self, peer: int, frame: bytes) -> list[bytes]:

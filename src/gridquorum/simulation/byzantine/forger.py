@@ -37,7 +37,7 @@ class Forger(Colluder):
         """The colluders get real batches, so a colluding leader proposes what honest peers must fetch."""
         match message:
             case BatchMessage() if peer not in self.colluders:
-                return [BatchMessage.pack(_alter_batch(message.batch), message.tags)]
+                return [BatchMessage(_alter_batch(message.batch), message.tags)]
             case Vote():
                 impersonation = structs.replace(message, signer=self.honest_peers[0])
                 return [impersonation, structs.replace(message, signature=_alter(message.signature)), message]

@@ -1,0 +1,68 @@
+"""Compresses a series of similar frames as one zstd stream, once for all of their receivers.
+
+Most of a bid repeats the site's previous one, and a stream refers back to it. A receiver needs every earlier
+chunk, so the stream restarts for a connection that has missed one.
+"""
+
+from typing import Final, NamedTuple
+
+import zstandard
+
+from gridquorum.protocol.errors import DecodeError
+
+_WINDOW_LOG: Final = 17
+# Of a chunk's content. It fits one zstd block, which the decompressor's output buffer holds at once.
+MAX_CONTENT_SIZE: Final = 120 * 1024
+_PARAMETERS: Final = zstandard.ZstdCompressionParameters.from_level(-1, window_log=_WINDOW_LOG)
+
+
+class Chunk(NamedTuple):
+    # Increases by one with each chunk of a compressor.
+    number: int
+    starts_stream: bool
+    data: bytes
+
+
+class Compressor:
+    def __init__(self) -> None:
+        self._context = zstandard.ZstdCompressor(compression_params=_PARAMETERS)
+        self._stream = self._context.compressobj()
+        self._content = b""
+        self._chunk = Chunk(0, True, b"")
+
+    def compress(self, content: bytes, previous_number: int | None) -> Chunk:
+        """`previous_number` is that of the receiver's latest chunk, if that came from this compressor."""
+        chunk = self._chunk
+        if content == self._content and (chunk.starts_stream or previous_number == chunk.number - 1):
+            return chunk
+        if starts_stream := previous_number != chunk.number:
+            self._stream = self._context.compressobj()
+        data = self._stream.compress(content) + self._stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
+        self._content, self._chunk = content, Chunk(chunk.number + 1, starts_stream, data)
+        return self._chunk
+
+
+class _BoundedOutput(bytearray):
+    def write(self, data: bytes) -> None:
+        if len(self) + len(data) > MAX_CONTENT_SIZE:
+            raise DecodeError(f"a compressed chunk expands to more than {MAX_CONTENT_SIZE} bytes")
+        self.extend(data)
+
+
+class Decompressor:
+    def __init__(self) -> None:
+        self._context = zstandard.ZstdDecompressor(max_window_size=1 << _WINDOW_LOG)
+        self._output = _BoundedOutput()
+        self.restart_stream()
+
+    def restart_stream(self) -> None:
+        # Of the library's streaming interfaces, only a writer can stop a chunk that expands too far.
+        self._stream = self._context.stream_writer(self._output)  # type: ignore[arg-type]
+
+    def decompress(self, data: bytes) -> bytes:
+        self._output.clear()
+        try:
+            self._stream.write(data)
+        except zstandard.ZstdError as error:
+            raise DecodeError(f"a compressed chunk is invalid: {error}") from error
+        return bytes(self._output)

@@ -1,0 +1,73 @@
+"""Compressed frames: every receiver gets what was sent, and a hostile sender gets a DecodeError."""
+
+import os
+import struct
+from contextlib import suppress
+
+import pytest
+import zstandard
+from hypothesis import given
+from hypothesis import strategies as st
+
+from gridquorum.network.compression import MAX_CONTENT_SIZE, Compressor
+from gridquorum.network.framing import FrameDecoder, FrameEncoder
+from gridquorum.protocol.errors import DecodeError
+
+MAX_FRAME_SIZE = 1 << 20
+CONTENTS = [os.urandom(size) for size in (1, 1000, 1000, MAX_CONTENT_SIZE, MAX_CONTENT_SIZE + 5000)]
+
+
+def decode_frame(decoder, data, max_size=MAX_FRAME_SIZE, accepts_compression=True):
+    decoder.buffer += data
+    return decoder.take_frame(max_size, accepts_compression)
+
+
+def wrap_chunk(chunk):
+    return struct.pack(">I?I", (5 + len(chunk)) | 1 << 31, True, len(chunk)) + chunk
+
+
+@given(st.lists(st.tuples(st.integers(0, 2), st.integers(0, 2), st.integers(0, len(CONTENTS) - 1))))
+def test_frame_arrives_whatever_its_receiver_has_missed(sends):
+    compressors = [None, Compressor(), Compressor()]
+    links = [(FrameEncoder(), FrameDecoder()) for _ in range(3)]
+    for receiver, compressor_index, content_index in sends:
+        (encoder, decoder), content = links[receiver], CONTENTS[content_index]
+        frame = content + bytes([receiver])
+        data = encoder.encode(frame, compressors[compressor_index], len(content))
+        assert decode_frame(decoder, data) == frame
+
+
+def test_repeated_content_is_sent_once_to_each_receiver_and_the_suffix_always():
+    compressor, encoders = Compressor(), [FrameEncoder() for _ in range(3)]
+    content, suffix = os.urandom(10_000), bytes(500)
+    for number in range(3):
+        frame = bytes([number]) + content + suffix
+        for encoder in encoders:
+            data = encoder.encode(frame, compressor, 1 + len(content))
+            assert data.endswith(suffix)
+            assert (len(data) < 600) == (number > 0)
+
+
+@pytest.mark.parametrize(
+    ("data", "options", "expected_message"),
+    [
+        (wrap_chunk(zstandard.compress(bytes(MAX_CONTENT_SIZE + 1))), {}, "expands to more than"),
+        (wrap_chunk(zstandard.compress(bytes(1 << 28))), {}, "too much memory"),
+        (wrap_chunk(zstandard.compress(bytes(100_000)) * 10_000), {}, "expands to more than"),
+        (wrap_chunk(zstandard.compress(bytes(2000))), {"max_size": 1000}, "expands to 2000"),
+        (wrap_chunk(zstandard.compress(b"x")), {"accepts_compression": False}, "accepts_compression"),
+        (struct.pack(">I", 1 | 1 << 31) + b"x", {}, "no chunk header"),
+    ],
+    ids=["size", "window", "many streams", "frame size", "not accepted", "truncated"],
+)
+def test_invalid_compressed_frame_is_refused(data, options, expected_message):
+    with pytest.raises(DecodeError, match=expected_message):
+        decode_frame(FrameDecoder(), data, **options)
+
+
+@given(st.data())
+def test_damaged_chunk_raises_only_decode_error(data):
+    encoded = bytearray(FrameEncoder().encode(CONTENTS[1] * 3, Compressor(), 3000))
+    encoded[data.draw(st.integers(0, 30) | st.integers(0, len(encoded) - 1))] = data.draw(st.integers(0, 255))
+    with suppress(DecodeError):
+        decode_frame(FrameDecoder(), encoded)
