@@ -37,6 +37,9 @@ class Settings:
     step_delay_ms: float = 0.5
     # By validator index, the Host class of each machine that runs its key.
     adversaries: dict = field(default_factory=dict)
+    min_round_count: int = 0
+    host_class: type = Host
+    site_class: type = Site
 
 
 class Cluster:
@@ -59,10 +62,11 @@ class Cluster:
         self.network = Network(self.scheduler, random, settings.latency_ms)
         self.votes = VoteChecker(self)
         self.ledger = LedgerChecker(self)
-        self.sites = [Site(self, index) for index in range(settings.site_count)]
+        self.sites = [settings.site_class(self, index) for index in range(settings.site_count)]
         self.hosts = self.network.hosts
         for index in range(settings.validator_count):
-            self.hosts += [host_class(self, index) for host_class in settings.adversaries.get(index, [Host])]
+            host_classes = settings.adversaries.get(index, [settings.host_class])
+            self.hosts += [host_class(self, index) for host_class in host_classes]
         self._step_count = 0
         for host in self.hosts:
             host.boot()

@@ -43,6 +43,8 @@ def create_genesis(settings):
         sites=tuple(map(_create_site_card, range(settings.site_count))),
         feeders=(),
         auditor_keys=(),
-        parameters=MarketParameters(checkpoint_block_count=settings.checkpoint_block_count),
+        parameters=MarketParameters(
+            checkpoint_block_count=settings.checkpoint_block_count, min_round_count=settings.min_round_count
+        ),
         term_length=settings.term_length,
     )

@@ -38,6 +38,14 @@ FLEXIBILITY_W = 1e6
 REFERENCE_PRICES = np.array([[0.15], [0.05]])
 
 
+def solve_local_step(draw_w, request, prices):
+    step_w = np.maximum(decode_vector64(request.step_w), 1)
+    price_excess = decode_vector64(prices) / PRICE_SCALE - REFERENCE_PRICES
+    pull = draw_w / FLEXIBILITY_W + decode_vector32(request.reference_w) / step_w - price_excess
+    power_w = np.rint(pull / (1 / FLEXIBILITY_W + 1 / step_w))
+    return encode_vector32(power_w.clip(-CONNECTION_LIMIT_W, CONNECTION_LIMIT_W))
+
+
 class Session:
     """An ordered connection from a site to one validator."""
 
@@ -52,12 +60,12 @@ class Session:
         return self in self.host.sessions
 
     def send_to_validator(self, message):
-        self._deliver(self.host.receive_from_client, encode(message))
+        self.deliver(self.host.receive_from_client, encode(message))
 
     def send_to_client(self, frame):
-        self._deliver(self._site.receive, frame)
+        self.deliver(self._site.receive, frame)
 
-    def _deliver(self, receive, frame):
+    def deliver(self, receive, frame):
         cluster = self.host.cluster
         arrival_ms = cluster.scheduler.now_ms + cluster.network.draw_latency_ms()
         self._arrival_ms = max(self._arrival_ms, arrival_ms, self.host.paused_until_ms)
@@ -112,13 +120,7 @@ class Site:
             session.send_to_validator(Submit(entry.data, authenticator))
 
     def _answer_request(self, request, prices):
-        step_w = np.maximum(decode_vector64(request.step_w), 1)
-        price_excess = decode_vector64(prices) / PRICE_SCALE - REFERENCE_PRICES
-        pull = self._draw_w / FLEXIBILITY_W + decode_vector32(request.reference_w) / step_w - price_excess
-        power_w = np.rint(pull / (1 / FLEXIBILITY_W + 1 / step_w)).clip(
-            -CONNECTION_LIMIT_W, CONNECTION_LIMIT_W
-        )
-        bid = Bid(self.index, *self._round_id, encode_vector32(power_w))
+        bid = Bid(self.index, *self._round_id, solve_local_step(self._draw_w, request, prices))
         self._bid = sign_entry(bid, self.key, self._cluster.committee.district)
         is_unheard = request.last_heard_round < bid.round - 3
         if is_unheard:

@@ -60,7 +60,8 @@ def _iterate_containers(name, value, visited_ids):
 
 
 def check_memory(host):
-    limits, default_limit = _create_limits(host), max(MIN_DEFAULT_LIMIT, host.node.committee.size)
+    limits = _create_limits(host)
+    default_limit = max(MIN_DEFAULT_LIMIT, host.node.committee.size, len(host.cluster.sites))
     for name, container in _iterate_containers("Node", host.node, set()):
         if isinstance(container, BoundedMap):
             limit = container._capacity

@@ -1,0 +1,42 @@
+"""Prints the virtual time of solves with the next f leaders faulty. The fault starts in the first solve."""
+
+import argparse
+import logging
+from multiprocessing import Pool
+
+from tests.simulator.__main__ import parse_seeds
+from tests.simulator.timing.run import MODES, time_solves
+
+
+def describe_run(task):
+    mode, seed, arguments = task
+    logging.disable()
+    times = time_solves(
+        mode, seed, arguments.validators, arguments.rounds, arguments.solves, arguments.latency_ms
+    )
+    columns = (
+        f"{item.duration_ms / 1000:6.2f} s {item.round_count:3} rounds {item.leader_change_count:2} terms "
+        f"{item.held_site_count} held"
+        for item in times
+    )
+    return f"{mode:14}seed {seed}: " + " |".join(columns)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.simulator.timing", description=__doc__)
+    parser.add_argument("--modes", nargs="+", choices=MODES, default=MODES)
+    parser.add_argument("--validators", type=int, default=31)
+    parser.add_argument("--rounds", type=int, default=12, help="the least number of rounds per solve")
+    parser.add_argument("--solves", type=int, default=2)
+    parser.add_argument("--latency-ms", type=float, default=0.5, help="of one message")
+    parser.add_argument("--seeds", type=parse_seeds, default="0", help="A, or A:B without B")
+    parser.add_argument("--jobs", type=int, default=1)
+    arguments = parser.parse_args()
+    tasks = [(mode, seed, arguments) for mode in arguments.modes for seed in arguments.seeds]
+    with Pool(arguments.jobs) as pool:
+        for line in pool.imap(describe_run, tasks):
+            print(line, flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,102 @@
+"""A validator with one core, whose work takes virtual time, and whose messages pass a scenario's fault."""
+
+from collections import deque
+from types import SimpleNamespace
+
+from gridquorum.protocol.encoding import decode_union, encode
+from gridquorum.protocol.votes import Certificate, Vote
+from gridquorum.simulation import control
+from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
+from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
+from gridquorum.validator.messages import BatchMessage, PeerMessage, Proposal, SyncResponse
+from tests.simulator.host import Host
+
+# Measured with 400 sites on one machine. A message to or from a site stands for those of several.
+EXECUTION_MS = 10.0
+SYNC_MS = 2.0
+SEND_MS = 0.03
+CLIENT_MESSAGE_MS = 0.4
+RECEIVE_MS = 0.05
+RECEIVE_MS_BY_TYPE = {Vote: 0.12, BatchMessage: 0.25, Certificate: 1.5, SyncResponse: 5.0}
+NOISE_SIGMA = 0.25
+
+
+class TimedHost(Host):
+    def __init__(self, cluster, index):
+        super().__init__(cluster, index)
+        self.is_paused = False
+        # If set, the host pauses when its next proposal has reached half of its peers.
+        self.pauses_when_leading = False
+        self._fault = None
+        self._inbox = deque()
+        self._busy_until_ms = 0.0
+
+    def start_fault(self, mode, validators, sites):
+        request = control.StartFault(0, mode, sites, validators)
+        senders = self._send_frame, super().send_to_client
+        self._fault = FAULT_BY_MODE[mode](FaultContext(self, self.key, request, *senders, None))
+
+    def create_node(self):
+        super().create_node()
+        self._fault = MessageFault(SimpleNamespace(validator=self))
+        self._add_cost(self.node.chain, "execute", EXECUTION_MS)
+        self._add_cost(self.node.store, "sync", SYNC_MS)
+
+    def transmit(self, peer, message, frame):
+        self._spend(SEND_MS)
+        if self.pauses_when_leading and isinstance(message, Proposal) and peer > len(self.links) // 2:
+            self.is_paused = True
+        for passed in () if self.is_paused else self._fault.filter_to_peer(peer, frame):
+            self._send_frame(peer, passed)
+
+    def send_to_client(self, session, message):
+        self._spend(CLIENT_MESSAGE_MS)
+        for passed in self._fault.filter_to_client(session, message):
+            session.send_to_client(encode(passed))
+
+    def receive_from_peer(self, peer, link, frame):
+        self._enqueue(self._receive_from_peer, peer, link, frame)
+
+    def receive_from_client(self, session, frame):
+        self._enqueue(self._receive_from_client, session, frame)
+
+    def _receive_from_peer(self, peer, link, frame):
+        for passed in self._fault.filter_from_peer(peer, frame):
+            self._spend(RECEIVE_MS_BY_TYPE.get(type(decode_union(passed, PeerMessage)), RECEIVE_MS))
+            super().receive_from_peer(peer, link, passed)
+
+    def _receive_from_client(self, session, frame):
+        self._spend(CLIENT_MESSAGE_MS)
+        for passed in self._fault.filter_from_client(session, frame):
+            super().receive_from_client(session, passed)
+
+    def _send_frame(self, peer, frame):
+        super().transmit(peer, None, frame)
+
+    def _step(self, due_ms):
+        if due_ms == self._step_due_ms:
+            self._enqueue(super()._step, due_ms)
+
+    def _enqueue(self, *call):
+        if not self._inbox:
+            self._scheduler.call_at(max(self._busy_until_ms, self._scheduler.now_ms), self._drain_inbox)
+        self._inbox.append(call)
+
+    def _drain_inbox(self):
+        while self._inbox and not self.is_paused:
+            function, *arguments = self._inbox.popleft()
+            function(*arguments)
+        self._busy_until_ms = self._scheduler.now_ms
+
+    def _spend(self, duration_ms):
+        """The scheduler's next event restores the true time, so only this host sees the time advance."""
+        self._scheduler.now_ms += duration_ms * self.cluster.random.lognormvariate(0, NOISE_SIGMA)
+
+    def _add_cost(self, owner, method_name, duration_ms):
+        method = getattr(owner, method_name)
+
+        def call_with_cost(*arguments):
+            self._spend(duration_ms)
+            return method(*arguments)
+
+        setattr(owner, method_name, call_with_cost)
