@@ -4,6 +4,7 @@ from gridquorum.consensus.pacemaker import (
     HEALTHY_BLOCK_COUNT,
     MAX_RECOVERED_SCALE,
     MAX_SCALE,
+    MIN_PROBATION_TIMEOUT_MS,
     MIN_TIMEOUT_MS,
     Pacemaker,
 )
@@ -49,7 +50,7 @@ def test_timeout_doubles_only_after_more_than_f_failed_leaders(pacemaker):
 def test_terms_that_end_without_a_timeout_leave_the_timeout_alone(pacemaker):
     for leader in range(100):
         pacemaker.expect_block(0.0)
-        pacemaker.end_term(leader, MIN_TIMEOUT_MS - 1)
+        pacemaker.end_term(leader, pacemaker.leader_timeout_ms - 1)
     assert pacemaker.timeout_ms == MIN_TIMEOUT_MS
 
 
@@ -91,3 +92,20 @@ def test_slow_network_and_slow_machine_are_not_held_against_the_leader(pacemaker
     finalize_blocks(pacemaker, 100, delay_ms=700.0, work_ms=100.0)
     assert pacemaker.get_deadline_ms() is None
     assert pacemaker.timeout_ms > 700.0
+
+
+def test_new_leader_has_a_short_timeout_until_it_has_been_punctual(pacemaker):
+    fail_terms(pacemaker, [0])
+    finalize_blocks(pacemaker, HEALTHY_BLOCK_COUNT - 1, delay_ms=1.0)
+    finalize_blocks(pacemaker, 1, delay_ms=50.0)
+    pacemaker.expect_block(0.0)
+    assert pacemaker.get_deadline_ms() == MIN_PROBATION_TIMEOUT_MS
+    pacemaker.record_block(1.0, work_ms=0.0)
+    assert pacemaker.leader_timeout_ms == MIN_TIMEOUT_MS
+
+
+def test_short_timeout_grows_if_more_than_f_leaders_miss_it(pacemaker):
+    for leader in range(MAX_FAULTY + 1):
+        pacemaker.expect_block(0.0)
+        pacemaker.end_term(leader, pacemaker.leader_timeout_ms)
+    assert pacemaker.leader_timeout_ms == 2 * MIN_PROBATION_TIMEOUT_MS

@@ -10,6 +10,7 @@ from tests.simulator.adversaries.certificate_hider import CertificateHider
 from tests.simulator.adversaries.equivocator import Equivocator
 from tests.simulator.adversaries.flooder import Flooder
 from tests.simulator.adversaries.forger import Forger
+from tests.simulator.adversaries.idle_spammer import IdleSpammer
 from tests.simulator.adversaries.invalid_proposer import InvalidProposer
 from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.adversaries.mac_splitter import MacSplitter
@@ -36,6 +37,7 @@ ADVERSARIES = (
     [Equivocator],
     [Flooder],
     [Forger],
+    [IdleSpammer],
     [InvalidProposer],
     [LyingPeer],
     [MacSplitter],

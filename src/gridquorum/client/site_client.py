@@ -72,7 +72,8 @@ class SiteClient(Client):
         bid = entry.payload
         if not isinstance(bid, Bid):
             raise TypeError(f"`entry` holds a {type(bid).__name__}, expected a Bid")
-        frame = encode(Submit(entry.data, create_authenticator(self._mac_keys, entry.digest)))
+        authenticator = create_authenticator(self._mac_keys, entry.digest)
+        frame = encode(Submit(entry.data, authenticator, needs_receipt=self.on_bid_result is not None))
         if self._is_broadcast_due:
             self._is_broadcast_due = False
             for connection in self.links.get_connections():

@@ -3,11 +3,15 @@
 The yardstick is what a block should cost: this validator's own work on it, plus round trips to a quorum.
 A leader controls neither. It fails by missing the timeout once, or by a lateness that adds up to the timeout
 over several blocks, which removes a leader that stays just under it.
+
+A leader that takes over during a solve is on probation, with a shorter timeout, since f leaders in a row may
+stall that solve. Punctual blocks earn it the full timeout, which outlasts a short pause of its process.
 """
 
 from typing import Final
 
 MIN_TIMEOUT_MS: Final = 300.0
+MIN_PROBATION_TIMEOUT_MS: Final = 100.0
 MIN_ALLOWANCE_MS: Final = 10.0
 # Ten faulty leaders in a row must not use up a solve's 60 s. Round trips and work add to the timeout.
 MAX_SCALE: Final = 16
@@ -31,6 +35,8 @@ class Pacemaker:
         self._quick_block_count = 0
         self.lateness_ms = 0.0
         self._due_ms: float | None = None
+        # The punctual blocks that the leader has yet to finalize.
+        self._probation_block_count = 0
 
     @property
     def allowance_ms(self) -> float:
@@ -41,11 +47,17 @@ class Pacemaker:
     def timeout_ms(self) -> float:
         return max(self._scale * MIN_TIMEOUT_MS, 4 * self.allowance_ms)
 
+    @property
+    def leader_timeout_ms(self) -> float:
+        if self._probation_block_count > 0:
+            return max(self._scale * MIN_PROBATION_TIMEOUT_MS, 2 * self.allowance_ms)
+        return self.timeout_ms
+
     def get_deadline_ms(self) -> float | None:
         """When the leader has failed, unless a block is finalized first."""
         if self.lateness_ms > self.timeout_ms:
             return 0.0
-        return None if self._due_ms is None else self._due_ms + self.timeout_ms
+        return None if self._due_ms is None else self._due_ms + self.leader_timeout_ms
 
     def expect_block(self, now_ms: float) -> None:
         if self._due_ms is None:
@@ -55,12 +67,13 @@ class Pacemaker:
         """A block was finalized; this validator spent work_ms executing and syncing it."""
         self._work_ms = max(work_ms, self._work_ms * _WORK_DECAY)
         delay_ms = 0.0 if self._due_ms is None else now_ms - self._due_ms
-        self._has_timed_out = delay_ms >= self.timeout_ms
+        self._has_timed_out = delay_ms >= self.leader_timeout_ms
         self._due_ms = None
         # One block cannot exhaust the account: that case is the timeout's, whose complaint is withdrawn.
         excess_ms = min(delay_ms - self.allowance_ms, self.timeout_ms / 2)
         self.lateness_ms = min(max(self.lateness_ms + excess_ms, 0.0), 2 * self.timeout_ms)
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
+        self._probation_block_count -= excess_ms <= 0
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
         if self._scale * delay_ms <= self.allowance_ms:
             self._scale = min(self._scale, MAX_RECOVERED_SCALE)
@@ -69,6 +82,10 @@ class Pacemaker:
         if self._quick_block_count >= HEALTHY_BLOCK_COUNT:
             self._quick_block_count = 0
             self._scale = max(self._scale // 2, 1)
+
+    def end_probation(self) -> None:
+        """Call between solves: a delay matters less then, and the work per block varies more."""
+        self._probation_block_count = 0
 
     def end_term(self, leader: int, now_ms: float) -> None:
         """A term that ends for any other cause than a timeout says nothing about the timeouts."""
@@ -79,6 +96,7 @@ class Pacemaker:
         self._has_timed_out = False
         self._due_ms = None
         self.lateness_ms = 0.0
+        self._probation_block_count = HEALTHY_BLOCK_COUNT
         # More than f different leaders include an honest one, so the timeouts were too short.
         if len(self._failed_leaders) > self._max_faulty:
             self._failed_leaders.clear()

@@ -80,8 +80,8 @@ class Node:
         self.roster = chain.tip.state.roster
         self._authenticator = authenticator = BatchAuthenticator(key, committee.district, self.roster.sites)
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, transport)
-        self.proposer = Proposer(simplex, chain, dissemination)
-        self.voter = Voter(simplex, chain, dissemination, pacemaker, store, limits)
+        self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
+        self.voter = Voter(simplex, chain, dissemination, pacemaker, limits)
         self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)
         self.clients = ClientService(chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)

@@ -71,6 +71,8 @@ class Oversight:
         )
 
     def _watch_progress(self, timer: Timer) -> None:
+        if self._dissemination.collection is None:
+            self._pacemaker.end_probation()
         idle_since_ms = self._proposer.get_idle_since_ms(timer)
         self._dissemination.report_omissions(idle_since_ms, self._pacemaker.timeout_ms, timer)
         vote = self._simplex.own_votes.get(VoteKind.NOTARIZE)

@@ -10,13 +10,12 @@ from dataclasses import dataclass
 from typing import Final
 
 from gridquorum import market
-from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS, Pacemaker
+from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import BlockId, Simplex
 from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
 from gridquorum.protocol.votes import Statement, VoteKind
-from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.collection import Collection
 from gridquorum.validator.dissemination import Dissemination
@@ -31,31 +30,45 @@ MAX_PROPOSALS_PER_LEADER: Final = 4
 # Blocks that may come faster than IDLE_BLOCK_INTERVAL_MS.
 IDLE_BLOCK_BURST: Final = 8
 MIN_FETCH_DELAY_MS: Final = 5.0
-SLOW_FOLLOWER_DELAY_MS: Final = MIN_TIMEOUT_MS / 2
+
+
+class IdleSpacing:
+    """A token bucket over the times of the finalized blocks that close no round."""
+
+    def __init__(self, interval_ms: int) -> None:
+        self.next_time_ms = 0
+        self._interval_ms = interval_ms
+        self._height = 0
+
+    def record_block(self, context: Context) -> None:
+        if context.height > self._height and not context.closes_round:
+            self._height = context.height
+            earliest_ms = context.time_ms - IDLE_BLOCK_BURST * IDLE_BLOCK_INTERVAL_MS
+            self.next_time_ms = min(max(self.next_time_ms, earliest_ms), context.time_ms) + self._interval_ms
 
 
 class Proposer:
     """The leader's duty. Followers evaluate it too, to know when a block is overdue."""
 
-    def __init__(self, simplex: Simplex, chain: Chain, dissemination: Dissemination) -> None:
+    def __init__(
+        self, simplex: Simplex, chain: Chain, dissemination: Dissemination, pacemaker: Pacemaker
+    ) -> None:
         self.term_start_ms = 0.0
         self._simplex = simplex
         self._chain = chain
         self._dissemination = dissemination
+        self._pacemaker = pacemaker
         self._proposed_view = 0
-        self._idle_block_time_ms = 0
+        self._spacing = IdleSpacing(IDLE_BLOCK_INTERVAL_MS)
         self._idle_since_ms: float | None = None
 
     def record_block(self, context: Context) -> None:
         self._idle_since_ms = None
-        if not context.closes_round:
-            earliest_ms = context.time_ms - IDLE_BLOCK_BURST * IDLE_BLOCK_INTERVAL_MS
-            self._idle_block_time_ms = max(self._idle_block_time_ms, earliest_ms) + IDLE_BLOCK_INTERVAL_MS
-            self._idle_block_time_ms = min(self._idle_block_time_ms, context.time_ms + IDLE_BLOCK_INTERVAL_MS)
+        self._spacing.record_block(context)
 
     def get_idle_since_ms(self, timer: Timer) -> float | None:
         """Since when the leader has been free to propose a block outside a solve, if it is."""
-        if self._dissemination.collection or not timer.has_time_passed(self._idle_block_time_ms):
+        if self._dissemination.collection or not timer.has_time_passed(self._spacing.next_time_ms):
             return None
         if self._idle_since_ms is None:
             self._idle_since_ms = timer.now_ms
@@ -107,16 +120,21 @@ class Proposer:
         return batches if is_due else None
 
     def _is_round_complete(self, collection: Collection, batches: list[PooledBatch], timer: Timer) -> bool:
+        pool, delay_ms = self._dissemination.pool, self._pacemaker.leader_timeout_ms / 2
+        # A censor's successor has only one block for the reported batches, which it may have to fetch.
+        is_fetching = not pool.omissions.attested.keys() <= pool.batches.keys()
+        if is_fetching and not timer.has_passed(self.term_start_ms + delay_ms):
+            return False
         missing_count = collection.count_missing(batches)
         if missing_count == 0:
             return True
-        if len(batches) == len(self._dissemination.pool.batches):
+        if len(batches) == len(pool.batches):
             return timer.has_passed(collection.window_end_ms)
         if 2 * missing_count <= len(collection.awaited_sites):
             return timer.has_passed(collection.proposal_deadline_ms)
         # With most bids unacknowledged the followers are slow, or have yet to enter this term.
         deadline_ms = max(collection.proposal_deadline_ms, self.term_start_ms)
-        return timer.has_passed(deadline_ms + SLOW_FOLLOWER_DELAY_MS)
+        return timer.has_passed(deadline_ms + delay_ms)
 
     def _is_market_due(self, timer: Timer) -> bool:
         return timer.has_time_passed(market.get_due_time_ms(self._chain.tip.state))
@@ -139,7 +157,6 @@ class Voter:
         chain: Chain,
         dissemination: Dissemination,
         pacemaker: Pacemaker,
-        store: Store,
         limits: Limits,
     ) -> None:
         # The latest term whose leader sent an invalid proposal, or two for one view.
@@ -148,10 +165,11 @@ class Voter:
         self._chain = chain
         self._dissemination = dissemination
         self._pacemaker = pacemaker
-        self._store = store
         self._limits = limits
         # A leader can evict its own candidate, and must not get a second block of that view executed.
         self._executed_view = 0
+        # Twice the leader's rate and burst, since a leader that has restarted has forgotten its own bucket.
+        self._spacing = IdleSpacing(IDLE_BLOCK_INTERVAL_MS // 2)
         self._candidates: defaultdict[int, BoundedMap[int, _Candidate]] = defaultdict(
             lambda: BoundedMap(MAX_PROPOSALS_PER_LEADER)
         )
@@ -225,7 +243,7 @@ class Voter:
         parent = self._find_parent(proposal)
         if parent is None:
             return False
-        if not self._is_well_formed(proposal, parent):
+        if not self._is_well_formed(proposal, parent) or self._is_premature(proposal, parent):
             self._reject(proposal.context.view)
             return False
         if self._is_repeated(parent):
@@ -238,21 +256,15 @@ class Voter:
             self._reject(proposal.context.view)
             return False
         batches = tuple(pooled.batch for pooled in candidate.batches)
-        self._store.stage_batches(batches)
-        candidate.executed = self._chain.execute(parent, proposal.context, batches)
+        candidate.executed = self._chain.execute_proposal(parent, proposal.context, batches)
         return True
 
     def _find_parent(self, proposal: Proposal) -> ExecutedBlock | None:
         context = proposal.context
         if context.parent_digest == self._chain.tip.header.digest:
             return self._chain.tip
-        is_empty = not (proposal.batch_digests or context.closes_round)
         parent = BlockId(context.parent_view, context.parent_digest)
-        if (
-            is_empty
-            and self._simplex.committee.is_term_start(context.view)
-            and self._simplex.can_extend(parent)
-        ):
+        if self._is_leader_change(proposal) and self._simplex.can_extend(parent):
             return self._chain.resolve(context.parent_digest)
         return None
 
@@ -261,15 +273,28 @@ class Voter:
 
     def _is_well_formed(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
         context = proposal.context
-        # A new leader may not know that the parent is finalized, and then it must not close the round.
-        is_leader_change = self._simplex.committee.is_term_start(context.view) and not proposal.batch_digests
         is_round_open = market.get_open_round(parent.state) is not None
         return (
             context.height == parent.context.height + 1
             and (context.parent_view == parent.context.view or self._is_repeated(parent))
             and context.time_ms > parent.context.time_ms
             and len(set(proposal.batch_digests)) == len(proposal.batch_digests)
-            and (context.closes_round == is_round_open or (is_leader_change and not context.closes_round))
+            and (context.closes_round == is_round_open or self._is_leader_change(proposal))
+        )
+
+    def _is_leader_change(self, proposal: Proposal) -> bool:
+        """A new leader may not know that the parent is finalized, and then it must not close the round."""
+        is_empty = not (proposal.batch_digests or proposal.context.closes_round)
+        return is_empty and self._simplex.committee.is_term_start(proposal.context.view)
+
+    def _is_premature(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
+        """Whether an idle block comes faster than an honest leader's, which would bloat the ledger."""
+        self._spacing.record_block(self._chain.tip.context)
+        context = proposal.context
+        return (
+            not (context.closes_round or self._is_leader_change(proposal))
+            and context.time_ms < self._spacing.next_time_ms
+            and context.time_ms < market.get_due_time_ms(parent.state)
         )
 
     def _gather_batches(self, candidate: _Candidate, timer: Timer) -> list[PooledBatch] | None:

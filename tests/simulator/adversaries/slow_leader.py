@@ -9,6 +9,6 @@ class SlowLeader(Adversary):
         if not isinstance(message, Proposal):
             return [message]
         self.cluster.scheduler.call_later(
-            0.6 * self.node.pacemaker.timeout_ms, self.inject_message, peer, message
+            0.6 * self.node.pacemaker.leader_timeout_ms, self.inject_message, peer, message
         )
         return []

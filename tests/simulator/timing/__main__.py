@@ -19,7 +19,7 @@ def describe_run(task):
         f"{item.held_site_count} held"
         for item in times
     )
-    return f"{mode:14}seed {seed}: " + " |".join(columns)
+    return f"{mode:16}seed {seed}: " + " |".join(columns)
 
 
 def main():

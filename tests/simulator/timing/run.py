@@ -17,6 +17,7 @@ MODES = (
     "partition",
     "equivocate",
     "withhold",
+    "withhold-steady",
     "censor",
     "delay",
     "forge",

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from gridquorum.protocol.encoding import decode_union, encode
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.simulation import control
+from gridquorum.simulation.byzantine.withholder import Withholder
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
 from gridquorum.validator.messages import BatchMessage, PeerMessage, Proposal, SyncResponse
@@ -21,6 +22,16 @@ RECEIVE_MS_BY_TYPE = {Vote: 0.12, BatchMessage: 0.25, Certificate: 1.5, SyncResp
 NOISE_SIGMA = 0.25
 
 
+class SteadyWithholder(Withholder):
+    """Sends all its batches, so that its blocks are finalized and it stays in office."""
+
+    def rewrite_to_peer(self, peer, message):
+        return [message] if isinstance(message, BatchMessage) else super().rewrite_to_peer(peer, message)
+
+
+FAULTS = FAULT_BY_MODE | {"withhold-steady": SteadyWithholder}
+
+
 class TimedHost(Host):
     def __init__(self, cluster, index):
         super().__init__(cluster, index)
@@ -34,7 +45,7 @@ class TimedHost(Host):
     def start_fault(self, mode, validators, sites):
         request = control.StartFault(0, mode, sites, validators)
         senders = self._send_frame, super().send_to_client
-        self._fault = FAULT_BY_MODE[mode](FaultContext(self, self.key, request, *senders, None))
+        self._fault = FAULTS[mode](FaultContext(self, self.key, request, *senders, None))
 
     def create_node(self):
         super().create_node()

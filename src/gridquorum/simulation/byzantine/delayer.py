@@ -20,6 +20,8 @@ from gridquorum.validator.timer import Timer
 
 # The share of the timeout up to which the leader lets its lateness grow; the rest covers noise.
 LATENESS_SHARE: Final = 0.5
+# The share of one block's timeout that it uses at most.
+TIMEOUT_SHARE: Final = 0.7
 # A batch leaves this share of the way through the collection window.
 WINDOW_SHARE: Final = 0.85
 READ_DELAY_S: Final = 0.5
@@ -56,12 +58,13 @@ class Delayer(Colluder):
         if self._last_proposal and self.node.chain.tip.context.view >= self._last_proposal[0]:
             self._latency_ms += _LATENCY_WEIGHT * (timer.now_ms - self._last_proposal[1] - self._latency_ms)
             self._last_proposal = None
-        if self.node.dissemination.collection is not None:
-            if (deadline_ms := pacemaker.get_deadline_ms()) is None:
-                return None
+        if collection := self.node.dissemination.collection:
             credit_ms = LATENESS_SHARE * pacemaker.timeout_ms - pacemaker.lateness_ms
-            due_ms = deadline_ms - pacemaker.timeout_ms
-            if not timer.has_passed(due_ms + pacemaker.allowance_ms + credit_ms / 2 - self._latency_ms):
+            due_ms = max(collection.proposal_deadline_ms, self.node.proposer.term_start_ms)
+            delay_ms = min(
+                pacemaker.allowance_ms + credit_ms / 2, TIMEOUT_SHARE * pacemaker.leader_timeout_ms
+            )
+            if not timer.has_passed(due_ms + delay_ms - self._latency_ms):
                 return None
         if proposal := self._propose_honestly(timer):
             self._last_proposal = (proposal.context.view, timer.now_ms)
