@@ -29,6 +29,7 @@ class Chain:
         }
         self._logged_digests = set(self._blocks)
         self._executed: dict[Digest, ExecutedBlock] = {}
+        self._predicted: ExecutedBlock | None = None
         self._replay_store()
 
     @property
@@ -55,18 +56,24 @@ class Chain:
         if block.header.context.height > self.height:
             self._blocks.setdefault(block.header.digest, block)
 
+    def execute_ahead(self, context: Context, batches: tuple[Batch, ...]) -> None:
+        """Execute a predicted child of the tip. It joins the tree only if it is proposed."""
+        self._store.stage_batches(batches)
+        self._predicted = execute_batches(self._committee, self.tip.state, context, batches)
+
     def execute_proposal(
         self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]
     ) -> ExecutedBlock:
-        """The disk writes the batches during the execution."""
+        predicted, self._predicted = self._predicted, None
+        # The context has the parent's digest.
+        if predicted and predicted.context == context and predicted.block.batches == batches:
+            return self._add_executed(predicted)
+        # The disk writes the batches during the execution.
         self._store.stage_batches(batches)
         return self.execute(parent, context, batches)
 
     def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
-        executed = execute_batches(self._committee, parent.state, context, batches)
-        self._blocks[executed.header.digest] = executed.block
-        self._executed[executed.header.digest] = executed
-        return executed
+        return self._add_executed(execute_batches(self._committee, parent.state, context, batches))
 
     def find_missing_digest(self, digest: Digest) -> Digest | None:
         """The highest block that is needed to link this one to the tip, if any could."""
@@ -129,6 +136,11 @@ class Chain:
         abandoned = [key for key, view in views.items() if view not in notarized_views and key not in parents]
         for digest in sorted(abandoned, key=views.__getitem__)[:-MAX_ABANDONED_BLOCK_COUNT]:
             self._discard(digest)
+
+    def _add_executed(self, executed: ExecutedBlock) -> ExecutedBlock:
+        self._blocks[executed.header.digest] = executed.block
+        self._executed[executed.header.digest] = executed
+        return executed
 
     def _get_path(self, digest: Digest) -> list[Block] | None:
         path = []

@@ -9,6 +9,7 @@ frame a leader this way, because it takes honest reports that the leader also re
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from operator import attrgetter
 from typing import Final
 
 from gridquorum import market
@@ -219,14 +220,21 @@ class Dissemination:
                     self._fetch_counts.put(digest, fetch_count + 1)
 
     def select_batches(self) -> list[PooledBatch]:
-        """What the leader can name now, within a block's limits; reported batches come first."""
+        """What the leader can name now; reported batches have priority."""
+        return self._fill_block(self.pool.omissions.attested | self.pool.acknowledgements.attested)
+
+    def predict_batches(self) -> list[PooledBatch]:
+        """What the leader will name if every validator holds the same batches as this one."""
+        return self._fill_block(self.pool.batches)
+
+    def _fill_block(self, digests: Iterable[Digest]) -> list[PooledBatch]:
         selected, size = [], 0
-        for digest in self.pool.omissions.attested | self.pool.acknowledgements.attested:
+        for digest in digests:
             pooled = self.pool.batches.get(digest)
             if pooled and pooled.is_authentic and size + pooled.size <= self._limits.max_block_bytes:
                 selected.append(pooled)
                 size += pooled.size
-        return selected[:MAX_BLOCK_BATCH_COUNT]
+        return sorted(selected[:MAX_BLOCK_BATCH_COUNT], key=attrgetter("batch.relay", "batch.sequence"))
 
     def _add(
         self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float

@@ -85,6 +85,8 @@ class Proposal(Record, frozen=True, tag=16):
 
     context: Context
     batch_digests: BatchDigests
+    # The time that the leader expects to give the next block. It only lets followers execute ahead.
+    next_time_ms: Counter = 0
 
 
 class SyncRequest(Record, frozen=True, tag=17):

@@ -24,13 +24,15 @@ from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import Client, ClientService
 from gridquorum.validator.dissemination import Dissemination
+from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.limits import TICK_MS, Budget, Limits
 from gridquorum.validator.messages import PeerMessage, PeerTransport
 from gridquorum.validator.oversight import Oversight
-from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
+from gridquorum.validator.peers import Peers
 from gridquorum.validator.proposals import Proposer, Voter
 from gridquorum.validator.recovery import Recovery, select_records
 from gridquorum.validator.relay import Relay
+from gridquorum.validator.speculation import Speculator, TimeAnnouncer
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.sync import Backfill, CatchUp
 from gridquorum.validator.sync_server import answer_history_request, answer_sync_request, estimate_size
@@ -85,6 +87,9 @@ class Node:
         self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)
         self.clients = ClientService(chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)
+        self._heartbeat = Heartbeat(index, simplex, chain, store, peers, pacemaker, clock, transport)
+        self._time_announcer = TimeAnnouncer()
+        self._speculator = Speculator(simplex, chain, dissemination)
         self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, transport, self._commit)
         self._backfill = Backfill(nonce, committee, chain, store, peers, transport)
         self._key = key
@@ -96,9 +101,6 @@ class Node:
         self._serving_budgets = [Budget(rate, burst) for _ in range(committee.size)]
         self._commit_count = 0
         self._term = self.durable_term = simplex.term
-        self._complaint_term: int | None = None
-        self._status_deadline_ms = 0.0
-        self._votes_at_last_status: list[Vote] = []
         self._accused_validators: set[int] = set()
         dissemination.open_round(market.get_open_round(chain.tip.state), clock.get_monotonic_ms())
 
@@ -119,10 +121,7 @@ class Node:
     def connect_peer(self, peer: int) -> None:
         self.peers.by_index[peer].is_connected = True
         self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()
-        self._transport.send(peer, self._create_greeting(peer))
-        self._transport.send(peer, self._create_status(peer, now_ms))
-        for vote in self._list_unsettled_votes():
-            self._transport.send(peer, vote)
+        self._heartbeat.greet(peer, now_ms)
         self.dissemination.resend(peer, self.simplex.leader)
 
     def disconnect_peer(self, peer: int) -> None:
@@ -147,6 +146,7 @@ class Node:
             case messages.Proposal():
                 self.stage_times.mark(Stage.PROPOSAL)
                 self.voter.receive(peer, message, now_ms)
+                self._speculator.receive(peer, message)
             case messages.Status():
                 self.peers.record_status(peer, message, now_ms)
                 self.simplex.set_complaint(peer, message.complaint_term)
@@ -182,7 +182,7 @@ class Node:
         if self.simplex.leader == self.index:
             self._lead(timer)
         with self.stage_times.measure_work(Work.EXECUTION):
-            has_executed = self.voter.execute_next(timer)
+            has_executed = self.voter.execute_next(timer) or self._speculator.execute_prediction()
         if has_executed:
             self.stage_times.mark(Stage.EXECUTION)
         self.voter.vote(timer)
@@ -255,6 +255,7 @@ class Node:
     def _lead(self, timer: Timer) -> None:
         self.dissemination.fetch_omitted(self.pacemaker.timeout_ms / 2, timer)
         if proposal := self.proposer.create_proposal(timer):
+            proposal = self._time_announcer.set_times(proposal, timer.time_ms, self.chain.tip.context.time_ms)
             self._transport.broadcast(proposal)
             self.stage_times.mark(Stage.PROPOSAL)
             self.voter.receive(self.index, proposal, timer.now_ms)
@@ -299,46 +300,8 @@ class Node:
     def _report_status(self, timer: Timer) -> None:
         has_complaint = self.oversight.has_complaint(self.voter.faulty_term, self.store.voting_floor, timer)
         complaint_term = self.simplex.term if has_complaint else None
-        is_periodic = timer.has_passed(self._status_deadline_ms)
-        # A complaint about a past term needs no withdrawal.
-        is_changed = complaint_term != self._complaint_term and self.simplex.term in (
-            complaint_term,
-            self._complaint_term,
-        )
-        self._complaint_term = complaint_term
         self.simplex.set_complaint(self.index, complaint_term)
-        if is_periodic or is_changed:
-            for peer in self.peers.list_connected():
-                self._transport.send(peer, self._create_status(peer, timer.now_ms))
-        if is_periodic:
-            self._status_deadline_ms = timer.now_ms + STATUS_INTERVAL_MS
-            timer.has_passed(self._status_deadline_ms)
-            self.pacemaker.round_trip_ms = self.peers.get_quorum_round_trip_ms()
-            votes = self._list_unsettled_votes()
-            for vote in votes:
-                if vote in self._votes_at_last_status:
-                    self._transport.broadcast(vote)
-            self._votes_at_last_status = votes
-
-    def _list_unsettled_votes(self) -> list[Vote]:
-        """Own votes that may still be needed. They come from the tally, which holds only synced ones."""
-        votes = self.simplex.tally.get_latest_votes(self.index)
-        first_view = max(self.simplex.finalized.view + 1, self.committee.first_view)
-        return [vote for vote in votes if vote.statement.view >= first_view]
-
-    def _create_greeting(self, peer: int) -> messages.Greeting:
-        return messages.Greeting(self.simplex.tally.get_latest_votes(peer))
-
-    def _create_status(self, peer: int, now_ms: float) -> messages.Status:
-        return messages.Status(
-            self.chain.height,
-            self.simplex.view,
-            self._complaint_term,
-            self.store.voting_floor or 0,
-            int(now_ms * 1000),
-            self.peers.get_echo_us(peer, now_ms),
-            self._clock.get_time_ms(),
-        )
+        self._heartbeat.step(complaint_term, timer)
 
     def _serve(
         self,

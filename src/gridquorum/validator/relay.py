@@ -17,6 +17,9 @@ BATCH_DELAY_MS: Final = 10.0
 # A site's bid for a new round restarts that delay, up to this total. A second batch costs
 # 2 (n - 1) system calls, and bids arrive spread out when the machines are busy.
 MAX_BATCH_DELAY_MS: Final = 30.0
+# During a solve, other entries wait this long for the next bids. A batch of their own would cost as many
+# system calls, and near a round's end it would spoil the followers' prediction of the block.
+MAX_DELAY_WITHOUT_BIDS_MS: Final = 500.0
 ENTRIES_PER_KEY_PER_TICK: Final = 3
 ENTRY_BURST_PER_KEY: Final = 64
 MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
@@ -48,6 +51,7 @@ class Relay:
         self._queue: dict[Digest, _QueuedEntry] = {}
         self._queued_counts: defaultdict[PublicKey, int] = defaultdict(int)
         self._first_entry_ms = self._latest_bid_ms = 0.0
+        self._first_bid_ms: float | None = None
         self._latest_rounds: dict[int, tuple[int, int]] = {}
         self._sequence = 0
 
@@ -76,6 +80,8 @@ class Relay:
         self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key, authenticator)
         self._queued_counts[key] += 1
         bid = entry.payload
+        if isinstance(bid, Bid) and self._first_bid_ms is None:
+            self._first_bid_ms = now_ms
         if isinstance(bid, Bid) and bid.site in self.sites and state.roster.get_site(key) == bid.site:
             if self._latest_rounds.get(bid.site) != (bid.solve, bid.round):
                 self._latest_bid_ms = now_ms
@@ -83,9 +89,7 @@ class Relay:
         return True
 
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
-        if not self._queue or not (
-            self._has_all_bids(collection) or timer.has_passed(self._get_deadline_ms(collection))
-        ):
+        if not self._queue or not timer.has_passed(self._get_deadline_ms(collection)):
             return None
         queued = self._sort_queue()[:MAX_BATCH_ENTRY_COUNT]
         del queued[self._budget.count_affordable((item.entry.data for item in queued), tick) :]
@@ -95,6 +99,8 @@ class Relay:
         if self._queue:
             is_throttled = len(queued) < MAX_BATCH_ENTRY_COUNT
             timer.wake_ms = min(timer.wake_ms, timer.now_ms + (TICK_MS if is_throttled else 0))
+        else:
+            self._first_bid_ms = None
         if not queued:
             return None
         # Starting from the clock keeps a restarted relay from repeating a sequence number.
@@ -105,17 +111,19 @@ class Relay:
         return RelayedBatch(batch, [item.authenticator for item in queued])
 
     def _get_deadline_ms(self, collection: Collection | None) -> float:
-        deadline_ms = self._first_entry_ms + BATCH_DELAY_MS
         if collection is None:
-            return deadline_ms
+            return self._first_entry_ms + BATCH_DELAY_MS
+        if (first_bid_ms := self._first_bid_ms) is None:
+            return self._first_entry_ms + MAX_DELAY_WITHOUT_BIDS_MS
+        if self._has_all_bids(collection):
+            return first_bid_ms
         # A slow site must not make the bids that share its batch miss the window.
-        limit_ms = min(self._first_entry_ms + MAX_BATCH_DELAY_MS, collection.window_end_ms - SLACK_MS)
-        return max(deadline_ms, min(self._latest_bid_ms + BATCH_DELAY_MS, limit_ms))
+        limit_ms = min(first_bid_ms + MAX_BATCH_DELAY_MS, collection.window_end_ms - SLACK_MS)
+        return max(first_bid_ms + BATCH_DELAY_MS, min(self._latest_bid_ms + BATCH_DELAY_MS, limit_ms))
 
-    def _has_all_bids(self, collection: Collection | None) -> bool:
-        if collection is None or not (sites := self.sites & collection.awaited_sites):
-            return False
-        return all(self._latest_rounds.get(site) == collection.round_id for site in sites)
+    def _has_all_bids(self, collection: Collection) -> bool:
+        sites = self.sites & collection.awaited_sites
+        return bool(sites) and all(self._latest_rounds.get(site) == collection.round_id for site in sites)
 
     def _sort_queue(self) -> list[_QueuedEntry]:
         """Take from each key in turn, so that a flooding client cannot starve the others."""

@@ -1,0 +1,81 @@
+"""What a validator tells its peers on connecting and periodically: its status, and its unsettled votes."""
+
+from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.network.clock import Clock
+from gridquorum.protocol.votes import Vote
+from gridquorum.storage.store import Store
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.messages import Greeting, PeerTransport, Status
+from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
+from gridquorum.validator.timer import Timer
+
+
+class Heartbeat:
+    def __init__(
+        self,
+        index: int,
+        simplex: Simplex,
+        chain: Chain,
+        store: Store,
+        peers: Peers,
+        pacemaker: Pacemaker,
+        clock: Clock,
+        transport: PeerTransport,
+    ) -> None:
+        self._index = index
+        self._simplex = simplex
+        self._chain = chain
+        self._store = store
+        self._peers = peers
+        self._pacemaker = pacemaker
+        self._clock = clock
+        self._transport = transport
+        self._complaint_term: int | None = None
+        self._deadline_ms = 0.0
+        self._previous_votes: list[Vote] = []
+
+    def greet(self, peer: int, now_ms: float) -> None:
+        self._transport.send(peer, Greeting(self._simplex.tally.get_latest_votes(peer)))
+        self._send_status(peer, now_ms)
+        for vote in self._list_unsettled_votes():
+            self._transport.send(peer, vote)
+
+    def step(self, complaint_term: int | None, timer: Timer) -> None:
+        is_periodic = timer.has_passed(self._deadline_ms)
+        # A complaint about a past term needs no withdrawal.
+        terms = (complaint_term, self._complaint_term)
+        is_changed = complaint_term != self._complaint_term and self._simplex.term in terms
+        self._complaint_term = complaint_term
+        if is_periodic or is_changed:
+            for peer in self._peers.list_connected():
+                self._send_status(peer, timer.now_ms)
+        if is_periodic:
+            self._deadline_ms = timer.now_ms + STATUS_INTERVAL_MS
+            timer.has_passed(self._deadline_ms)
+            self._pacemaker.round_trip_ms = self._peers.get_quorum_round_trip_ms()
+            votes = self._list_unsettled_votes()
+            for vote in votes:
+                if vote in self._previous_votes:
+                    self._transport.broadcast(vote)
+            self._previous_votes = votes
+
+    def _list_unsettled_votes(self) -> list[Vote]:
+        """Own votes that may still be needed. They come from the tally, which holds only synced ones."""
+        simplex = self._simplex
+        first_view = max(simplex.finalized.view + 1, simplex.committee.first_view)
+        return [
+            vote for vote in simplex.tally.get_latest_votes(self._index) if vote.statement.view >= first_view
+        ]
+
+    def _send_status(self, peer: int, now_ms: float) -> None:
+        status = Status(
+            self._chain.height,
+            self._simplex.view,
+            self._complaint_term,
+            self._store.voting_floor or 0,
+            int(now_ms * 1000),
+            self._peers.get_echo_us(peer, now_ms),
+            self._clock.get_time_ms(),
+        )
+        self._transport.send(peer, status)
