@@ -72,7 +72,7 @@ class Dissemination:
         self._fetch_counts: BoundedMap[Digest, int] = BoundedMap(
             committee.size * MAX_WITNESSED_DIGESTS_PER_VALIDATOR
         )
-        # Batches that a quorum has reported, with the blocks finalized since in this term.
+        # Batches that a quorum has reported, with the blocks that have omitted them since.
         self._obligations: dict[Digest, int] = {}
 
     @property
@@ -150,10 +150,13 @@ class Dissemination:
 
     def start_term(self) -> None:
         self._fetch_counts.clear()
-        self._obligations = dict.fromkeys(self._obligations, 0)
+        # Every successor has received the same reports, so one block shows whether it censors too.
+        self._obligations = {
+            digest: min(count, CENSORSHIP_BLOCK_COUNT - 1) for digest, count in self._obligations.items()
+        }
         self._repeat_acknowledgements()
 
-    def record_block(self, batches: Sequence[Batch]) -> None:
+    def record_block(self, batches: Sequence[Batch], is_leaders_choice: bool) -> None:
         self.pool.record_block(batches)
         self._request_times_ms.clear()
         self._fetch_counts.clear()
@@ -161,7 +164,9 @@ class Dissemination:
             if pooled.omission_count >= EXPIRY_BLOCK_COUNT and digest not in self.pool.omissions.attested:
                 self.pool.remove(digest)
         self._obligations = {
-            key: count + 1 for key, count in self._obligations.items() if key in self.pool.batches
+            key: count + is_leaders_choice
+            for key, count in self._obligations.items()
+            if key in self.pool.batches
         }
 
     def open_round(self, open_round: market.OpenRound | None, now_ms: float) -> None:

@@ -217,8 +217,11 @@ class Node:
             )
         for executed in blocks:
             self._commit_count += 1
-            self.dissemination.record_block(executed.block.batches)
-            self.proposer.record_block(executed.context)
+            context, batches = executed.context, executed.block.batches
+            # A term's first block is empty if its parent was not finalized.
+            is_leaders_choice = context.view >= self._term * self.committee.term_length + (not batches)
+            self.dissemination.record_block(batches, is_leaders_choice)
+            self.proposer.record_block(context)
             self.recovery.record_block(executed.block, finalization)
         self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)
 
