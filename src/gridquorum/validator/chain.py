@@ -59,7 +59,7 @@ class Chain:
     def execute_ahead(self, context: Context, batches: tuple[Batch, ...]) -> None:
         """Execute a predicted child of the tip. It joins the tree only if it is proposed."""
         self._store.stage_batches(batches)
-        self._predicted = execute_batches(self._committee, self.tip.state, context, batches)
+        self._predicted = self.execute(self.tip, context, batches)
 
     def execute_proposal(
         self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]
@@ -70,10 +70,10 @@ class Chain:
             return self._add_executed(predicted)
         # The disk writes the batches during the execution.
         self._store.stage_batches(batches)
-        return self.execute(parent, context, batches)
+        return self._add_executed(self.execute(parent, context, batches))
 
     def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
-        return self._add_executed(execute_batches(self._committee, parent.state, context, batches))
+        return execute_batches(self._committee, parent.state, context, batches)
 
     def find_missing_digest(self, digest: Digest) -> Digest | None:
         """The highest block that is needed to link this one to the tip, if any could."""
@@ -152,7 +152,7 @@ class Chain:
         return path[::-1]
 
     def _reexecute(self, parent: ExecutedBlock, block: Block) -> ExecutedBlock:
-        executed = self.execute(parent, block.header.context, block.batches)
+        executed = self._add_executed(self.execute(parent, block.header.context, block.batches))
         if executed.header != block.header:
             raise SafetyError(f"the result at height {executed.context.height} differs from the signed one")
         return executed
