@@ -3,6 +3,7 @@ import pytest
 from gridquorum.client.relay_monitor import RelayMonitor, ReturnPolicy, Verdict
 
 ROUND_MS = 40
+CANDIDATE_COUNT = 11
 
 
 def run_rounds(relay_modes, round_count, answer_ms=1, own_lag=0):
@@ -10,7 +11,7 @@ def run_rounds(relay_modes, round_count, answer_ms=1, own_lag=0):
 
     `own_lag` is the number of rounds by which even an honest relay's bids are late.
     """
-    monitor, relay, verdicts, heard_at = RelayMonitor(), 0, {}, {}
+    monitor, relay, verdicts, heard_at = RelayMonitor(CANDIDATE_COUNT), 0, {}, {}
     for number in range(1, round_count + 1):
         last_heard = max((bid for bid, heard in heard_at.items() if heard <= number), default=0)
         mode = relay_modes[relay % len(relay_modes)]
@@ -40,7 +41,7 @@ def test_working_relay_is_kept():
     assert run_rounds(["honest"], 50) == ({}, list(range(1, 51)))
 
 
-@pytest.mark.parametrize(("mode", "round_number"), [("hang", 4), ("drop", 5), ("delay", 5)])
+@pytest.mark.parametrize(("mode", "round_number"), [("hang", 4), ("drop", 3), ("delay", 3)])
 def test_one_failed_relay_is_replaced_without_duplicates(mode, round_number):
     verdicts, heard_rounds = run_rounds([mode, "honest"], 50)
     assert verdicts == {round_number: Verdict.CHANGE_RELAY}
@@ -54,6 +55,16 @@ def test_ten_colluding_relays_cannot_keep_a_site_unheard(modes):
     assert max(gaps) <= 9
     assert len(verdicts) == 10
     assert heard_rounds[-50:] == list(range(51, 101))
+
+
+def test_each_further_delaying_relay_is_passed_in_one_round():
+    verdicts, _ = run_rounds(["delay"] * 10 + ["honest"], 100)
+    assert verdicts == dict.fromkeys(range(3, 13), Verdict.CHANGE_RELAY)
+
+
+def test_site_behind_a_slow_link_changes_relay_less_often_once_it_has_tried_all():
+    verdicts, _ = run_rounds(["honest"], 200, own_lag=1)
+    assert len(verdicts) <= CANDIDATE_COUNT + 200 // 4
 
 
 def test_slow_site_keeps_its_relay():

@@ -4,9 +4,10 @@ Every verdict needs a round that the ledger shows as missed, so a standby cannot
 
 - Withheld: the relay never delivered the request of the missed round.
 - Lost: a bid is still not on the ledger two rounds after the first request that followed it.
-- Late: the site keeps missing rounds although it answers quickly.
+- Late: the site keeps missing rounds although it answers quickly. A relay that has just taken over may miss
+  none, until all f + 1 candidates have been late, which shows that the cause is the site's own link.
 
-Changing relay costs no duplicate. Only if the first two recur does one bid go to all f + 1 validators.
+Changing relay costs no duplicate. Only if the site stays unheard does one bid go to all f + 1 validators.
 """
 
 from collections import deque
@@ -21,8 +22,12 @@ LOSS_ROUND_COUNT: Final = 2
 MIN_LOSS_TIMEOUT_MS: Final = 120.0
 MAX_UNHEARD_BID_COUNT: Final = 64
 # A missed round adds 1 and a timely one takes off the credit, so one miss in five is tolerated.
-MAX_LATENESS: Final = 4.0
+MAX_LATENESS: Final = 1.5
+MAX_LATENESS_ON_SLOW_LINK: Final = 4.0
+NEW_RELAY_LATENESS: Final = 1.0
 TIMELY_ROUND_CREDIT: Final = 0.25
+# A site that is unheard for more rounds has lost bids, whichever relays it has tried meanwhile.
+MAX_UNHEARD_ROUND_COUNT: Final = 3
 # After this many consecutive timely rounds, a failure counts as the first again.
 RECOVERY_ROUND_COUNT: Final = 8
 # While even broadcasts go unheard, the relays are not at fault and broadcasts back off.
@@ -64,7 +69,10 @@ class ReturnPolicy:
 
 
 class RelayMonitor:
-    def __init__(self) -> None:
+    def __init__(self, candidate_count: int) -> None:
+        self._candidate_count = candidate_count
+        # Since the site last had RECOVERY_ROUND_COUNT timely rounds.
+        self._change_count = 0
         self._round_id: RoundId = (-1, 0)
         self._request_ms = 0.0
         self._answer_duration_ms: float | None = None
@@ -82,7 +90,8 @@ class RelayMonitor:
     def record_relay_change(self) -> None:
         self._delivered_round_id = None
         self._unheard_bids.clear()
-        self._lateness = 0.0
+        self._change_count += 1
+        self._lateness = NEW_RELAY_LATENESS if self._change_count < self._candidate_count else 0.0
 
     def record_delivery(self, round_id: RoundId) -> None:
         """The relay itself has delivered the request of this round."""
@@ -103,13 +112,20 @@ class RelayMonitor:
         if last_heard_round >= round_number - 1:
             self._lateness = max(0.0, self._lateness - TIMELY_ROUND_CREDIT)
             self._timely_round_count += 1
-            self._has_failed_recently &= self._timely_round_count < RECOVERY_ROUND_COUNT
+            if self._timely_round_count >= RECOVERY_ROUND_COUNT:
+                self._has_failed_recently, self._change_count = False, 0
             return Verdict.KEEP
         self._timely_round_count = 0
         if is_lost or self._delivered_round_id < (solve, round_number - 1):
             return self._judge_failure(arrival_ms)
         self._lateness += was_answer_quick
-        return Verdict.CHANGE_RELAY if self._lateness >= MAX_LATENESS else Verdict.KEEP
+        is_link_slow = self._change_count >= self._candidate_count
+        if self._lateness < (MAX_LATENESS_ON_SLOW_LINK if is_link_slow else MAX_LATENESS):
+            return Verdict.KEEP
+        if round_number - 1 - last_heard_round > MAX_UNHEARD_ROUND_COUNT:
+            self._has_failed_recently = True
+            return self._judge_failure(arrival_ms)
+        return Verdict.CHANGE_RELAY
 
     def _advance_round(self, round_id: RoundId, arrival_ms: float) -> bool:
         """Return whether the site answered the previous request within half a typical round."""

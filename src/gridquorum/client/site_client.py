@@ -56,7 +56,7 @@ class SiteClient(Client):
         self._on_change = on_change
         self._key = key
         self._mac_keys = self._derive_mac_keys()
-        self._monitor = RelayMonitor()
+        self._monitor = RelayMonitor(self.links.candidate_count)
         self._clock = SystemClock()
         self._open_round_id: RoundId | None = None
         self._schedule_height = 0
