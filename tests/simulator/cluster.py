@@ -10,7 +10,6 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
 from tests.simulator.checkers.ledger import LedgerChecker
-from tests.simulator.checkers.memory import check_memory
 from tests.simulator.checkers.votes import VoteChecker
 from tests.simulator.district import START_TIME_MS, create_genesis
 from tests.simulator.host import Host
@@ -18,9 +17,6 @@ from tests.simulator.network import Network
 from tests.simulator.scheduler import Scheduler
 from tests.simulator.sites import Site
 from tests.simulator.stub_signer import use_stub_signer
-
-# Measuring every container costs as much as a hundred steps.
-MEMORY_CHECK_STEP_COUNT = 500
 
 
 @dataclass(frozen=True)
@@ -67,7 +63,6 @@ class Cluster:
         for index in range(settings.validator_count):
             host_classes = settings.adversaries.get(index, [settings.host_class])
             self.hosts += [host_class(self, index) for host_class in host_classes]
-        self._step_count = 0
         for host in self.hosts:
             host.boot()
 
@@ -114,9 +109,7 @@ class Cluster:
     def check_step(self, host):
         if host.node.chain.height:
             self.ledger.check_header(host.node.chain.tip.header, host.name)
-        self._step_count += 1
-        if self._step_count % MEMORY_CHECK_STEP_COUNT == 0:
-            check_memory(host)
+        host.memory.check_step()
 
 
 @contextmanager

@@ -7,6 +7,7 @@ from gridquorum.protocol.votes import Vote
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.node import Node
 from tests.simulator.checkers import CheckError
+from tests.simulator.checkers.memory import MemoryChecker
 from tests.simulator.district import get_key
 from tests.simulator.machine_disk import MachineDisk
 from tests.simulator.scheduler import VirtualClock
@@ -27,6 +28,7 @@ class Host:
         self.clock = VirtualClock(cluster.scheduler, cluster.draw_clock_skew_ms())
         self.disk = MachineDisk(cluster.random, cluster.genesis.fingerprint, cluster.settings.store_limits)
         self.node = None
+        self.memory = MemoryChecker(self)
         # The latest that this host knows, which decides its connections.
         self.committee = self.initial_committee = cluster.committee
         self.links = {}
@@ -42,6 +44,9 @@ class Host:
 
     def accepts(self, other):
         return self.committee.cards[other.index].signing_key == other.key.public_key
+
+    def attack_next_solve(self):
+        """Called before the solve that must succeed."""
 
     def boot(self):
         if self.node is not None:

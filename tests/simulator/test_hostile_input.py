@@ -14,7 +14,6 @@ from gridquorum.validator import messages
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.adversaries.flooder import Flooder
 from tests.simulator.adversaries.mutator import mutate_frame
-from tests.simulator.checkers.memory import check_memory
 from tests.simulator.checkers.progress import check_progress
 from tests.simulator.scripting import FOREVER_MS, record_messages, run_to_height
 
@@ -43,7 +42,7 @@ def test_flood_of_valid_messages_stays_within_every_limit(create_cluster, kind, 
         flooder.inject_message(victim.index, getattr(flooder, f"create_{kind}")())
         cluster.scheduler.run_for(1)
     assert victim.node.simplex.leader == flooder.index
-    check_memory(victim)
+    victim.memory.check_all()
     for host in cluster.hosts[2:]:
         host.boot()
     check_progress(cluster)

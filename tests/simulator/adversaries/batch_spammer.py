@@ -16,6 +16,10 @@ class BatchSpammer(Adversary):
     def rewrite_message(self, peer, message):
         return [] if isinstance(message, Vote) else [message]
 
+    def attack_next_solve(self):
+        if self.node:
+            self.act()
+
     def act(self):
         # A burst costs the simulator as much as hundreds of views, so bursts become rarer.
         self.action_interval_ms *= 4

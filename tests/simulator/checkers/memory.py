@@ -4,16 +4,20 @@ A container without an entry in the table gets a small default, so a new unbound
 """
 
 from collections import deque
+from operator import gt, length_hint
+from types import SimpleNamespace
 
 from gridquorum.consensus.tally import MAX_VOTES_PER_SIGNER
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.validator.chain import MAX_ABANDONED_BLOCK_COUNT
 from gridquorum.validator.limits import BoundedMap
-from gridquorum.validator.pool import MAX_BATCHES_PER_RELAY, MAX_WITNESSED_DIGESTS_PER_VALIDATOR
+from gridquorum.validator.pool import MAX_BATCHES_PER_RELAY, MAX_WITNESSED_DIGESTS_PER_VALIDATOR, PooledBatch
 from gridquorum.validator.relay import MAX_QUEUED_ENTRIES_PER_KEY
 from tests.simulator.checkers import CheckError
 
 MIN_DEFAULT_LIMIT = 40
+# A walk costs as much as a dozen steps.
+WALK_STEP_COUNT = 500
 CONTAINER_TYPES = (dict, list, set, deque)
 INSPECTED_PACKAGES = ("gridquorum.validator.", "gridquorum.consensus.")
 
@@ -42,30 +46,60 @@ def _create_limits(host):
     }
 
 
-def _iterate_containers(name, value, visited_ids):
+def _iterate_containers(name, value, visited_ids, owner=None):
+    """Yield each container's name, the container, and the object whose attribute it is, if any."""
     if id(value) in visited_ids:
         return
     visited_ids.add(id(value))
     if isinstance(value, CONTAINER_TYPES):
-        yield name, value
+        yield name, value, owner
         children = [(f"{name}[]", item) for item in (value.values() if isinstance(value, dict) else value)]
+        owner = None
     elif type(value).__module__.startswith(INSPECTED_PACKAGES):
         attributes = getattr(value, "__dict__", None) or getattr(value, "__slots__", ())
         children = [(f"{type(value).__name__}.{key}", getattr(value, key)) for key in attributes]
+        owner = value
     else:
         return
     for child_name, child in children:
         if not isinstance(child, bytes | int | float | None):
-            yield from _iterate_containers(child_name, child, visited_ids)
+            yield from _iterate_containers(child_name, child, visited_ids, owner)
 
 
-def check_memory(host):
-    limits = _create_limits(host)
-    default_limit = max(MIN_DEFAULT_LIMIT, host.node.committee.size, len(host.cluster.sites))
-    for name, container in _iterate_containers("Node", host.node, set()):
-        if isinstance(container, BoundedMap):
-            limit = container._capacity
-        else:
-            limit = limits.get(name) or limits.get(name.partition(".")[0], default_limit)
-        if len(container) > limit:
-            raise CheckError(f"{host.name} holds {len(container)} items in {name}; the limit is {limit}")
+class MemoryChecker:
+    """Measures the node's lasting containers at every step, and walks the node for new ones now and then."""
+
+    def __init__(self, host):
+        self._host = host
+        self._node = None
+        self._step_count = 0
+        # Parallel lists. An attribute is read anew each time, since it may have been reassigned.
+        self._owners, self._attributes, self._limits = [], [], []
+
+    def check_step(self):
+        self._step_count += 1
+        lengths = map(length_hint, map(getattr, self._owners, self._attributes))
+        is_walk_due = self._node is not self._host.node or self._step_count % WALK_STEP_COUNT == 0
+        # Some limits grow with the open views, so only a walk decides.
+        if is_walk_due or any(map(gt, lengths, self._limits)):
+            self.check_all()
+
+    def check_all(self):
+        host = self._host
+        self._node, limits = host.node, _create_limits(host)
+        self._owners, self._attributes, self._limits = [], [], []
+        default_limit = max(MIN_DEFAULT_LIMIT, host.node.committee.size, len(host.cluster.sites))
+        for name, container, owner in _iterate_containers("Node", host.node, set()):
+            class_name, _, attribute = name.partition(".")
+            if isinstance(container, BoundedMap):
+                limit = container._capacity
+            else:
+                limit = limits.get(name) or limits.get(class_name, default_limit)
+            if len(container) > limit:
+                raise CheckError(f"{host.name} holds {len(container)} items in {name}; the limit is {limit}")
+            if owner is None and (name in limits or isinstance(container, BoundedMap)):
+                owner, attribute = SimpleNamespace(item=container), "item"
+            if owner is not None and not isinstance(owner, PooledBatch):
+                self._owners.append(owner)
+                self._attributes.append(attribute)
+                self._limits.append(limit)

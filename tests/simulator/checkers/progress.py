@@ -1,7 +1,6 @@
 """What must happen once only the Byzantine validators still misbehave."""
 
 from tests.simulator.checkers import CheckError
-from tests.simulator.checkers.memory import check_memory
 
 RECOVERY_TIMEOUT_MS = 30_000.0
 SOLVE_TIMEOUT_MS = 60_000.0
@@ -34,7 +33,7 @@ def check_progress(cluster):
             HISTORY_TIMEOUT_MS,
             lambda host=host: not host.node.store.get_gap() and cluster.ledger.check_history(host),
         )
-        check_memory(host)
+        host.memory.check_all()
 
 
 def check_recovery(cluster):
@@ -64,6 +63,8 @@ def check_next_solve(cluster):
     """The next interval's solve publishes a schedule with a bid of every honest site."""
     wait_until(cluster, "the open solve ends", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
     _hand_over_to_adversary(cluster)
+    for host in cluster.hosts:
+        host.attack_next_solve()
     first_interval = cluster.start_next_interval()
     schedules = cluster.ledger.schedules
     wait_until(cluster, "a schedule is published", SOLVE_TIMEOUT_MS, lambda: first_interval in schedules)
