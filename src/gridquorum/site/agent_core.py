@@ -5,17 +5,17 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.arrays import find_out_of_bounds, stack_bounds
+from gridquorum.market.arrays import stack_bounds
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode_vector32
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow, SiteLimits
+from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, SolveRequest
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array
-from gridquorum.site.agent_history import SolveHistory
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array, Int64Array
+from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
@@ -56,27 +56,28 @@ class AgentCore:
         self._min_round_id = (self._recorded_solve + 1, 0)
         self._schedule_solve = -1
         self._history: SolveHistory | None = None
-        self._unsigned_plan: tuple[tuple[int, int], LocalPlan] | None = None
-        # Of the solve in `_history`.
-        self._limits: SiteLimits | None = None
+        self._unsigned_plan: tuple[tuple[int, int], StepInput, LocalPlan] | None = None
+        # The lower and upper limits past which a bid of the solve in `_history` needs a notice.
+        self._unannounced_w: tuple[Int64Array, Int64Array] | None = None
         self._sequence = 0
         self._fallback: Fallback | None = None
         self._fallback_review_interval = 0
 
     def answer_request(self, header: Header, request: Request) -> list[Entry]:
         """Return the bid for the open round; none for an old round, or if the vector fails its own check."""
-        solve, plan = header.outcome.open_solve, self.plan_answer(header, request)
-        if solve is None or plan is None or self._history is None:
+        solve, answer = header.outcome.open_solve, self.plan_answer(header, request)
+        if solve is None or answer is None or self._history is None:
             return []
+        step, plan = answer
         self._min_round_id = (solve.solve, solve.round + 1)
-        if not self._history.try_add(solve.round, request, decode_vector64(header.outcome.prices), plan):
+        if not self._history.try_add(solve.round, request.last_heard_round, step, plan):
             _logger.warning("site %d: round %d's vector fails the convexity check", self.site, solve.round)
             return []
         if solve.solve > self._recorded_solve:
             self.record_solve(solve.solve)
         return self.sign_bid(solve, plan.power_w)
 
-    def plan_answer(self, header: Header, request: Request) -> LocalPlan | None:
+    def plan_answer(self, header: Header, request: Request) -> tuple[StepInput, LocalPlan] | None:
         """Run the local step, which `answer_request` then reuses. Signs nothing."""
         solve, schedule = header.outcome.open_solve, header.outcome.schedule
         if solve is None or (round_id := (solve.solve, solve.round)) < self._min_round_id:
@@ -87,13 +88,15 @@ class AgentCore:
             return None
         self._min_round_id = round_id
         if self._history is None or self._history.solve != solve.solve:
-            self._limits = request.limits
-            self._history = SolveHistory(solve.solve, self._create_problem(solve))
+            limits = request.limits
+            self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
+            allowed_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
+            self._history = SolveHistory(solve.solve, self._create_problem(solve, allowed_w))
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
             reference_w, step_w = decode_vector32(request.reference_w), decode_vector64(request.step_w)
-            prices = decode_vector64(header.outcome.prices)
-            self._unsigned_plan = (round_id, self._history.problem.solve_step(reference_w, step_w, prices))
-        return self._unsigned_plan[1]
+            step = StepInput(reference_w, step_w, decode_vector64(header.outcome.prices))
+            self._unsigned_plan = (round_id, step, self._history.problem.solve_step(*step))
+        return self._unsigned_plan[1:]
 
     def get_unrecorded_solve(self, header: Header) -> int | None:
         solve = header.outcome.open_solve
@@ -106,9 +109,8 @@ class AgentCore:
 
     def sign_bid(self, solve: OpenSolve, power_w: Int32Array) -> list[Entry]:
         """The notice is part of the bid, so it cannot come too late."""
-        has_notice = self._limits is not None and bool(
-            find_out_of_bounds(power_w[None], *stack_bounds([self._limits.unannounced]))[0]
-        )
+        limits_w = self._unannounced_w
+        has_notice = limits_w is not None and bool(((power_w < limits_w[0]) | (power_w > limits_w[1])).any())
         return [
             self.sign_payload(Bid(self.site, solve.solve, solve.round, encode_vector32(power_w), has_notice))
         ]
@@ -171,10 +173,7 @@ class AgentCore:
         # The next block's time will set it, and that block is being proposed now.
         return max(row.first_interval, self._clock.get_time_ms() // INTERVAL_MS + 1)
 
-    def _create_problem(self, solve: OpenSolve) -> LocalProblem:
-        limits_w = (
-            None if self._limits is None else np.concatenate(stack_bounds([self._limits.allowed]), -1)[0]
-        )
+    def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:
         if self.row is None:
             return self.planner.create_problem(solve.first_interval, trading_limits_w=limits_w)
         offset = solve.first_interval - self.row.first_interval

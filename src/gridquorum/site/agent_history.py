@@ -2,39 +2,51 @@
 
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from gridquorum.market.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64
-from gridquorum.protocol.outcome import Request
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import PRICE_SCALE, Int32Array, Int64Array
+from gridquorum.site.forecast import FloatArray
 from gridquorum.site.planner import LocalPlan, LocalProblem
 
 # Reached only while bids go unheard.
 MAX_RECORD_COUNT: Final = 16
 
 
-@dataclass
+class StepInput(NamedTuple):
+    """The arguments of `LocalProblem.solve_step`."""
+
+    reference_w: Int32Array
+    step_w: Int64Array
+    prices: Int64Array
+
+
+@dataclass(slots=True)
 class _Record:
     plan: LocalPlan
-    request: Request
-    prices: Int64Array
+    step: StepInput
+    power_bytes: bytes
     is_heard: bool = False
+    point: FloatArray | None = None
 
-    @cached_property
-    def power_bytes(self) -> bytes:
-        return self.plan.power_w.tobytes()
+    def get_point(self) -> FloatArray:
+        """Return the vector and its gradient in floating point, each as one row."""
+        if self.point is None:
+            reference_w, step_w, prices = self.step
+            point = np.empty((2, *step_w.shape))
+            power_w, gradient = point
+            power_w[:] = self.plan.power_w
+            gradient[:] = (reference_w - power_w) * PRICE_SCALE / np.maximum(step_w, 1) - prices
+            gradient *= step_w > 0
+            self.point = point.reshape(2, -1)
+        return self.point
 
-    @cached_property
-    def answer(self) -> Answers:
-        return derive_answers(
-            self.plan.power_w.astype(np.int64)[None],
-            decode_vector32(self.request.reference_w).astype(np.int64),
-            decode_vector64(self.request.step_w)[None],
-            self.prices,
-        )
+    def derive_answer(self) -> Answers:
+        reference_w, step_w, prices = self.step
+        power_w = self.plan.power_w.astype(np.int64)
+        return derive_answers(power_w[None], reference_w.astype(np.int64)[None], step_w[None], prices)
 
 
 class SolveHistory:
@@ -49,16 +61,14 @@ class SolveHistory:
         record = self._records.get(round_number)
         return None if record is None else record.plan
 
-    def try_add(self, round_number: int, request: Request, prices: Int64Array, plan: LocalPlan) -> bool:
-        """Record `plan` as the answer to `request`, unless validators could reject it as non-convex."""
-        self._discard_old_records(request.last_heard_round)
-        record = _Record(plan, request, prices)
-        # Equal vectors are monotone whatever their gradients, so an inflexible site derives none.
-        if any(
-            record.power_bytes != earlier.power_bytes and _is_non_convex(record.answer, earlier.answer)
-            for earlier in self._records.values()
-        ):
-            return False
+    def try_add(self, round_number: int, last_heard_round: int, step: StepInput, plan: LocalPlan) -> bool:
+        """Record `plan` as the answer to `step`, unless validators could reject it as non-convex."""
+        self._discard_old_records(last_heard_round)
+        record = _Record(plan, step, plan.power_w.tobytes())
+        for earlier in self._records.values():
+            # Equal vectors are monotone whatever their gradients, so an inflexible site derives none.
+            if record.power_bytes != earlier.power_bytes and _is_non_convex(record, earlier):
+                return False
         self._records[round_number] = record
         return True
 
@@ -74,9 +84,10 @@ class SolveHistory:
             del records[next(number for number, record in records.items() if not record.is_heard)]
 
 
-def _is_non_convex(answer: Answers, earlier: Answers) -> bool:
-    # Most pairs are monotone even without the check's allowances, which exceed any float64 rounding here.
-    gradient_change = (answer.gradient - earlier.gradient).astype(np.float64)
-    if np.vdot(gradient_change, answer.power_w - earlier.power_w) >= 0:
+def _is_non_convex(record: _Record, earlier: _Record) -> bool:
+    # Nearly all pairs pass with part of the exact check's allowances. The rest exceeds any rounding here.
+    change = record.get_point() - earlier.get_point()
+    product = change[0].dot(change[1])
+    if product >= 0 or product + 3 * np.abs(change[1]).sum() >= 0:
         return False
-    return bool(find_non_convex(answer, earlier)[0])
+    return bool(find_non_convex(record.derive_answer(), earlier.derive_answer())[0])

@@ -10,6 +10,7 @@ from gridquorum.client import SubmitResult, Verifier
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import OpenSolve
 from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.units import Int64Array
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.simulation.history import BidSigned, History
@@ -68,13 +69,13 @@ class RecordingCore(AgentCore):
             description["out_of_service"] = True
         return description
 
-    def _create_problem(self, solve: OpenSolve) -> LocalProblem:
+    def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:
         states = self.planner.project_states(solve.first_interval)
         failed_types = frozenset(+self._outage_counts)
         self._plan_starts[solve.solve] = _PlanStart(solve.first_interval, states, failed_types)
         if len(self._plan_starts) > MAX_RECORDED_SOLVE_COUNT:
             del self._plan_starts[min(self._plan_starts)]
-        return super()._create_problem(solve)
+        return super()._create_problem(solve, limits_w)
 
 
 class SimulatedSite(SiteAgent):
