@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.market.accounts import get_drift_trigger_ms
+from gridquorum.market.drift_detection import get_trigger_ms
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
@@ -74,7 +74,7 @@ def test_honest_noise_seldom_passes_the_threshold(loads_kw):
         district.publish()
         district.run(1)
         trigger_count += (
-            get_drift_trigger_ms(district.topology, district.accounts, district.time_ms) is not None
+            get_trigger_ms(district.topology, district.accounts.drift.detector, district.time_ms) is not None
         )
     assert trigger_count <= 8
 
@@ -104,9 +104,9 @@ def test_every_quarter_wh_of_drift_is_accounted_for(steps, seed):
 def test_sites_physically_repay_a_load_step():
     step = create_step(2_000, at_minute=20, duration_minutes=15)
     district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=(step,)))
-    district.run_until(21)
+    district.run_until(20)
     assert {end.trigger for end in district.solve_ends} == {Trigger.ROLL}
-    district.run_until(23.5)
+    district.run_until(21)
     assert district.solve_ends[-1].trigger == Trigger.DRIFT
     district.run_until(180)
     import_kwh = [-bills[3].metered_wh[0] / 1000 for _, bills in district.bills]
@@ -116,7 +116,19 @@ def test_sites_physically_repay_a_load_step():
     account = district.state.accounts.drift.accounts[0]
     assert account.repaid_qwh / 4000 == pytest.approx(500, abs=5)
     assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.05)
-    assert sum(end.trigger == Trigger.DRIFT for end in district.solve_ends) <= 3
+    assert sum(end.trigger == Trigger.DRIFT for end in district.solve_ends) <= 4
+
+
+def test_a_lying_meter_cannot_raise_the_threshold_past_its_cap():
+    scenario = create_scenario([10_000] * 4)
+    district = MeteredDistrict(
+        replace(scenario, sites=tuple(replace(site, feeder=None) for site in scenario.sites))
+    )
+    district.physics.meters[0].adversaries.append(ScaledMeter(1.07))
+    for _ in range(60):
+        district.publish()
+        district.run(1)
+    assert district.accounts.drift.detector.threshold_qwh[0] == 0.1 * 2 * 10_000_000
 
 
 def test_only_the_infeasible_shift_is_dropped():

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gridquorum.market import cases as case_rules
 from gridquorum.market.accounts import Accounts, get_draw_w
-from gridquorum.market.drift import compute_deviation_qwh, count_drift
+from gridquorum.market.drift import count_drift
 from gridquorum.market.metering import MAX_CLOCK_SKEW_MS, Violation, apply_reading, apply_service
 from gridquorum.market.proposals import approve_proposal
 from gridquorum.market.reconciliation import Monitor
@@ -73,7 +73,7 @@ def _apply_readings(
     rejections: list[Rejection],
 ) -> Accounts:
     meters, cases, drift = list(accounts.meters), accounts.cases, accounts.drift
-    deviations_qwh: dict[int, list[int]] = {}
+    spans = []
     # Sorted, so that the leader's order of batches cannot make a reading stale.
     for index, entry, reading in sorted(readings, key=lambda item: item[2].sequence):
         meter = accounts.meter_by_key.get(entry.public_key)
@@ -98,13 +98,10 @@ def _apply_readings(
         if violation:
             cases = case_rules.open_case(cases, _create_flag(topology, meter, violation, height))
         if span and topology.is_member_meter(meter):
-            deviation_qwh = compute_deviation_qwh(meter, span, accounts.positions)
-            for market, earlier_qwh in enumerate(deviations_qwh.get(meter, ())):
-                deviation_qwh[market] += earlier_qwh
-            deviations_qwh[meter] = deviation_qwh
-    if deviations_qwh:
-        flagged_sites = case_rules.get_flagged_sites(cases)
-        drift = count_drift(topology, drift, deviations_qwh, flagged_sites, get_draw_w(accounts, time_ms))
+            spans.append((meter, span))
+    if spans:
+        flagged_sites, draw_w = case_rules.get_flagged_sites(cases), get_draw_w(accounts, time_ms)
+        drift = count_drift(topology, drift, spans, accounts.positions, flagged_sites, draw_w)
     return replace(accounts, meters=tuple(meters), cases=cases, drift=drift)
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gridquorum.market import drift as drift_rules
 from gridquorum.market.cases import Approvals, Cases
 from gridquorum.market.drift import Drift
+from gridquorum.market.drift_detection import record_solve
 from gridquorum.market.history import History, create_history
 from gridquorum.market.metering import Meter
 from gridquorum.market.positions import Position, trade_plan
@@ -71,27 +72,20 @@ def get_draw_w(accounts: Accounts, time_ms: int) -> tuple[int, ...]:
 
 
 def advance_drift_interval(topology: Topology, accounts: Accounts, time_ms: int) -> Accounts:
-    if time_ms // INTERVAL_MS <= accounts.drift.interval:
+    if (interval := time_ms // INTERVAL_MS) <= accounts.drift.interval:
         return accounts
-    drift = drift_rules.begin_interval(
-        topology, accounts.drift, time_ms // INTERVAL_MS, get_draw_w(accounts, time_ms)
-    )
+    drift = drift_rules.begin_interval(topology, accounts.drift, interval, accounts.positions.get(interval))
     return replace(accounts, drift=drift)
-
-
-def get_drift_trigger_ms(topology: Topology, accounts: Accounts, time_ms: int) -> int | None:
-    """Return the earliest time for a drift solve, if the drift at `time_ms` asks for one."""
-    is_due = drift_rules.is_past_threshold(topology, accounts.drift, get_draw_w(accounts, time_ms))
-    return accounts.drift.next_trigger_ms if is_due else None
 
 
 def plan_target(topology: Topology, accounts: Accounts, time_ms: int) -> tuple[Accounts, Int64Array]:
     """Return the shift of a solve that starts now. A solve of any trigger plans the drift so far."""
-    drift = accounts.drift
-    shift_w = drift_rules.plan_shift(topology, drift, accounts.positions, time_ms // INTERVAL_MS + 1)
-    if get_drift_trigger_ms(topology, accounts, time_ms) is not None:
-        drift = replace(drift, next_trigger_ms=time_ms + topology.parameters.drift_solve_spacing_ms)
-    drift = replace(drift, fresh_qwh=_ZERO_PAIR, is_shift_requested=tuple(bool(row.any()) for row in shift_w))
+    shift_w = drift_rules.plan_shift(topology, accounts.drift, accounts.positions, time_ms // INTERVAL_MS + 1)
+    drift = replace(
+        accounts.drift,
+        detector=record_solve(topology, accounts.drift.detector, time_ms),
+        is_shift_requested=tuple(bool(row.any()) for row in shift_w),
+    )
     return replace(accounts, drift=drift), shift_w
 
 

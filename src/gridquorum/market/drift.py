@@ -21,6 +21,7 @@ from gridquorum.market.arithmetic import (
     unpack_array,
 )
 from gridquorum.market.delivery import Span, get_net_wh
+from gridquorum.market.drift_detection import Detector, get_min_drift_qwh, record_drift, update_threshold
 from gridquorum.market.positions import Position
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import DriftAccount
@@ -33,11 +34,8 @@ CAP_WINDOW_INTERVAL_COUNT: Final = REPAYMENT_INTERVAL_COUNT + 1
 # Drift beyond what this many intervals can repay at the cap is written off.
 MAX_CARRY_INTERVAL_COUNT: Final = 32
 MAX_SHIFT_W: Final = (1 << 31) - 1
-# The threshold in mean absolute drifts per interval; 4 are 3.2 standard deviations.
-NOISE_MULTIPLE: Final = 4
-NOISE_SMOOTHING_INTERVAL_COUNT: Final = 8
-# Drift below this many times the balance tolerance, for one interval, would vanish in the tolerance.
-MIN_DRIFT_TOLERANCE_MULTIPLE: Final = 2
+# Registers count whole Wh, so a shorter span does not show a power.
+MIN_POWER_SPAN_MS: Final = 1000
 
 
 class Drift(Record, frozen=True):
@@ -50,11 +48,7 @@ class Drift(Record, frozen=True):
     # The magnitudes of that in the cap's earlier intervals, and their sum.
     packed_earlier_qwh: tuple[bytes, ...]
     packed_used_qwh: bytes
-    # Counted since the last solve started.
-    fresh_qwh: tuple[int, ...]
-    # The running mean of an interval's absolute drift.
-    noise_qwh: tuple[int, ...]
-    next_trigger_ms: int = 0
+    detector: Detector
     # Whether the last solve began with a shift.
     is_shift_requested: tuple[bool, ...] = (False,) * MARKET_COUNT
     # What all site meters and the grid's summed to in the last settled interval: losses and meter errors.
@@ -62,12 +56,12 @@ class Drift(Record, frozen=True):
 
 
 def create_drift(topology: Topology) -> Drift:
-    zeros, zero_pair = pack_zeros(topology.site_count * MARKET_COUNT), (0,) * MARKET_COUNT
+    zeros = pack_zeros(topology.site_count * MARKET_COUNT)
     accounts = (DriftAccount(),) * MARKET_COUNT
-    return Drift(accounts, topology.genesis.first_interval, zeros, (), zeros, zero_pair, zero_pair)
+    return Drift(accounts, topology.genesis.first_interval - 1, zeros, (), zeros, Detector({}))
 
 
-def compute_deviation_qwh(site: int, span: Span, positions: Mapping[int, Position]) -> list[int]:
+def _compute_deviation_qwh(site: int, span: Span, positions: Mapping[int, Position]) -> list[int]:
     """Return metered minus scheduled energy in those parts of `span` that are scheduled and unsettled."""
     deviation_qwh = [0] * MARKET_COUNT
     intervals = range(span.start_ms // INTERVAL_MS, (span.end_ms - 1) // INTERVAL_MS + 1)
@@ -84,14 +78,22 @@ def compute_deviation_qwh(site: int, span: Span, positions: Mapping[int, Positio
 def count_drift(
     topology: Topology,
     drift: Drift,
-    deviations_qwh: Mapping[int, Sequence[int]],
+    spans: Sequence[tuple[int, Span]],
+    positions: Mapping[int, Position],
     flagged_sites: Collection[int],
     draw_w: Sequence[int],
 ) -> Drift:
-    """Add each site's deviation. What exceeds its cap, or comes from a flagged site, is written off."""
+    """Add the deviation of each site's spans, which are in order of time.
+
+    What exceeds a site's cap, or comes from a flagged site, is written off.
+    """
     parameters = topology.parameters
-    sites = list(deviations_qwh)
-    reported_qwh = np.array(list(deviations_qwh.values()), np.int64)
+    last_spans = {site: index for index, (site, _) in enumerate(spans)}
+    sites, last_indexes = list(last_spans), list(last_spans.values())
+    deviations_qwh = np.array([_compute_deviation_qwh(*pair, positions) for pair in spans], np.int64)
+    reported_qwh = np.zeros((topology.site_count, MARKET_COUNT), np.int64)
+    np.add.at(reported_qwh, [site for site, _ in spans], deviations_qwh)
+    reported_qwh = reported_qwh[sites]
     caps_w = [
         max(power_w * parameters.meter_shift_cap_ppm // PPM, parameters.min_meter_shift_cap_w)
         for power_w in draw_w
@@ -103,6 +105,10 @@ def count_drift(
     is_believed = np.array([[site not in flagged_sites] for site in sites])
     counted_qwh[sites] = np.clip(previous_qwh + reported_qwh * is_believed, -limits_qwh, limits_qwh)
     added = (counted_qwh[sites] - previous_qwh).sum(axis=0).tolist()
+    lengths_ms = np.array([[max(span.end_ms - span.start_ms, MIN_POWER_SPAN_MS)] for _, span in spans])
+    power_w = (deviations_qwh * INTERVAL_MS // lengths_ms)[last_indexes] * (
+        counted_qwh[sites] != previous_qwh
+    )
     accounts = tuple(
         replace(
             account,
@@ -114,23 +120,21 @@ def count_drift(
             drift.accounts, reported_qwh.sum(axis=0).tolist(), added, strict=True
         )
     )
-    fresh_qwh = tuple(map(sum, zip(drift.fresh_qwh, added, strict=True)))
-    return replace(drift, accounts=accounts, packed_counted_qwh=pack_array(counted_qwh), fresh_qwh=fresh_qwh)
+    detector = record_drift(
+        drift.detector, added, dict(zip(sites, map(tuple, power_w.tolist()), strict=True))
+    )
+    return replace(drift, accounts=accounts, packed_counted_qwh=pack_array(counted_qwh), detector=detector)
 
 
-def begin_interval(topology: Topology, drift: Drift, interval: int, draw_w: Sequence[int]) -> Drift:
-    """Move the cap's window on, learn the honest noise, and write off what cannot be carried."""
+def begin_interval(topology: Topology, drift: Drift, interval: int, position: Position | None) -> Drift:
+    """Move the cap's window on, set the threshold, and write off what cannot be carried."""
     counted_qwh = unpack_array(drift.packed_counted_qwh, MARKET_COUNT)
     earlier = (*drift.packed_earlier_qwh, pack_array(np.abs(counted_qwh)))[1 - CAP_WINDOW_INTERVAL_COUNT :]
-    noise_qwh, accounts = [], []
+    accounts = []
     for market, account in enumerate(drift.accounts):
-        # Clipped, so that a real disturbance hardly raises the threshold.
-        sample_qwh = min(
-            abs(int(counted_qwh[:, market].sum())), get_threshold_qwh(topology, drift, market, draw_w)
+        max_carry_qwh = MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(
+            topology, position.draw_w[market] if position else 0
         )
-        mean_qwh = drift.noise_qwh[market]
-        noise_qwh.append(mean_qwh + (sample_qwh - mean_qwh) // NOISE_SMOOTHING_INTERVAL_COUNT)
-        max_carry_qwh = MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(topology, draw_w[market])
         accounts.append(
             _write_off(account, account.carried_qwh - clip_magnitude(account.carried_qwh, max_carry_qwh))
         )
@@ -141,22 +145,7 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, draw_w: Sequ
         packed_counted_qwh=pack_zeros(counted_qwh.size),
         packed_earlier_qwh=earlier,
         packed_used_qwh=pack_array(unpack_array(b"".join(earlier), counted_qwh.size).sum(axis=0)),
-        noise_qwh=tuple(noise_qwh),
-    )
-
-
-def get_threshold_qwh(topology: Topology, drift: Drift, market: int, draw_w: Sequence[int]) -> int:
-    return max(
-        _get_min_drift_qwh(topology),
-        draw_w[market] * topology.parameters.drift_threshold_ppm // PPM,
-        NOISE_MULTIPLE * drift.noise_qwh[market],
-    )
-
-
-def is_past_threshold(topology: Topology, drift: Drift, draw_w: Sequence[int]) -> bool:
-    return any(
-        abs(fresh_qwh) >= get_threshold_qwh(topology, drift, market, draw_w)
-        for market, fresh_qwh in enumerate(drift.fresh_qwh)
+        detector=update_threshold(topology, drift.detector, counted_qwh.sum(axis=0).tolist(), position),
     )
 
 
@@ -166,7 +155,7 @@ def plan_shift(
     """Return a solve's target: the shifts in force less equal shares of the carried drift, capped."""
     shift_w = np.zeros(VECTOR_SHAPE, np.int64)
     for market, account in enumerate(drift.accounts):
-        carried_qwh = account.carried_qwh if abs(account.carried_qwh) >= _get_min_drift_qwh(topology) else 0
+        carried_qwh = account.carried_qwh if abs(account.carried_qwh) >= get_min_drift_qwh(topology) else 0
         for column, share_qwh in enumerate(divide_in_proportion(carried_qwh, [1] * REPAYMENT_INTERVAL_COUNT)):
             if position := positions.get(first_interval + column):
                 cap_w = _get_shift_cap_w(topology, position.draw_w[market])
@@ -206,10 +195,6 @@ def record_repayment(topology: Topology, drift: Drift, position: Position, meter
         shown_qwh = saved_import_qwh + new_drift_qwh - drift.grid_residual_qwh
         accounts[ELECTRICITY] = replace(account, grid_repaid_qwh=account.grid_repaid_qwh + shown_qwh)
     return replace(drift, accounts=tuple(accounts), grid_residual_qwh=int(metered_qwh.sum()))
-
-
-def _get_min_drift_qwh(topology: Topology) -> int:
-    return max(MIN_DRIFT_TOLERANCE_MULTIPLE * topology.genesis.parameters.balance_tolerance_w, 1)
 
 
 def _get_shift_cap_w(topology: Topology, draw_w: int) -> int:

@@ -1,7 +1,7 @@
 """When the next solve starts."""
 
-from gridquorum.market.accounts import get_drift_trigger_ms
 from gridquorum.market.block import BlockInput
+from gridquorum.market.drift_detection import get_trigger_ms
 from gridquorum.market.lifecycle import start_shifted_solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import Trigger
@@ -13,7 +13,7 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     parameters = state.roster.parameters
     boundary_ms = state.rolled_interval * INTERVAL_MS
     drift_time_ms = max(time_ms, state.solve_start_ms + parameters.min_solve_spacing_ms)
-    trigger_ms = get_drift_trigger_ms(state.roster.topology, state.accounts, time_ms)
+    trigger_ms = get_trigger_ms(state.roster.topology, state.accounts.drift.detector, time_ms)
     if trigger_ms is not None and not state.is_solve_requested:
         drift_time_ms = max(drift_time_ms, trigger_ms)
     # A drift solve must end before its first interval begins.
