@@ -1,7 +1,6 @@
 """One solve's frozen problem, and the signed answers that validators may still compare or publish."""
 
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Final, NamedTuple
 
 import numpy as np
