@@ -117,6 +117,7 @@ def run_create(
 def run_show(path: Annotated[Path, typer.Argument(metavar="GENESIS")]) -> None:
     """Check every card in a genesis, and list its members, parameters and fingerprint."""
     from gridquorum.config.assembly import check_genesis
+    from gridquorum.config.charter import format_parameters
     from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 
     genesis = read_genesis_file(path)
@@ -127,7 +128,7 @@ def run_show(path: Annotated[Path, typer.Argument(metavar="GENESIS")]) -> None:
             typer.echo(f"{index:4d} {describe_card(card)}")
     for index, key in enumerate(genesis.auditor_keys):
         typer.echo(f"{index:4d} auditor: key {format_fingerprint(key)}")
-    typer.echo(f"{genesis.parameters}\nterm_length={genesis.term_length}")
+    typer.echo(f"\n{format_parameters(genesis.parameters)}\nViews per term: {genesis.term_length}")
     _print_summary(genesis)
 
 

@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
+import tomli_w
 from msgspec import structs
 
 from gridquorum.config.identifiers import check_identifier
@@ -40,6 +41,16 @@ def _convert_table(table: msgspec.Struct, defaults: RecordT) -> RecordT:
         for name, value in structs.asdict(table).items()
     }
     return structs.replace(defaults, **values)
+
+
+def format_parameters(parameters: MarketParameters) -> str:
+    """Return them as a charter's tables."""
+    return tomli_w.dumps({"parameters": _convert_to_table(parameters)})
+
+
+def _convert_to_table(record: Record) -> dict[str, Any]:
+    items = structs.asdict(record).items()
+    return {name: _convert_to_table(value) if isinstance(value, Record) else value for name, value in items}
 
 
 def read_charter(path: Path) -> Charter:
