@@ -131,3 +131,17 @@ def test_site_copied_from_a_scenario_gives_the_same_card(root):
     assert (directory / name).read_bytes() == (root / "cards" / name).read_bytes()
     path.write_text(STORE_DEVICES.replace("900", "9000"))
     assert "the meter is rated 4000 kW of electricity" in run_command(*arguments, exit_code=2)
+
+
+def test_misspelt_fingerprint_is_not_ignored(root):
+    config = root / "auditor" / "auditor.toml"
+    config.write_text('genesis = "../genesis.json"\nkey = "auditor.key"\nfingerprnt = "AAAA"\n')
+    assert "did you mean 'fingerprint'" in run_command("member", "list", config, exit_code=2)
+
+
+def test_shown_parameters_are_a_valid_charter(root):
+    shown = run_command("genesis", "show", root / "genesis.json")
+    charter = root / "charter.toml"
+    parameters = shown[shown.index("[parameters]") : shown.index("Views per term")]
+    charter.write_text(charter.read_text().replace("[parameters]", parameters))
+    assert create_genesis(root).splitlines()[-1] == shown.splitlines()[-1]

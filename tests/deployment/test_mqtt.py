@@ -15,8 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from gridquorum.client.meter import sign_reading
 from gridquorum.client.readings import format_reading
-from gridquorum.config.client_config import ClientConfig
-from gridquorum.config.toml_files import read_toml
+from gridquorum.config.client_config import read_client_config
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, run_command
 from tests.deployment.processes import Broker, Equipment, Service, requires_mosquitto, wait_until
@@ -42,7 +41,7 @@ def agent(root, broker):
 
 
 def create_readings(directory):
-    credentials = read_toml(directory / "meter.toml", ClientConfig).load_credentials(directory / "meter.toml")
+    credentials = read_client_config(directory / "meter.toml").load_credentials(directory / "meter.toml")
     start_ms = int(time.time() - BACKLOG_COUNT) * 1000
     return [
         format_reading(sign_reading(credentials, directory / "meter.key", start_ms + 1000 * n, [n, 0, 0, 0]))
@@ -105,7 +104,7 @@ def test_tls_and_password(root, broker, agent, address, password, expected):
         f"listener {tls_port} 127.0.0.1\npassword_file {root}/passwords\n"
         f"certfile {root}/broker.crt\nkeyfile {root}/broker.key\n"
     )
-    founders.write_private_file(root / "password", password + "\r\n")
+    founders.write_private_file(root / "password", password + " \r\n")
     settings = (
         f'port = {tls_port}\nca_file = "../broker.crt"\nusername = "agent"\npassword_file = "../password"'
     )

@@ -45,10 +45,9 @@ def load_credentials(
     path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None = None
 ) -> "Credentials":
     """`path` is a genesis file, a party's config, or a simulation's output, which has its parties' keys."""
-    from gridquorum.config.client_config import ClientConfig, Credentials, resolve_path
+    from gridquorum.config.client_config import Credentials, read_client_config, resolve_path
     from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file
     from gridquorum.config.key_files import read_key_file
-    from gridquorum.config.toml_files import read_toml
 
     if path.is_dir():
         from gridquorum.simulation.launcher import output
@@ -58,7 +57,7 @@ def load_credentials(
             key_path = output.get_site_key_path(path, find_site(genesis.sites, site_id), site_id)
         key_path = key_path or path / output.KEYS / output.AUDITOR_KEY_FILE_NAME
     elif path.suffix.lower() == ".toml":
-        config = read_toml(path, ClientConfig)
+        config = read_client_config(path)
         genesis = read_genesis_file(resolve_path(path, config.genesis), fingerprint or config.fingerprint)
         key_path = key_path or resolve_path(path, config.key)
     else:
@@ -102,7 +101,9 @@ def read_members(path: Path, credentials: "Credentials") -> "Members":
         except ReadError as error:
             if key.public_key in Members(genesis).client_keys:
                 raise
-            raise InputError(f"{cause}, or no validator is reachable: {error}") from error
+            raise InputError(
+                f"{cause} (a new key needs an approved proposal), or no validator is reachable: {error}"
+            ) from error
 
     members = run_reads(reader, read_roster())
     if key.public_key not in members.client_keys:

@@ -36,11 +36,10 @@ def run_sign(
     from gridquorum.client import Verifier
     from gridquorum.client.meter import sign_reading
     from gridquorum.client.readings import format_reading
-    from gridquorum.config.client_config import ClientConfig, resolve_path
+    from gridquorum.config.client_config import read_client_config, resolve_path
     from gridquorum.config.key_files import KeyRole
-    from gridquorum.config.toml_files import read_toml
 
-    config = read_toml(config_path, ClientConfig)
+    config = read_client_config(config_path)
     credentials = config.load_credentials(config_path, KeyRole.METER)
     registers_wh = [electricity_drawn_wh, electricity_supplied_wh, heat_drawn_wh, heat_supplied_wh]
     entry = sign_reading(

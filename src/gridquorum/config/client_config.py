@@ -1,12 +1,13 @@
 """What every party's config holds: its district and its key."""
 
 from pathlib import Path
-from typing import Annotated, NamedTuple
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
 from gridquorum.config.genesis_file import read_genesis_file
 from gridquorum.config.key_files import KeyRole, read_key_file
+from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 
@@ -19,8 +20,6 @@ class Credentials(NamedTuple):
 
 
 class ClientConfig(msgspec.Struct, frozen=True, kw_only=True):
-    """Ignores other keys, so a site's config also serves as a client's."""
-
     genesis: PathText
     key: PathText
     fingerprint: str | None = None
@@ -28,6 +27,20 @@ class ClientConfig(msgspec.Struct, frozen=True, kw_only=True):
     def load_credentials(self, config_path: Path, role: KeyRole | None = None) -> Credentials:
         genesis = read_genesis_file(resolve_path(config_path, self.genesis), self.fingerprint)
         return Credentials(genesis, read_key_file(resolve_path(config_path, self.key), role))
+
+
+class _PlainConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    pass
+
+
+class _ServiceKeys(msgspec.Struct):
+    devices: Any = None
+    tls_key: Any = None
+
+
+def read_client_config(path: Path) -> ClientConfig:
+    """A site's or a validator's config also serves. Any other must not hide a misspelt `fingerprint`."""
+    return read_toml(path, _PlainConfig if read_toml(path, _ServiceKeys) == _ServiceKeys() else ClientConfig)
 
 
 def resolve_path(config_path: Path, value: str) -> Path:

@@ -29,7 +29,8 @@ def ensure_token(path: Path) -> str:
 
 
 def read_secret(path: Path) -> str:
-    secret = read_text(path, max_size_mib=1, errors="strict").strip("\r\n")
+    """White space around it is ignored."""
+    secret = read_text(path, max_size_mib=1, errors="strict").strip()
     check_private_file(path)
     if not secret:
         raise InputError(f"{path}: the file is empty")
