@@ -68,3 +68,12 @@ def test_site_that_reconnects_late_after_a_halt_is_not_held(halt_ms, is_restarte
     omit_victim(district, 40)
     check_victim_is_scheduled(district)
     assert (solve_end and solve_end.failure.cause) == (FailureCause.INTERRUPTED if is_restarted else None)
+
+
+def test_site_that_is_omitted_until_a_solve_ends_keeps_its_grace_period_in_the_next():
+    district = open_warm_solve()
+    district.commit(district.create_bids())
+    district.run_solve(lambda: district.create_bids(excluded=[VICTIM]))
+    district.open_solve()
+    omit_victim(district, FAILOVER_ROUND_COUNT)
+    check_victim_is_scheduled(district)

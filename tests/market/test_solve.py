@@ -103,7 +103,7 @@ def test_silent_site_gets_one_grace_period_and_is_held_at_its_row_and_fallback()
 
     solve_end = district.run_solve(lambda: district.create_bids(excluded=[2]))
     assert solve_end.failure is None
-    assert solve_end.round_count >= 4000 // ROUND_MS
+    assert 2000 // ROUND_MS <= solve_end.round_count < 4000 // ROUND_MS
     assert district.get_rows()[2].round == 0
     np.testing.assert_array_equal(district.get_schedule_w()[2], np.c_[row_w[:, 1:], fallback_w[:, 5]])
 

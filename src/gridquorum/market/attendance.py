@@ -21,7 +21,7 @@ PROBATION_PERIOD: Final = 8
 class Attendance(Record, frozen=True):
     """Arrays by site. A round number of 0 means never."""
 
-    # Whether the site was still answering at the end of the last solve.
+    # Whether the site was heard in the last solve.
     is_expected: Mask
     # The latest round that the site has answered, and the round whose block held that answer.
     heard_rounds: Int64Array

@@ -106,7 +106,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     if solve.failure_cause == FailureCause.INTERRUPTED:
         state = _restart_after_halt(state, task, block)
     else:
-        state = structs.replace(state, is_site_expected=solve.find_responsive_sites())
+        # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
+        state = structs.replace(state, is_site_expected=solve.attendance.heard_rounds > 0)
     if result := solve.get_result():
         plan, warm_start = result
         schedule, document = publish_plan(plan, block.height)
@@ -159,5 +160,10 @@ def _drop_shift(solve: Solve) -> Int64Array:
 
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
     if block.time_ms // INTERVAL_MS + 1 == task.first_interval:
-        return start_solve(state, block, task.trigger, task.shift_w)
-    return start_shifted_solve(state, block, Trigger.ROLL)
+        state = start_solve(state, block, task.trigger, task.shift_w)
+    else:
+        state = start_shifted_solve(state, block, Trigger.ROLL)
+    if solve := state.solve:
+        grace = start_grace(state.roster.parameters, solve.task, block.time_ms, 1, is_connecting=True)
+        state = structs.replace(state, solve=structs.replace(solve, grace=grace))
+    return state

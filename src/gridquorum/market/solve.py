@@ -53,6 +53,9 @@ PAUSE_STALE_ROUND_COUNT: Final = 4
 MAX_BLOCK_GAP_MS: Final = 10_000
 # Enough to change relay and to remove a censor, both of which count rounds.
 MIN_GRACE_ROUND_COUNT: Final = 16
+# Multiples of grace_ms: the period while sites may still be connecting, and the longest one.
+CONNECTING_GRACE_FACTOR: Final = 2
+MAX_GRACE_FACTOR: Final = 4
 
 
 class Task(Struct, frozen=True):
@@ -70,8 +73,8 @@ class Task(Struct, frozen=True):
 class Grace(Struct, frozen=True):
     """The period in which a solve waits for unheard sites.
 
-    A leader can advance block time by twice the allowed clock skew at once, which is all of the default
-    grace_ms. So the period also lasts until end_round, unless block time has advanced by twice grace_ms.
+    A leader can advance block time by twice the allowed clock skew at once, which is more than the default
+    grace_ms. So the period also lasts until end_round, unless block time has reached max_end_ms.
     """
 
     end_ms: int
@@ -182,31 +185,36 @@ class Solve(Struct, frozen=True, dict=True):
         )
 
 
-def start_grace(parameters: MarketParameters, task: Task, time_ms: int, round_number: int) -> Grace:
+def start_grace(
+    parameters: MarketParameters, task: Task, time_ms: int, round_number: int, is_connecting: bool = False
+) -> Grace:
+    duration_ms = parameters.grace_ms * (CONNECTING_GRACE_FACTOR if is_connecting else 1)
     closing_ms = _get_forced_closing_time_ms(parameters, task)
     return Grace(
-        min(time_ms + parameters.grace_ms, closing_ms),
+        min(time_ms + duration_ms, closing_ms),
         round_number + MIN_GRACE_ROUND_COUNT,
-        min(time_ms + 2 * parameters.grace_ms, closing_ms),
+        min(time_ms + MAX_GRACE_FACTOR * parameters.grace_ms, closing_ms),
     )
 
 
 def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) -> Solve:
     """Apply a block's time and term. The solve fails past its deadline, or if a halt left it no grace."""
-    follows_halt = block.time_ms - solve.time_ms > MAX_BLOCK_GAP_MS
+    gap_ms = block.time_ms - solve.time_ms
+    follows_halt = gap_ms > MAX_BLOCK_GAP_MS
+    grace_end_ms = block.time_ms + CONNECTING_GRACE_FACTOR * parameters.grace_ms
     is_interrupted = solve.is_interrupted or follows_halt
     failure_cause = None
     if block.time_ms > solve.task.deadline_ms:
         failure_cause = FailureCause.INTERRUPTED if is_interrupted else FailureCause.TIMEOUT
-    elif follows_halt and block.time_ms + parameters.grace_ms > _get_forced_closing_time_ms(
-        parameters, solve.task
-    ):
+    elif follows_halt and grace_end_ms > _get_forced_closing_time_ms(parameters, solve.task):
         # Closing would be forced without the sites that have yet to reconnect.
         failure_cause = FailureCause.INTERRUPTED
     grace = solve.grace
     # A leader that survives a whole grace period is not censoring; a new one has yet to show that.
     if block.term != solve.term or follows_halt or not solve.attendance.heard_rounds.any():
-        grace = start_grace(parameters, solve.task, block.time_ms, solve.round)
+        is_connecting = solve.is_cold or gap_ms > parameters.grace_ms
+        renewed = start_grace(parameters, solve.task, block.time_ms, solve.round, is_connecting)
+        grace = structs.replace(renewed, end_ms=max(renewed.end_ms, grace.end_ms))
     return structs.replace(
         solve,
         term=block.term,

@@ -44,7 +44,7 @@ class MarketParameters(Record, frozen=True):
     # Shared by a solve and its retry.
     solve_timeout_ms: Counter = 60_000
     # How long a solve waits for an unheard site: longer than it takes to change relay or remove a censor.
-    grace_ms: Counter = 4_000
+    grace_ms: Counter = 2_000
     # The shortest time between the starts of a solve and of a drift solve after it.
     min_solve_spacing_ms: Counter = 60_000
     # Electricity and heat, in 1 / PRICE_SCALE units of account per kWh.
