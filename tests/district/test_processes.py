@@ -6,7 +6,10 @@ import subprocess
 
 import pytest
 
+from gridquorum.audit.run_output import audit_run
 from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.launcher.checkpoint import read_checkpoint
+from gridquorum.simulation.report import MINUTE_MS
 from tests.district.support import (
     COMMAND,
     TIMEOUT_S,
@@ -18,6 +21,7 @@ from tests.district.support import (
     read_until,
     wait_until,
 )
+from tests.oracle.checker import check_run
 
 pytestmark = pytest.mark.district
 
@@ -123,3 +127,34 @@ def test_demo_scales_down_and_draws_the_plan(tmp_path):
     ):
         assert text in result.stdout
     assert (tmp_path / "plan.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_killed_run_resumes_with_its_ledger_meters_and_device_states(tmp_path, own_process):
+    district = District(tmp_path)
+    district.add_events(ValidatorFault(at_minute=20, duration_minutes=20, mode="crash", validators=(3,)))
+    launcher = own_process(district.start("--minutes", 600))
+    read_until(launcher, "started: crash")
+    pids = list_descendants(launcher.pid)
+    launcher.kill()
+    wait_until(lambda: not any(map(read_process_state, pids)))
+    resume_minute = read_checkpoint(district.output_directory).resume_time_ms / MINUTE_MS
+    resume_minute -= 15 * district.scenario.start_interval
+
+    other_size = district.run("--resume", "--validators", 7)
+    result = district.run("--resume", "--minutes", int(resume_minute) + 30)
+
+    assert other_size.returncode == 2
+    assert "has 4 validators" in other_size.stderr
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = district.read_json("report.json")
+    assert [solve["solve"] for solve in report["solves"]] == list(range(1, len(report["solves"]) + 1))
+    assert [solve["outcome"] for solve in report["solves"][-3:]] == ["published"] * 3
+    assert (report["flags"], report["rejections"]) == ([], [])
+    assert report["events"][0]["end_minute"] == 40
+    assert report["intervals"][-1]["electricity"]["metered_kwh"] is not None
+    # The kill can interrupt a solve, which then has no device states to check.
+    interrupted = [solve["solve"] for solve in report["solves"] if solve["is_interrupted"]]
+    check = check_run(district.scenario_directory, district.output_directory)
+    checked = [item for item in check.schedules if not any(0 <= item.solve - n <= 2 for n in interrupted)]
+    assert [item.problems for item in checked if item.problems] == []
+    assert audit_run(district.output_directory, None, 1).findings.faults == []

@@ -18,7 +18,7 @@ from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.launcher import output
-from gridquorum.simulation.report import Report, SolveReport
+from gridquorum.simulation.report import Report, SolveReport, is_sampled
 
 
 class Run(NamedTuple):
@@ -63,6 +63,7 @@ def audit_run(
         partial(_check_schedule_files, directory, genesis, copies[0], solve)
         for solve in report.solves
         if solve.outcome == "published" and 0 < solve.height <= copies[0].height
+        if is_sampled(solve.solve, max(report.sample_spacing, 1))
     ]
     result = audit_ledger(genesis, copies, [reference], job_count, on_progress, tasks)
     if not result.findings.faults:

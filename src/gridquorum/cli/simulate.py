@@ -52,6 +52,10 @@ def run_simulate(
     records_history: Annotated[
         bool, typer.Option("--record-history", help="Write what clients send and get back to history.bin.")
     ] = False,
+    resumes: Annotated[
+        bool,
+        typer.Option("--resume", help="Continue the run in the output directory, with the same options."),
+    ] = False,
 ) -> None:
     """Run a scenario with real validator processes, site agents and simulated meters."""
     from gridquorum.simulation.launcher.options import RunOptions
@@ -60,6 +64,8 @@ def run_simulate(
 
     if solve_count is not None and minute_count is not None:
         raise InputError("--solves and --minutes exclude each other")
+    if resumes and records_history:
+        raise InputError("--resume and --record-history exclude each other")
     if minute_count is None:
         solve_count = solve_count or 1
     workers = create_worker_plan(listen_address, validator_host_count, site_host_count)
@@ -71,6 +77,7 @@ def run_simulate(
         min_round_count,
         workers,
         records_history,
+        resumes=resumes,
     )
     scenario = load_scenario(directory)
     print_warnings(scenario.warnings)

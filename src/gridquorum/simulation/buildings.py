@@ -64,6 +64,16 @@ class Buildings:
         for disturbance in self.disturbances:
             disturbance.observe_schedule(rows, first_interval)
 
+    def encode_schedule(self, interval: int) -> bytes:
+        """Return the schedule of `interval` and of the plan that follows it."""
+        power_w = [self.get_scheduled_w(index) for index in range(interval, interval + 1 + HORIZON)]
+        return np.array(power_w, "<i4").tobytes()
+
+    def restore_schedule(self, interval: int, data: bytes) -> None:
+        self._scheduled_intervals = range(interval, interval + 1 + HORIZON)
+        power_w = np.frombuffer(data, "<i4").reshape(-1, *self._scheduled_w.shape[1:])
+        self._scheduled_w[np.array(self._scheduled_intervals) % _RING_SIZE] = power_w
+
     def get_scheduled_w(self, interval: int) -> FloatArray:
         """Return the schedule by site and market, for the interval in progress or a later one."""
         known = self._scheduled_intervals

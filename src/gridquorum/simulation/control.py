@@ -9,6 +9,7 @@ from enum import StrEnum
 import msgspec
 
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.validator.node import NodeStatus
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -43,7 +44,9 @@ class ProcessHello(Message, frozen=True):
 
 
 class ReservePorts(Message, frozen=True):
-    count: int
+    """The worker chooses a free port for each 0."""
+
+    ports: tuple[int, ...]
 
 
 class Disk(StrEnum):
@@ -144,10 +147,11 @@ class GetPlannerStates(Message, frozen=True):
 
 
 class HashReplica(Message, frozen=True):
-    """Read and verify everything that `validator` serves to an auditor, up to `height`."""
+    """Read and verify what `validator` serves to an auditor at `height` and every `spacing` heights below."""
 
     validator: int
     height: int
+    spacing: int
 
 
 class StartHistory(Message, frozen=True):
@@ -184,12 +188,7 @@ class Ports(Message, frozen=True):
 
 
 class ValidatorStatus(Message, frozen=True):
-    height: int
-    view: int
-    leader: int
-    is_voting: bool
-    is_serving: bool
-    connected_peer_count: int
+    node: NodeStatus
     # When the market next needs a block, even without entries.
     due_time_ms: int
 
@@ -203,6 +202,7 @@ class Usage(Message, frozen=True):
     """Since the process started. Only validators have the fields with defaults."""
 
     cpu_seconds: float
+    memory_bytes: int
     peak_memory_bytes: int
     sent_bytes: int = 0
     received_bytes: int = 0

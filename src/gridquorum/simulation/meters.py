@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
@@ -40,6 +41,13 @@ class DueReading(NamedTuple):
     entry: Entry
 
 
+class MeterStates(msgspec.Struct, frozen=True):
+    """By meter."""
+
+    sequences: list[int]
+    registers_wh: list[list[float]]
+
+
 class SimulatedMeter:
     """One meter's key and hash chain."""
 
@@ -47,7 +55,7 @@ class SimulatedMeter:
         self.adversaries: list[MeterAdversary] = []
         self._key = key
         self._district = district
-        self._sequence = 0
+        self.sequence = 0
         self._previous_digest = ZERO_DIGEST
 
     def sign_reading(self, time_ms: int, registers_wh: Sequence[int]) -> Entry:
@@ -57,9 +65,9 @@ class SimulatedMeter:
         drawn_wh, supplied_wh, heat_drawn_wh, heat_supplied_wh = registers_wh
         registers = (drawn_wh, supplied_wh, heat_drawn_wh, heat_supplied_wh)
         entry = sign_entry(
-            Reading(self._sequence, time_ms, registers, self._previous_digest), key, self._district
+            Reading(self.sequence, time_ms, registers, self._previous_digest), key, self._district
         )
-        self._sequence += 1
+        self.sequence += 1
         self._previous_digest = entry.digest
         return entry
 
@@ -82,6 +90,14 @@ class MeterFleet:
         self._offsets_ms = np.arange(count) * (period_ms % INTERVAL_MS) // count
         self._step_reports: set[tuple[int, int]] = set()
         self._last_power_w = np.zeros((count, MARKET_COUNT))
+
+    def get_states(self) -> MeterStates:
+        return MeterStates([meter.sequence for meter in self.meters], self._registers_wh.tolist())
+
+    def restore_states(self, states: MeterStates, skipped_count: int) -> None:
+        self._registers_wh = np.array(states.registers_wh)
+        for meter, sequence in zip(self.meters, states.sequences, strict=True):
+            meter.sequence = sequence + skipped_count
 
     def read_all(self, time_ms: int) -> list[DueReading]:
         due = [(time_ms, meter) for meter in range(len(self.meters))]

@@ -5,6 +5,7 @@ It is deterministic in the scenario's seed and the calls that it gets, and has n
 
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 
 from gridquorum.protocol.outcome import ScheduleRow
@@ -14,10 +15,25 @@ from gridquorum.simulation.disturbances import ExtraLoad, FailedDevices, Nearest
 from gridquorum.simulation.events import DeviceOutage, Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.meter_adversaries import ForgedMeter, MeterAdversary, ReversedMeter, ScaledMeter
-from gridquorum.simulation.meters import READING_PERIOD_MS, DueReading, MeterFleet, SimulatedMeter
+from gridquorum.simulation.meters import (
+    READING_PERIOD_MS,
+    DueReading,
+    MeterFleet,
+    MeterStates,
+    SimulatedMeter,
+)
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
 from gridquorum.site.forecast import FloatArray
+
+# After a restore, each meter skips more sequence numbers than it can have signed since the state was saved.
+SKIPPED_SEQUENCE_COUNT = 100_000
+
+
+class PhysicalState(msgspec.Struct, frozen=True):
+    time_ms: int
+    meters: MeterStates
+    schedule: bytes
 
 
 class PhysicalDistrict:
@@ -60,6 +76,16 @@ class PhysicalDistrict:
             readings += self._fleet.measure(self.compute_power_w(), self._time_ms, end_ms)
             self._time_ms = end_ms
         return readings
+
+    def get_state(self) -> PhysicalState:
+        schedule = self.buildings.encode_schedule(self._time_ms // INTERVAL_MS)
+        return PhysicalState(self._time_ms, self._fleet.get_states(), schedule)
+
+    def restore_state(self, state: PhysicalState) -> None:
+        """The events that were in force have to be started again."""
+        self._time_ms = state.time_ms
+        self._fleet.restore_states(state.meters, SKIPPED_SEQUENCE_COUNT)
+        self.buildings.restore_schedule(state.time_ms // INTERVAL_MS, state.schedule)
 
     def adopt_schedule(self, rows: Sequence[ScheduleRow]) -> None:
         """Put a published schedule in force in the intervals that have not begun; `rows` is by site."""

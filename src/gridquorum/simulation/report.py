@@ -11,6 +11,11 @@ def convert_to_minute(time_ms: int, start_interval: int) -> float:
     return round((time_ms - start_interval * INTERVAL_MS) / MINUTE_MS, 5)
 
 
+def is_sampled(solve: int, sample_spacing: int) -> bool:
+    """Whether a solve has files. A schedule can be checked only together with its predecessor."""
+    return -solve % sample_spacing <= 1
+
+
 class FailureReport(Struct):
     cause: str
     market: str
@@ -35,6 +40,8 @@ class SolveReport(Struct, kw_only=True):
     held_site_count: int = 0
     # Responsive honest sites that had no row when the launcher stopped waiting.
     missing_row_count: int = 0
+    # It began before the run was resumed, so it has no duration and no device states.
+    is_interrupted: bool = False
 
 
 class EventReport(Struct):
@@ -48,6 +55,8 @@ class EventReport(Struct):
     validators: list[int] = []
     # Of an event with a `phase` that has ended: the validators that reached it.
     struck_validators: list[int] = []
+    # From the end of a validator fault until its validators had caught up and voted again.
+    recovery_seconds: float | None = None
 
 
 class RejectionReport(Struct):
@@ -70,7 +79,7 @@ class ValidatorReport(Struct):
     height: int
     block_hash: str
     state_root: str
-    # Of all blocks and schedules that the validator served.
+    # Of the blocks and schedules that the validator served.
     content_hash: str
     error: str | None
 
@@ -99,6 +108,7 @@ class ProcessUsage(Struct):
 
     index: int
     cpu_seconds: float
+    memory_bytes: int
     peak_memory_bytes: int
     sent_bytes: int
     received_bytes: int
@@ -131,3 +141,4 @@ class Report(Struct, kw_only=True):
     site_host_usage: list[ProcessUsage]
     simulated_minutes: float
     wall_seconds: float
+    sample_spacing: int = 1

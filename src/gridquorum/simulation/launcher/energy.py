@@ -28,6 +28,7 @@ class _Planned(NamedTuple):
 
 class EnergyLog:
     def __init__(self, genesis: Genesis) -> None:
+        self.intervals: list[IntervalReport] = []
         self._is_grid = np.array([card.is_grid_connection for card in genesis.sites])
         self._planned: dict[int, _Planned] = {}
         # By the interval at whose start they were read, and by site.
@@ -49,13 +50,15 @@ class EnergyLog:
         if reading.time_ms % INTERVAL_MS == 0 and meter < len(self._is_grid):
             self._registers_wh[reading.time_ms // INTERVAL_MS][meter] = reading.registers_wh
 
-    def list_intervals(self, end_interval: int, output: Output) -> list[IntervalReport]:
-        """Report the scheduled intervals before `end_interval`."""
-        intervals = sorted(interval for interval in self._planned if interval < end_interval)
-        return [self._describe_interval(interval, output) for interval in intervals]
+    def close_intervals(self, end_interval: int, output: Output) -> None:
+        """Move the scheduled intervals before `end_interval` to `intervals`, and forget their readings."""
+        closed = sorted(interval for interval in self._planned if interval < end_interval)
+        self.intervals += [self._describe_interval(interval, output) for interval in closed]
+        for interval in [interval for interval in self._registers_wh if interval < end_interval]:
+            del self._registers_wh[interval]
 
     def _describe_interval(self, interval: int, output: Output) -> IntervalReport:
-        planned = self._planned[interval]
+        planned = self._planned.pop(interval)
         members_wh, grid_wh = (self._sum_wh(interval, mask) for mask in (~self._is_grid, self._is_grid))
 
         def describe_market(market: int) -> MarketEnergy:
@@ -79,7 +82,7 @@ class EnergyLog:
         sites = np.flatnonzero(mask).tolist()
         if not all(site in start_wh and site in end_wh for site in sites):
             return None
-        advance_wh = np.array([np.subtract(end_wh[site], start_wh[site]) for site in sites], np.int64)
+        advance_wh = np.subtract([end_wh[site] for site in sites], [start_wh[site] for site in sites])
         drawn_wh, supplied_wh = (advance_wh % REGISTER_MODULUS).reshape(-1, MARKET_COUNT, 2).sum(axis=0).T
         net_wh: Int64Array = drawn_wh - supplied_wh
         return net_wh

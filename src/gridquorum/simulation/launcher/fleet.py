@@ -1,13 +1,11 @@
 """Every process of a run: accepts their control connections, starts them, and advances their clocks."""
 
 import asyncio
-import os
 from collections.abc import Callable
 from typing import Final
 
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import DecodeError, InputError
-from gridquorum.protocol.keys import SEED_SIZE
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.simulation import control
 from gridquorum.simulation.channel import Address, Channel
@@ -15,6 +13,7 @@ from gridquorum.simulation.clock import SimulatedClock
 from gridquorum.simulation.control import Role
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.founding import District, found_district
+from gridquorum.simulation.launcher.checkpoint import Checkpoint
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.remote import (
     VALIDATOR_REPLY_TIMEOUT_S,
@@ -25,7 +24,8 @@ from gridquorum.simulation.launcher.remote import (
 from gridquorum.simulation.launcher.validator_slot import ValidatorSlot
 from gridquorum.simulation.launcher.workers import Workers
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.simulation.site_setup import create_setup, partition_sites
+from gridquorum.simulation.site_setup import PlannerStates, create_setup, partition_sites
+from gridquorum.validator.node import NodeStatus
 
 WORKER_JOIN_TIMEOUT_S: Final = 600.0
 SITE_HOST_REPLY_TIMEOUT_S: Final = 120.0
@@ -66,24 +66,32 @@ class Fleet:
                 raise SimulationError(f"{missing_count} workers did not join in {WORKER_JOIN_TIMEOUT_S:g} s")
             await asyncio.sleep(JOIN_POLL_S)
 
-    async def start_district(self, scenario: Scenario) -> District:
+    async def start_district(
+        self, scenario: Scenario, secret_seed: bytes, checkpoint: Checkpoint | None
+    ) -> District:
         """Found the district on the workers' addresses. The sites stay idle until `send_site_clocks`."""
         workers, count = self._workers.list_workers(Role.VALIDATOR), self._options.validator_count
+        required_ports = checkpoint.ports if checkpoint else [0] * count
+        if len(required_ports) != count:
+            raise InputError(f"the run to resume has {len(required_ports)} validators, not {count}")
         addresses: dict[int, Address] = {}
         for position, (hello, remote) in enumerate(workers):
             indexes = range(position, count, len(workers))
-            ports = await remote.request(control.ReservePorts(len(indexes)))
+            ports = await remote.request(control.ReservePorts(tuple(required_ports[i] for i in indexes)))
             if not isinstance(ports, control.Ports):
                 raise SimulationError(f"the validator worker on {hello.host} disconnected during start-up")
             addresses |= {index: (hello.host, port) for index, port in zip(indexes, ports.ports, strict=True)}
         parameters = MarketParameters(min_round_count=self._options.min_round_count)
-        district = found_district(
-            scenario, [addresses[index] for index in range(count)], parameters, os.urandom(SEED_SIZE)
-        )
-        self.validators = [ValidatorSlot(i, district, workers[i % len(workers)][1]) for i in range(count)]
+        district = found_district(scenario, [addresses[i] for i in range(count)], parameters, secret_seed)
+        if checkpoint and checkpoint.district != district.genesis.fingerprint:
+            raise InputError("the run to resume has another scenario, other options or other workers")
+        disk = control.Disk.INTACT if checkpoint else control.Disk.INITIALIZED
+        self.validators = [
+            ValidatorSlot(index, district, workers[index % len(workers)][1], disk) for index in range(count)
+        ]
         for slot in self.validators:
             slot.start_process()
-        self._start_site_hosts(scenario, district)
+        self._start_site_hosts(scenario, district, checkpoint.planner_states if checkpoint else None)
         return district
 
     def send_site_clocks(self) -> None:
@@ -106,6 +114,10 @@ class Fleet:
         remotes = {slot.index: slot.remote for slot in self.validators if slot.remote}
         running = {i: remote for i, remote in remotes.items() if not self.validators[i].has_fault("pause")}
         return await collect_results(running, request, result_type, VALIDATOR_REPLY_TIMEOUT_S)
+
+    async def get_node_statuses(self) -> dict[int, NodeStatus]:
+        statuses = await self.ask_validators(control.GetStatus(), control.ValidatorStatus)
+        return {index: status.node for index, status in statuses.items()}
 
     async def ask_site_hosts(
         self, request: control.Message, result_type: type[ResultT]
@@ -130,7 +142,7 @@ class Fleet:
             task.cancel()
         await asyncio.gather(*self._connection_tasks, return_exceptions=True)
 
-    def _start_site_hosts(self, scenario: Scenario, district: District) -> None:
+    def _start_site_hosts(self, scenario: Scenario, district: District, states: PlannerStates | None) -> None:
         workers = self._workers.list_workers(Role.SITES)
         # One core of each worker in turn, so that a small district still uses every machine.
         cores = [
@@ -142,7 +154,7 @@ class Fleet:
         self.site_host_count = min(len(cores), -(-len(scenario.sites) // MIN_SITES_PER_HOST))
         for index, sites in enumerate(partition_sites(scenario.sites, self.site_host_count)):
             cores[index].request(
-                control.StartSiteHost(index, encode(create_setup(scenario, district, sites)))
+                control.StartSiteHost(index, encode(create_setup(scenario, district, sites, states)))
             )
 
     def _accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

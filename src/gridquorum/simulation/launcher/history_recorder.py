@@ -101,7 +101,7 @@ class HistoryRecorder:
 
     async def record_ledger(self) -> None:
         """Read every block and schedule, from the running validators in turn."""
-        statuses = await self._fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)
+        statuses = await self._fleet.get_node_statuses()
         slots = self._fleet.validators
         heights = {i: item.height for i, item in statuses.items() if item.is_serving and not slots[i].faults}
         reader = _RecordingReader(self._genesis, self._key, self._history, is_final=True)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterator
+from typing import Final
 
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import InputError
@@ -19,6 +20,14 @@ from gridquorum.simulation.meters import STEP_REPORT_DELAY_MS
 from gridquorum.simulation.report import MINUTE_MS, EventReport, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
+from gridquorum.validator.node import NodeStatus
+
+MAX_NORMAL_LAG_BLOCK_COUNT: Final = 2
+RECOVERY_POLL_S: Final = 0.05
+
+
+def is_caught_up(status: NodeStatus, height: int) -> bool:
+    return status.is_serving and status.is_voting and status.height >= height - MAX_NORMAL_LAG_BLOCK_COUNT
 
 
 def check_events(scenario: Scenario, validator_count: int) -> None:
@@ -62,12 +71,12 @@ class Injector:
         self._start_times_ms: dict[int, int] = {}
         self._round_triggers: dict[int, tuple[int, int]] = {}
         self._step_report_ms = 0
+        self._recovery_tasks: set[asyncio.Task[None]] = set()
         for index, event in enumerate(scenario.events):
             if event.at_minute is None:
                 self._round_triggers[index] = (event.at_solve or 0, event.at_round or 0)
             else:
-                start_ms = scenario.start_interval * INTERVAL_MS + round(event.at_minute * MINUTE_MS)
-                self._start_times_ms[index] = start_ms
+                self._start_times_ms[index] = self._convert_minute(event.at_minute)
 
     @property
     def will_fault_end_in_wall_time(self) -> bool:
@@ -76,6 +85,16 @@ class Injector:
     @property
     def will_fault_end_in_simulated_time(self) -> bool:
         return any(isinstance(self._active[index], ValidatorFault) for index in self._end_times_ms)
+
+    def restore(self, reports: list[EventReport]) -> None:
+        """Drop the events that have ended. The next `handle_time` starts those that were in force again."""
+        self.reports = reports
+        for index, report in enumerate(reports):
+            if report.start_minute is not None:
+                self._round_triggers.pop(index, None)
+                self._start_times_ms[index] = self._convert_minute(report.start_minute)
+            if report.end_minute is not None:
+                del self._start_times_ms[index]
 
     def list_due_times_ms(self) -> Iterator[int]:
         """Yield the simulated times that a skip must not pass."""
@@ -121,8 +140,13 @@ class Injector:
         """Leave the faults as they are, and change nothing more."""
         for timer in self._timers.values():
             timer.cancel()
+        for task in self._recovery_tasks:
+            task.cancel()
         self._round_triggers.clear()
         self._remaining_solve_counts.clear()
+
+    def _convert_minute(self, minute: float) -> int:
+        return self._scenario.start_interval * INTERVAL_MS + round(minute * MINUTE_MS)
 
     def _start(self, index: int, time_ms: int) -> None:
         event = self._active[index] = self._scenario.events[index]
@@ -167,10 +191,23 @@ class Injector:
             report.struck_validators = [slot.index for slot in slots if index in slot.struck_events]
             for slot in slots:
                 slot.end_fault(index)
+            task = asyncio.create_task(self._time_recovery(report))
+            self._recovery_tasks.add(task)
+            task.add_done_callback(self._recovery_tasks.discard)
         else:
             self._notify_sites(control.EndEvent(index), time_ms)
             self._meters.physics.end_event(event)
         self._listener.handle_message(f"ended: {_describe_event(event, report)}")
+
+    async def _time_recovery(self, report: EventReport) -> None:
+        start_ms, waiting = self._clock.get_monotonic_ms(), set(report.validators)
+        while waiting:
+            await asyncio.sleep(RECOVERY_POLL_S)
+            if any(self._fleet.validators[index].faults for index in waiting):
+                return
+            height, statuses = self._height, await self._fleet.get_node_statuses()
+            waiting -= {index for index, status in statuses.items() if is_caught_up(status, height)}
+        report.recovery_seconds = round((self._clock.get_monotonic_ms() - start_ms) / 1000, 3)
 
     def _notify_sites(self, request: control.Message, time_ms: int) -> None:
         for remote in self._fleet.site_hosts.values():

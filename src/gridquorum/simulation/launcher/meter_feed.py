@@ -11,6 +11,7 @@ from gridquorum.client.outbox import MAX_QUEUED_COUNT_PER_KEY
 from gridquorum.protocol.payloads import Reading
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.history import History
+from gridquorum.simulation.launcher.checkpoint import Checkpoint
 from gridquorum.simulation.launcher.energy import EnergyLog
 from gridquorum.simulation.meters import DueReading
 from gridquorum.simulation.physics import PhysicalDistrict
@@ -30,11 +31,14 @@ class MeterFeed:
         verifier: Verifier,
         on_drained: Callable[[], None],
         history: History,
+        reading_period_ms: int,
     ) -> None:
         self._history = history
-        self.physics = PhysicalDistrict(scenario, district)
+        self.physics = PhysicalDistrict(scenario, district, reading_period_ms)
         self.energy = EnergyLog(district.genesis)
         self.unsaved_count = 0
+        # Earlier readings are lost: the interrupted run may have submitted others for the same times.
+        self._resume_time_ms = 0
         self._unsaved_counts = [0] * len(self.physics.meters)
         self._on_drained = on_drained
         keys = [site.meter for site in district.keys.sites[: verifier.committee.size]]
@@ -50,8 +54,15 @@ class MeterFeed:
     def has_backlog(self) -> bool:
         return max(self._unsaved_counts) > MAX_READINGS_PER_STEP
 
+    def restore(self, checkpoint: Checkpoint) -> None:
+        self.physics.restore_state(checkpoint.physical_state)
+        self.energy.intervals = checkpoint.intervals
+        self._resume_time_ms = checkpoint.resume_time_ms
+
     def advance(self, time_ms: int) -> None:
         for reading in self.physics.advance(time_ms):
+            if reading.time_ms < self._resume_time_ms:
+                continue
             self._backlogs[reading.meter % len(self._clients)].append(reading)
             self.unsaved_count += 1
             self._unsaved_counts[reading.meter] += 1

@@ -6,7 +6,8 @@ from pathlib import Path
 from gridquorum.protocol.blocks import Header
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.founding import District
-from gridquorum.simulation.report import SolveReport
+from gridquorum.simulation.meters import READING_PERIOD_MS
+from gridquorum.simulation.report import ProcessUsage, SolveReport
 
 
 @dataclass(frozen=True)
@@ -31,6 +32,11 @@ class RunOptions:
     records_history: bool = False
     # Skip no time until timed faults have ended and their validators vote again, so faults never add up.
     awaits_recovery: bool = False
+    # Continue the run in `output_directory` from its checkpoint.
+    resumes: bool = False
+    reading_period_ms: int = READING_PERIOD_MS
+    # For long runs: the last two of this many solves get files, and one of this many heights is compared.
+    sample_spacing: int = 1
 
 
 class RunListener:
@@ -47,3 +53,8 @@ class RunListener:
 
     def handle_solve(self, solve: SolveReport) -> None:
         pass
+
+    def handle_usage(
+        self, minute: float, validators: list[ProcessUsage], site_hosts: list[ProcessUsage]
+    ) -> None:
+        """Called once per simulated hour, while the district is idle."""

@@ -22,6 +22,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.founding import DistrictKeys
+from gridquorum.simulation.launcher.checkpoint import CHECKPOINT_FILE_NAME
 from gridquorum.simulation.report import Report
 from gridquorum.simulation.scenario import Scenario
 
@@ -37,6 +38,7 @@ VALIDATORS: Final = "validators"
 _RUN_NAMES: Final = (
     GENESIS_FILE_NAME,
     REPORT_FILE_NAME,
+    CHECKPOINT_FILE_NAME,
     SCHEDULES,
     PRICES,
     STATES,
@@ -79,11 +81,14 @@ def create_schedule_tables(
 
 class Output:
     def __init__(self, directory: Path, scenario: Scenario) -> None:
-        """Claim `directory`, unless it holds any part of an earlier run."""
         self._directory = directory
         self._timezone = ZoneInfo(scenario.timezone)
         self._site_ids = [site.id for site in scenario.sites]
         self._unit = choose_account_unit(scenario)
+
+    def claim_directory(self) -> None:
+        """Refuse a directory that holds any part of an earlier run."""
+        directory = self._directory
         try:
             for name in _RUN_NAMES:
                 if (directory / name).exists():

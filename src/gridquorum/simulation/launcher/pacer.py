@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Final
 
@@ -12,20 +12,19 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
 from gridquorum.simulation.launcher.fleet import Fleet
-from gridquorum.simulation.launcher.injector import Injector
+from gridquorum.simulation.launcher.injector import Injector, is_caught_up
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.recorder import Recorder
 from gridquorum.simulation.report import MINUTE_MS, HaltReport
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.validator.node import NodeStatus
 from gridquorum.validator.proposals import MAX_CLOCK_SKEW_MS
 
-MAX_STEP_MS: Final = 60_000
 # Within the validators' tolerance for a block's time, so it is safe while a block is in flight.
 BACKLOG_STEP_MS: Final = MAX_CLOCK_SKEW_MS * 3 // 4
 POLL_S: Final = 0.05
 RECOVERY_TIMEOUT_MS: Final = 10_000
-MAX_NORMAL_LAG_BLOCK_COUNT: Final = 2
 # How long without a block counts as a halt: if the events leave no quorum, and if they do.
 EVENT_HALT_TIMEOUT_MS: Final = 1000
 HALT_TIMEOUT_MS: Final = 30_000
@@ -60,6 +59,8 @@ class Pacer:
     clock: SimulatedClock
     # Set when a block is finalized, the meters' readings are saved, or a solve is recorded.
     changed: asyncio.Event
+    # Awaited with the target time, and whether the district is idle.
+    before_skip: Callable[[int, bool], Awaitable[None]]
 
     def __post_init__(self) -> None:
         self._progress = (-1, -1)
@@ -76,7 +77,7 @@ class Pacer:
             elif self._is_idle() and (due_time_ms := await self._find_due_time_ms()) is not None:
                 if self.clock.get_time_ms() >= self.end_time_ms:
                     return None
-                await self._skip(min(due_time_ms, self.clock.get_time_ms() + MAX_STEP_MS))
+                await self._skip(min(due_time_ms, self.clock.get_time_ms() + self.options.reading_period_ms))
                 continue
             if halt := await self._handle_stall():
                 return halt
@@ -98,14 +99,15 @@ class Pacer:
         if any(host.unsaved_entry_count for host in hosts.values()):
             return None
         statuses = await self.fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)
-        latest = max(statuses.values(), key=lambda status: status.height, default=None)
-        if latest is None or self._is_recovery_awaited(statuses, latest.height):
+        nodes = {index: status.node for index, status in statuses.items()}
+        latest = max(statuses.values(), key=lambda status: status.node.height, default=None)
+        if latest is None or self._is_recovery_awaited(nodes, latest.node.height):
             return None
-        self.injector.view = max(self.injector.view, *(status.view for status in statuses.values()))
-        is_idle = latest.height == self.recorder.height and self._is_idle()
+        self.injector.view = max(self.injector.view, *(node.view for node in nodes.values()))
+        is_idle = latest.node.height == self.recorder.height and self._is_idle()
         return latest.due_time_ms if is_idle and latest.due_time_ms > self.clock.get_time_ms() else None
 
-    def _is_recovery_awaited(self, statuses: Mapping[int, control.ValidatorStatus], height: int) -> bool:
+    def _is_recovery_awaited(self, statuses: Mapping[int, NodeStatus], height: int) -> bool:
         """Skipped minutes would have let a returning validator reconnect and catch up, so wait for that."""
         now_ms, is_strict = self.clock.get_monotonic_ms(), self.options.awaits_recovery
         if is_strict and self.injector.will_fault_end_in_wall_time:
@@ -115,10 +117,8 @@ class Pacer:
         ]
         if all(
             (status := statuses.get(index))
-            and status.is_serving
-            and status.is_voting
+            and is_caught_up(status, height)
             and status.connected_peer_count >= len(healthy) - 1
-            and status.height >= height - MAX_NORMAL_LAG_BLOCK_COUNT
             for index in healthy
         ):
             self._recovery_start_ms = None
@@ -127,7 +127,9 @@ class Pacer:
         return is_strict or now_ms - self._recovery_start_ms < RECOVERY_TIMEOUT_MS
 
     async def _skip(self, limit_ms: float) -> None:
-        await self.fleet.set_time(int(min([limit_ms, self.end_time_ms, *self.injector.list_due_times_ms()])))
+        time_ms = int(min([limit_ms, self.end_time_ms, *self.injector.list_due_times_ms()]))
+        await self.before_skip(time_ms, self._is_idle())
+        await self.fleet.set_time(time_ms)
         self.injector.handle_time()
         self.meters.advance(self.clock.get_time_ms())
         self._progress_ms = self.clock.get_monotonic_ms()

@@ -14,10 +14,11 @@ from gridquorum.protocol.outcome import Flag, Reason, SolveEnd
 from gridquorum.protocol.units import MARKETS
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
+from gridquorum.simulation.launcher.checkpoint import Checkpoint
 from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.launcher.injector import Injector
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
-from gridquorum.simulation.launcher.options import RunListener
+from gridquorum.simulation.launcher.options import RunListener, RunOptions
 from gridquorum.simulation.launcher.output import Output
 from gridquorum.simulation.launcher.remote import Remote
 from gridquorum.simulation.report import (
@@ -26,6 +27,7 @@ from gridquorum.simulation.report import (
     RejectionReport,
     SolveReport,
     convert_to_minute,
+    is_sampled,
 )
 
 ROW_TIMEOUT_MS: Final = 60_000
@@ -58,13 +60,15 @@ class Recorder:
     output: Output
     clock: SimulatedClock
     listener: RunListener
+    options: RunOptions
     on_change: Callable[[], None]
 
     def __post_init__(self) -> None:
         self.header: Header | None = None
         self.solves: list[SolveReport] = []
         self.flags: list[FlagReport] = []
-        self._rejection_counts: Counter[tuple[int | None, Reason]] = Counter()
+        self._resume_time_ms = 0
+        self.rejection_counts: Counter[tuple[int | None, Reason]] = Counter()
         self._timings: dict[int, _Timing] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._last_task: asyncio.Task[None] | None = None
@@ -81,10 +85,17 @@ class Recorder:
     def is_recording(self) -> bool:
         return bool(self._tasks)
 
+    def restore(self, checkpoint: Checkpoint) -> None:
+        self.header, self.solves, self.flags = checkpoint.header, checkpoint.solves, checkpoint.flags
+        self.rejection_counts.update(
+            {(site, Reason(reason)): n for site, reason, n in checkpoint.rejection_counts}
+        )
+        self._resume_time_ms = checkpoint.resume_time_ms
+
     def list_rejections(self, is_redundant: bool) -> list[RejectionReport]:
         return [
             RejectionReport(self._get_site_id(site), reason.name.lower(), count)
-            for (site, reason), count in self._rejection_counts.items()
+            for (site, reason), count in self.rejection_counts.items()
             if (reason in REDUNDANT_REASONS) == is_redundant
         ]
 
@@ -101,7 +112,7 @@ class Recorder:
 
     def handle_header(self, header: Header) -> None:
         self.header, outcome, now_ms = header, header.outcome, self.clock.get_monotonic_ms()
-        self._rejection_counts.update((item.site, item.reason) for item in outcome.rejections)
+        self.rejection_counts.update((item.site, item.reason) for item in outcome.rejections)
         self.flags += [self._describe_flag(flag, header.context.height) for flag in outcome.flags]
         schedule = outcome.schedule
         if schedule and schedule.binding_interval is not None and schedule.solve in self._timings:
@@ -158,12 +169,14 @@ class Recorder:
             start_minute=convert_to_minute(first_header.context.time_ms, self.genesis.first_interval),
             first_interval_start=self.output.format_interval(first_header.outcome.open_solve.first_interval),
             failure=failure,
+            is_interrupted=first_header.context.time_ms < self._resume_time_ms,
         )
 
     async def _finish_solve(self, report: SolveReport, previous_task: asyncio.Task[None] | None) -> None:
         timing = self._timings[report.solve]
-        end_ms = timing.end_ms if report.failure else await self._wait_for_rows(timing, report)
-        report.duration_seconds = round((end_ms - timing.start_ms) / 1000, 4)
+        if not report.is_interrupted:
+            end_ms = timing.end_ms if report.failure else await self._wait_for_rows(timing, report)
+            report.duration_seconds = round((end_ms - timing.start_ms) / 1000, 4)
         if previous_task:
             await previous_task
         schedule = None if report.failure else await self._write_schedule(report)
@@ -190,6 +203,8 @@ class Recorder:
     async def _write_schedule(self, report: SolveReport) -> Schedule:
         schedule = await self._read_schedule(report.height)
         report.held_site_count = sum(row.round == 0 for row in schedule.rows)
+        if not is_sampled(report.solve, self.options.sample_spacing):
+            return schedule
         self.output.write_schedule(schedule)
         results = await self.fleet.ask_site_hosts(control.GetDeviceStates(report.solve), control.DeviceStates)
         states = {site: item for result in results.values() for site, item in result.by_site.items()}

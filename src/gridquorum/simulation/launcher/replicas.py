@@ -14,7 +14,7 @@ POLL_S: Final = 0.05
 
 
 async def compare_replicas(
-    fleet: Fleet, header: Header | None, is_halted: bool
+    fleet: Fleet, header: Header | None, is_halted: bool, spacing: int
 ) -> tuple[list[ValidatorReport], bool]:
     """Return each validator's hashes up to `header`, and whether they all agree.
 
@@ -27,7 +27,7 @@ async def compare_replicas(
     validators = [index for index in sorted(heights) if heights[index] >= height or not is_halted]
     results = await asyncio.gather(
         *(
-            hosts[position % len(hosts)].request(control.HashReplica(validator, height))
+            hosts[position % len(hosts)].request(control.HashReplica(validator, height, spacing))
             for position, validator in enumerate(validators)
         )
     )
@@ -47,7 +47,7 @@ async def _wait_for_catch_up(fleet: Fleet, height: int, is_halted: bool) -> dict
     loop = asyncio.get_running_loop()
     deadline_s = loop.time() + (HALTED_CATCH_UP_TIMEOUT_S if is_halted else CATCH_UP_TIMEOUT_S)
     while True:
-        statuses = await fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)
+        statuses = await fleet.get_node_statuses()
         served = {index: status.height for index, status in statuses.items() if status.is_serving}
         slots = [slot for slot in fleet.validators if not slot.faults and slot.worker.is_connected]
         heights = {slot.index: served.get(slot.index, -1) for slot in slots}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, Final
 
@@ -10,6 +11,7 @@ from msgspec import structs
 
 from gridquorum.client import Observer, Reader, Verifier
 from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.keys import SEED_SIZE
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
@@ -17,6 +19,8 @@ from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.history import History
+from gridquorum.simulation.launcher.checkpoint import Checkpoint, read_checkpoint
+from gridquorum.simulation.launcher.checkpointer import Checkpointer
 from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.launcher.history_recorder import HistoryRecorder
 from gridquorum.simulation.launcher.injector import Injector, check_events
@@ -42,7 +46,10 @@ def run_simulation(scenario: Scenario, options: RunOptions, listener: RunListene
     check_events(scenario, options.validator_count)
     end_time_ms = compute_end_time_ms(scenario, options.minute_count)
     output = Output(options.output_directory, scenario)
-    return uvloop.run(_Run(scenario, options, listener, output, end_time_ms).supervise())
+    checkpoint = read_checkpoint(options.output_directory) if options.resumes else None
+    if checkpoint is None:
+        output.claim_directory()
+    return uvloop.run(_Run(scenario, options, listener, output, end_time_ms, checkpoint).supervise())
 
 
 class _Run:
@@ -53,10 +60,13 @@ class _Run:
         listener: RunListener,
         output: Output,
         end_time_ms: float,
+        checkpoint: Checkpoint | None,
     ) -> None:
         self._scenario, self._options, self._listener = scenario, options, listener
         self._output, self._end_time_ms = output, end_time_ms
-        self._first_solve_ms = (scenario.start_interval - 1) * INTERVAL_MS
+        self._checkpoint = checkpoint
+        self._secret_seed = checkpoint.secret_seed if checkpoint else os.urandom(SEED_SIZE)
+        self._usage_hour = 0
         self._clock = SimulatedClock()
         self._start_ms = self._clock.get_monotonic_ms()
         self._changed = asyncio.Event()
@@ -88,10 +98,15 @@ class _Run:
         if options.workers:
             self._listener.handle_message("waiting for the workers")
         await fleet.wait_for_workers()
-        self._clock.set_time(self._first_solve_ms - START_UP_TIMEOUT_MS)
-        district = await fleet.start_district(scenario)
-        self._output.write_keys(district.keys)
-        self._output.write_genesis(district.genesis)
+        checkpoint, first_solve_ms = self._checkpoint, (scenario.start_interval - 1) * INTERVAL_MS
+        self._clock.set_time(
+            checkpoint.resume_time_ms if checkpoint else first_solve_ms - START_UP_TIMEOUT_MS
+        )
+        self._start_up_deadline_ms = self._clock.get_time_ms() + START_UP_TIMEOUT_MS
+        district = await fleet.start_district(scenario, self._secret_seed, checkpoint)
+        if checkpoint is None:
+            self._output.write_keys(district.keys)
+            self._output.write_genesis(district.genesis)
         await self._wait_until(self._are_validators_ready, "the validators to connect")
         if options.records_history:
             self._history_recorder = HistoryRecorder(
@@ -99,11 +114,8 @@ class _Run:
             )
         pacer = self._connect_clients(district)
         fleet.send_site_clocks()
-        await self._wait_until(self._are_sites_ready, "the sites to connect and to save their fallbacks")
-        if any(isinstance(event, ValidatorFault) and event.mode == "rollback" for event in scenario.events):
-            await asyncio.wait(
-                [slot.worker.request(control.CopyDisk(slot.index)) for slot in fleet.validators]
-            )
+        if checkpoint is None:
+            await self._prepare_first_solve()
         self._listener.handle_message(
             f"{options.validator_count} validators, and {len(scenario.sites):,} sites in "
             f"{fleet.site_host_count} processes, were ready after {self._get_wall_seconds():.1f} s"
@@ -119,19 +131,29 @@ class _Run:
         self._output.write_report(report)
         return report
 
+    async def _prepare_first_solve(self) -> None:
+        await self._wait_until(self._are_sites_ready, "the sites to connect and to save their fallbacks")
+        events, slots = self._scenario.events, self._fleet.validators
+        if any(isinstance(event, ValidatorFault) and event.mode == "rollback" for event in events):
+            await asyncio.wait([slot.worker.request(control.CopyDisk(slot.index)) for slot in slots])
+
     def _connect_clients(self, district: District) -> Pacer:
         genesis, fleet, clock, wake = district.genesis, self._fleet, self._clock, self._changed.set
         verifier, key = Verifier(genesis), district.keys.auditor
         committee, reader = verifier.committee, Reader(verifier, key)
-        self._meters = meters = MeterFeed(self._scenario, district, verifier, wake, self._history)
+        period_ms = self._options.reading_period_ms
+        self._meters = meters = MeterFeed(self._scenario, district, verifier, wake, self._history, period_ms)
         self._injector = injector = Injector(
             self._scenario, committee, fleet, meters, clock, self._listener, self._history
         )
         self._recorder = recorder = Recorder(
-            genesis, reader, fleet, meters, injector, self._output, clock, self._listener, wake
+            genesis, reader, fleet, meters, injector, self._output, clock, self._listener, self._options, wake
         )
+        self._checkpointer = Checkpointer(self._options.output_directory, self._secret_seed, recorder)
+        if self._checkpoint:
+            self._checkpointer.restore(self._checkpoint)
         fleet.on_notification = recorder.handle_notification
-        self._observer = Observer(verifier, key, self._handle_header, first_height=1)
+        self._observer = Observer(verifier, key, self._handle_header, first_height=recorder.height + 1)
         for client in (reader, meters, injector, recorder, self._observer):
             self._clients.callback(client.close)
         return Pacer(
@@ -144,7 +166,20 @@ class _Run:
             recorder,
             clock,
             self._changed,
+            self._prepare_skip,
         )
+
+    async def _prepare_skip(self, time_ms: int, is_idle: bool) -> None:
+        await self._checkpointer.save(time_ms, is_idle)
+        minute = convert_to_minute(self._clock.get_time_ms(), self._scenario.start_interval)
+        if is_idle and minute // 60 >= self._usage_hour:
+            self._usage_hour = int(minute // 60) + 1
+            self._listener.handle_usage(minute, *await self._measure_usage())
+
+    async def _measure_usage(self) -> tuple[list[ProcessUsage], list[ProcessUsage]]:
+        validators = await self._fleet.ask_validators(control.GetUsage(), control.Usage)
+        site_hosts = await self._fleet.ask_site_hosts(control.GetUsage(), control.Usage)
+        return _list_usage(validators), _list_usage(site_hosts)
 
     def _handle_header(self, header: Header) -> None:
         if self._history_recorder:
@@ -159,13 +194,13 @@ class _Run:
 
     async def _wait_until(self, is_ready: Callable[[], Awaitable[bool]], description: str) -> None:
         while not await is_ready():
-            if self._clock.get_time_ms() >= self._first_solve_ms:
+            if self._clock.get_time_ms() >= self._start_up_deadline_ms:
                 raise SimulationError(f"waited {START_UP_TIMEOUT_MS // 1000} s for {description}")
             await asyncio.sleep(START_UP_POLL_S)
 
     async def _are_validators_ready(self) -> bool:
         fleet, count = self._fleet, self._options.validator_count
-        statuses = (await fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)).values()
+        statuses = (await fleet.get_node_statuses()).values()
         ready_count = sum(
             status.is_serving and status.connected_peer_count == count - 1 for status in statuses
         )
@@ -178,10 +213,11 @@ class _Run:
 
     async def _create_report(self, halt: HaltReport | None) -> Report:
         fleet, recorder, time_ms = self._fleet, self._recorder, self._clock.get_time_ms()
-        validator_usage = _list_usage(await fleet.ask_validators(control.GetUsage(), control.Usage))
-        site_host_usage = _list_usage(await fleet.ask_site_hosts(control.GetUsage(), control.Usage))
-        self._listener.handle_message(f"comparing the replicas at {recorder.height:,} heights")
-        validators, are_identical = await compare_replicas(fleet, recorder.header, halt is not None)
+        validator_usage, site_host_usage = await self._measure_usage()
+        spacing = self._options.sample_spacing
+        self._listener.handle_message(f"comparing the replicas at {-(-recorder.height // spacing):,} heights")
+        validators, are_identical = await compare_replicas(fleet, recorder.header, halt is not None, spacing)
+        self._meters.energy.close_intervals(time_ms // INTERVAL_MS, self._output)
         return Report(
             site_count=len(self._scenario.sites),
             validator_count=self._options.validator_count,
@@ -193,12 +229,13 @@ class _Run:
             validators=validators,
             replicas_identical=are_identical,
             halt=halt,
-            intervals=self._meters.energy.list_intervals(time_ms // INTERVAL_MS, self._output),
+            intervals=self._meters.energy.intervals,
             balancing_account=_describe_account(recorder.header),
             validator_usage=validator_usage,
             site_host_usage=site_host_usage,
             simulated_minutes=convert_to_minute(time_ms, self._scenario.start_interval),
             wall_seconds=round(self._get_wall_seconds(), 3),
+            sample_spacing=spacing,
         )
 
     def _get_wall_seconds(self) -> float:

@@ -18,7 +18,7 @@ UNAVAILABLE_MODES: Final = (*PROCESS_FAULT_MODES, "partition", "split")
 class ValidatorSlot:
     """Faults may overlap: the validator runs again when the last one that stops it has ended."""
 
-    def __init__(self, index: int, district: District, worker: Remote) -> None:
+    def __init__(self, index: int, district: District, worker: Remote, disk: Disk) -> None:
         self.index, self.worker = index, worker
         self.boot = 0
         # None from a kill or a start until the new process has its clock.
@@ -27,7 +27,7 @@ class ValidatorSlot:
         # The events with a `phase` that this validator has reached.
         self.struck_events: set[int] = set()
         self._district = district
-        self._next_disk = Disk.INITIALIZED
+        self._next_disk = disk
 
     @property
     def is_available(self) -> bool:

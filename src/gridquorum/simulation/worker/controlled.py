@@ -3,6 +3,7 @@
 import asyncio
 import resource
 import time
+from pathlib import Path
 from typing import Any
 
 import uvloop
@@ -70,4 +71,6 @@ class ControlledProcess:
 
 
 def measure_usage() -> control.Usage:
-    return control.Usage(time.process_time(), 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
+    resident_bytes = int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize()
+    peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    return control.Usage(time.process_time(), resident_bytes, peak_bytes)

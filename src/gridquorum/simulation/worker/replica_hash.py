@@ -1,4 +1,4 @@
-"""Hashes everything that one validator serves to an auditor."""
+"""Hashes what one validator serves to an auditor."""
 
 import asyncio
 from hashlib import sha256
@@ -18,8 +18,9 @@ RETRY_DELAY_S: Final = 0.25
 
 async def hash_replica(reader: Reader, request: HashReplica) -> ReplicaHash:
     content, result = sha256(), ReplicaHash()
-    for first in range(1, request.height + 1, CONCURRENT_READ_COUNT):
-        heights = range(first, min(first + CONCURRENT_READ_COUNT, request.height + 1))
+    all_heights = range(request.height, 0, -request.spacing)[::-1]
+    for start in range(0, len(all_heights), CONCURRENT_READ_COUNT):
+        heights = all_heights[start : start + CONCURRENT_READ_COUNT]
         try:
             reads = await asyncio.gather(*(_read_height(reader, request.validator, h) for h in heights))
         except ReadError as error:

@@ -21,7 +21,6 @@ from gridquorum.simulation.worker.replica_hash import hash_replica
 from gridquorum.simulation.worker.simulated_site import RecordingCore, SimulatedSite
 from gridquorum.site.agent import FALLBACK_DELAY_S
 from gridquorum.site.agent_store import FileSolveStore
-from gridquorum.site.planner import SitePlanner
 
 AUDIT_READ_TIMEOUT_S: Final = 30.0
 TIMER_MARGIN_S: Final = 0.005
@@ -42,16 +41,18 @@ class SiteHost(ControlledProcess):
         self._fallback_time_s = 0.0
         self._history = History()
         self._history_chunks: list[bytes] = []
-        forecast, first_interval = setup.create_forecast(), setup.genesis.first_interval
-        directory.mkdir()
+        forecast = setup.create_forecast()
+        directory.mkdir(exist_ok=True)
         self._cores = [
             RecordingCore(
                 setup.genesis,
                 site.index,
                 SigningKey(site.bidding_seed),
-                SitePlanner(site.specification, forecast, first_interval),
-                first_interval,
-                FileSolveStore.create(directory / f"site-{site.index:04}.solve"),
+                setup.create_planner(site, forecast),
+                setup.start_interval,
+                (FileSolveStore.create if site.states is None else FileSolveStore)(
+                    directory / f"site-{site.index:04}.solve"
+                ),
                 self.clock,
             )
             for site in setup.sites
@@ -97,6 +98,9 @@ class SiteHost(ControlledProcess):
             case control.GetDeviceStates():
                 states = {core.site: core.describe_states(request.solve) for core in self._cores}
                 return control.DeviceStates({site: item for site, item in states.items() if item is not None})
+            case control.GetPlannerStates():
+                by_site = {core.site: core.planner.project_states(request.interval) for core in self._cores}
+                return control.ProjectedStates(by_site)
             case control.HashReplica():
                 reader = Reader(self._verifier, SigningKey(self._setup.auditor_seed), AUDIT_READ_TIMEOUT_S)
                 try:

@@ -98,13 +98,13 @@ class Worker:
     def _handle_request(self, request: control.WorkerRequest) -> control.Result:
         match request:
             case control.ReservePorts():
-                return control.Ports(tuple(self._reserve_port() for _ in range(request.count)))
+                return control.Ports(tuple(map(self._reserve_port, request.ports)))
             case control.StartValidator():
                 directory = self._prepare_disk(request.index, request.disk)
                 self._fork(request.index, directory.name, request, directory, self._listen_host)
             case control.StartSiteHost():
                 name = f"site-host-{request.index:02}"
-                self._fork(request.index, name, request, self._directory / name)
+                self._fork(request.index, name, request, self._directory / "solves")
             case control.SignalValidator() if request.index in self._children:
                 self._children[request.index].send_signal(signal.Signals[request.signal])
                 if request.signal == control.Signal.KILL:
@@ -131,10 +131,15 @@ class Worker:
         while self._children:
             self._children.popitem()[1].send_signal(signal.SIGKILL)
 
-    def _reserve_port(self) -> int:
+    def _reserve_port(self, required_port: int) -> int:
         """Hold a port for the whole run, so that no other run takes it, even while its validator is down."""
         reservation = socket.socket()
         self._reservations.append(reservation)
+        if required_port:
+            # The interrupted run's connections are still in TIME_WAIT.
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind((self._listen_host, required_port))
+            return required_port
         while True:
             port = self._next_port
             self._next_port += port > 0

@@ -106,16 +106,8 @@ class ValidatorHost(ControlledProcess):
             case control.EndEvent():
                 validator.end_fault(request.event)
             case control.GetStatus():
-                status = validator.get_status()
-                return control.ValidatorStatus(
-                    status.height,
-                    status.view,
-                    status.leader,
-                    status.is_voting,
-                    status.is_serving,
-                    status.connected_peer_count,
-                    market.get_due_time_ms(validator.node.chain.tip.state),
-                )
+                due_time_ms = market.get_due_time_ms(validator.node.chain.tip.state)
+                return control.ValidatorStatus(validator.get_status(), due_time_ms)
             case control.GetUsage():
                 statistics = validator.get_statistics()
                 return structs.replace(
