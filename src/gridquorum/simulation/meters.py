@@ -17,9 +17,10 @@ from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import FloatArray
 
 READING_PERIOD_MS = 60_000
-# A meter reports this long after its power changes by LARGE_STEP_W inside an interval.
-STEP_REPORT_DELAY_MS = 5_000
-LARGE_STEP_W = 100_000
+# A meter reports this long after its power changes by LARGE_STEP_W inside an interval. The first reading
+# separates the old power from the new.
+STEP_REPORT_DELAYS_MS = (0, 10_000, 50_000)
+LARGE_STEP_W = 20_000
 HOUR_MS = 3_600_000
 
 
@@ -107,8 +108,8 @@ class MeterFleet:
         """Integrate constant power within one interval. Return the readings due in (`start_ms`, `end_ms`]."""
         if start_ms % INTERVAL_MS:
             stepped = np.abs(power_w - self._last_power_w).max(axis=1) >= LARGE_STEP_W
-            report_ms = start_ms + STEP_REPORT_DELAY_MS
-            self._step_reports.update((report_ms, meter) for meter in np.flatnonzero(stepped).tolist())
+            for meter in np.flatnonzero(stepped).tolist():
+                self._step_reports.update((start_ms + delay_ms, meter) for delay_ms in STEP_REPORT_DELAYS_MS)
         self._last_power_w = power_w
         rates = self._compute_register_rates(power_w, start_ms // INTERVAL_MS)
         readings = self._sign_readings(self._pop_due(start_ms, end_ms), start_ms, rates)

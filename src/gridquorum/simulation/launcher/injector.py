@@ -16,7 +16,7 @@ from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener
 from gridquorum.simulation.launcher.validator_slot import PROCESS_FAULT_MODES
-from gridquorum.simulation.meters import STEP_REPORT_DELAY_MS
+from gridquorum.simulation.meters import STEP_REPORT_DELAYS_MS
 from gridquorum.simulation.report import MINUTE_MS, EventReport, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
@@ -70,8 +70,8 @@ class Injector:
         self._end_times_ms: dict[int, int] = {}
         self._start_times_ms: dict[int, int] = {}
         self._round_triggers: dict[int, tuple[int, int]] = {}
-        self._step_report_ms = 0
         self._recovery_tasks: set[asyncio.Task[None]] = set()
+        self._step_report_times_ms: list[int] = []
         for index, event in enumerate(scenario.events):
             if event.at_minute is None:
                 self._round_triggers[index] = (event.at_solve or 0, event.at_round or 0)
@@ -100,8 +100,7 @@ class Injector:
         """Yield the simulated times that a skip must not pass."""
         yield from self._start_times_ms.values()
         yield from self._end_times_ms.values()
-        if self._step_report_ms > self._clock.get_time_ms():
-            yield self._step_report_ms
+        yield from (time_ms for time_ms in self._step_report_times_ms if time_ms > self._clock.get_time_ms())
 
     def get_excused_sites(self) -> set[int]:
         """Return the sites that are not responsive and honest now."""
@@ -168,7 +167,7 @@ class Injector:
         history = self._history
         history.add(FaultStart(history.get_time_ms(), index, mode, report.validators, sites, bool(phase)))
         if isinstance(event, LoadStep):
-            self._step_report_ms = time_ms + STEP_REPORT_DELAY_MS
+            self._step_report_times_ms = [time_ms + delay_ms for delay_ms in STEP_REPORT_DELAYS_MS]
         if event.duration_minutes is not None:
             self._end_times_ms[index] = time_ms + round(event.duration_minutes * MINUTE_MS)
         elif event.duration_seconds is not None:

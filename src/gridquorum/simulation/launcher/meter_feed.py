@@ -13,12 +13,12 @@ from gridquorum.simulation.founding import District
 from gridquorum.simulation.history import History
 from gridquorum.simulation.launcher.checkpoint import Checkpoint
 from gridquorum.simulation.launcher.energy import EnergyLog
-from gridquorum.simulation.meters import DueReading
+from gridquorum.simulation.meters import STEP_REPORT_DELAYS_MS, DueReading
 from gridquorum.simulation.physics import PhysicalDistrict
 from gridquorum.simulation.scenario import Scenario
 
-# A meter's periodic reading, and one each for an interval's boundary and a large step.
-MAX_READINGS_PER_STEP: Final = 3
+# A meter's periodic reading, one at an interval's boundary, and those after a large step.
+MAX_READINGS_PER_STEP: Final = 2 + len(STEP_REPORT_DELAYS_MS)
 
 
 class MeterFeed:
