@@ -8,11 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from gridquorum.cli.district import (
-    FAILURE_EXIT_CODE,
-    Fingerprint,
-    show_progress,
-)
+from gridquorum.cli.district import Fingerprint, show_progress
+from gridquorum.cli.services import FAILURE_EXIT_CODE
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -85,7 +82,7 @@ def _print_evidence(result: "AuditResult") -> None:
 
 
 def _print_summary(result: "AuditResult", elapsed_s: float) -> None:
-    from gridquorum.audit.formatting import format_time
+    from gridquorum.config.times import format_time
 
     if result.tip is None:
         typer.echo("OK: the ledger is empty")

@@ -17,7 +17,6 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
-FAILURE_EXIT_CODE = 1
 
 DistrictPath = Annotated[
     Path,

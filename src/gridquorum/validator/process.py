@@ -72,8 +72,6 @@ class ValidatorProcess:
         self._stepper = stepper = Stepper(self._step, clock)
         self.peer_links = PeerLinks(node, signing_key, committee, stepper, traffic, self.receive_from_peer)
         self.client_links = ClientLinks(node, stepper, traffic, self.receive_from_client)
-        self._peer_connections = self.peer_links.connections
-        self._client_connections = self.client_links.connections
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""

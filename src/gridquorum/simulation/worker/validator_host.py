@@ -48,9 +48,9 @@ class SimulatedValidator(ValidatorProcess):
     def end_fault(self, event: int) -> None:
         if fault := self._faults.pop(event, None):
             fault.close()
-            for connection in self._peer_connections.values() if fault.resets_peer_connections else ():
+            for connection in self.peer_links.connections.values() if fault.resets_peer_connections else ():
                 connection.close()
-            for connection in self._client_connections if fault.resets_client_connections else ():
+            for connection in self.client_links.connections if fault.resets_client_connections else ():
                 connection.close()
 
     def send_to_peer(self, peer: int, frame: bytes) -> None:
