@@ -60,9 +60,7 @@ def add_solve_series(series, report):
     durations_s = [duration_s for _, duration_s in series["re-solve s"]]
     p50, p99, worst = np.percentile(durations_s, (50, 99, 100), method="inverted_cdf")
     drift_count = sum(solve.trigger == "drift" for solve in report.solves)
-    print(
-        f"{len(report.solves):,} solves, {drift_count:,} of them for drift, in {report.solves[-1].height:,} blocks"
-    )
+    print(f"{len(report.solves):,} solves ({drift_count:,} for drift) in {report.solves[-1].height:,} blocks")
     print(f"Re-solve: p50 {p50:.2f} s, p99 {p99:.2f} s, max {worst:.2f} s")
 
 

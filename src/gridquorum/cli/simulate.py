@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal, NoReturn
 import typer
 
 from gridquorum.cli.scenario import print_warnings
+from gridquorum.cli.services import FAILURE_EXIT_CODE
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -13,7 +14,6 @@ if TYPE_CHECKING:
     from gridquorum.simulation.report import Report
     from gridquorum.simulation.scenario import Scenario
 
-RUN_FAILURE_EXIT_CODE = 1
 MAX_VALIDATOR_COUNT = 256
 WORKER_CONNECT_TIMEOUT_S = 600.0
 
@@ -151,7 +151,7 @@ def run_or_exit(scenario: "Scenario", options: "RunOptions", listener: "RunListe
 
 def exit_with_failure(message: str) -> NoReturn:
     typer.echo(f"error: {message}", err=True)
-    raise typer.Exit(RUN_FAILURE_EXIT_CODE)
+    raise typer.Exit(FAILURE_EXIT_CODE)
 
 
 def _parse_address(option: str, text: str) -> tuple[str, int]:
