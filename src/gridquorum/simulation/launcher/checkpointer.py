@@ -21,7 +21,7 @@ class Checkpointer:
         recorder, restored = self._recorder, copy.deepcopy(checkpoint)
         recorder.restore(restored)
         recorder.meters.restore(restored)
-        recorder.injector.restore(restored.events)
+        recorder.injector.restore(restored.events, recorder.height)
         # If this run is interrupted too, the next one must use later times and sequence numbers again.
         physical_state = recorder.meters.physics.get_state()
         self._write(

@@ -86,9 +86,9 @@ class Injector:
     def will_fault_end_in_simulated_time(self) -> bool:
         return any(isinstance(self._active[index], ValidatorFault) for index in self._end_times_ms)
 
-    def restore(self, reports: list[EventReport]) -> None:
+    def restore(self, reports: list[EventReport], height: int) -> None:
         """Drop the events that have ended. The next `handle_time` starts those that were in force again."""
-        self.reports = reports
+        self.reports, self._height = reports, height
         for index, report in enumerate(reports):
             if report.start_minute is not None:
                 self._round_triggers.pop(index, None)
