@@ -104,9 +104,9 @@ def test_every_quarter_wh_of_drift_is_accounted_for(steps, seed):
 def test_sites_physically_repay_a_load_step():
     step = create_step(2_000, at_minute=20, duration_minutes=15)
     district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=(step,)))
-    district.run_until(20)
+    district.run_until(20.1)
     assert {end.trigger for end in district.solve_ends} == {Trigger.ROLL}
-    district.run_until(21)
+    district.run_until(20.2)
     assert district.solve_ends[-1].trigger == Trigger.DRIFT
     district.run_until(180)
     import_kwh = [-bills[3].metered_wh[0] / 1000 for _, bills in district.bills]
@@ -117,6 +117,50 @@ def test_sites_physically_repay_a_load_step():
     assert account.repaid_qwh / 4000 == pytest.approx(500, abs=5)
     assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.05)
     assert sum(end.trigger == Trigger.DRIFT for end in district.solve_ends) <= 4
+
+
+def list_drift_solve_minutes(scenario, minute_count):
+    """Run in steps of 5 s, and return the minutes at which drift solves ended."""
+    district, minutes = InProcessDistrict(scenario), []
+    for minute in np.arange(0, minute_count, 1 / 12):
+        solve_count = len(district.solve_ends)
+        district.run_until(minute)
+        minutes += [minute for end in district.solve_ends[solve_count:] if end.trigger == Trigger.DRIFT]
+    return minutes
+
+
+def test_recurring_steps_each_reach_a_schedule_within_seconds():
+    steps = tuple(
+        create_step(2_000 * (-1) ** index, at_minute=15 * index + 6, duration_minutes=4)
+        for index in range(24)
+    )
+    scenario = create_scenario(
+        [5_000] * 6, extra_devices=[replace(FLEXIBLE_LOAD, scale_kw=500)], events=steps
+    )
+    minutes = list_drift_solve_minutes(scenario, 15 * len(steps))
+    for step in steps:
+        assert any(0 < minute - step.at_minute <= 0.25 for minute in minutes)
+
+
+def test_a_second_step_is_not_delayed_but_steps_keep_the_rate_limit():
+    steps = tuple(
+        create_step(2_000 * (-1) ** index, at_minute=2 * index + 2, duration_minutes=2) for index in range(29)
+    )
+    minutes = list_drift_solve_minutes(
+        create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=steps), 60
+    )
+    assert minutes[:2] == pytest.approx([2.2, 4.2], abs=0.1)
+    for count, minute in enumerate(minutes):
+        assert minute - minutes[0] >= 5 * (count - 1) - 0.1
+
+
+@pytest.mark.parametrize("at_minute", [1, 3, 5.5, 10])
+def test_the_next_interval_repays_its_share_of_the_whole_step(at_minute):
+    step = create_step(2_000, at_minute=at_minute, duration_minutes=12.5 - at_minute)
+    district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=(step,)))
+    district.run_until(14.5)
+    shift_w = district.state.schedule.plan.shift_w
+    assert shift_w[0, 0] == pytest.approx(-2_000_000 * step.duration_minutes / 15 / 8, abs=5_000)
 
 
 def test_a_lying_meter_cannot_raise_the_threshold_past_its_cap():
