@@ -1,6 +1,7 @@
 """The store's interface, on a simulated and on a real disk."""
 
 import random
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -14,6 +15,7 @@ from gridquorum.storage import archive, envelope
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.height_set import HeightSet
 from gridquorum.storage.inspection import LedgerReader, MissingBlock, measure_disk_usage
+from gridquorum.storage.log import SPARE_NAMES
 from gridquorum.storage.offload import move_segments, restore_segments
 from gridquorum.storage.store import StorageError, Store
 from tests.storage.builders import (
@@ -51,6 +53,31 @@ def test_a_directory_has_one_owner(tmp_path):
         FileDisk(tmp_path / "new" / "data")
     disk.close()
     FileDisk(tmp_path / "new" / "data").close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's devices")
+@pytest.mark.parametrize(
+    ("device", "message"), [("/dev/full", "cannot write .*: the disk is full"), ("/dev/null", "cannot sync")]
+)
+def test_a_kernel_error_stops_the_store_and_loses_nothing(tmp_path, device, message):
+    disk, synced_votes = FileDisk(tmp_path), []
+    store = Store.create(disk, DISTRICT, SMALL_LIMITS)
+    # The next log segment starts in this file. /dev/null accepts writes, and fails fdatasync.
+    (tmp_path / SPARE_NAMES[0]).symlink_to(device)
+    with pytest.raises(StorageError, match=message):
+        run_rounds(store, 20, synced_votes)
+    (tmp_path / SPARE_NAMES[0]).unlink()
+    with pytest.raises(StorageError, match=message):
+        store.sync()
+    disk.close()
+
+    disk = FileDisk(tmp_path)
+    store = open_store(disk)
+    assert store.voting_floor == 0
+    assert synced_votes[-1] in store.recovered_records
+    run_rounds(store, 20)
+    assert_complete(store, 20)
+    disk.close()
 
 
 def test_the_voting_floor_is_durable_on_return():

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, Protocol
@@ -15,7 +16,16 @@ ARCHIVE_DIRECTORY: Final = "archive"
 
 _SYNC_FILE_RANGE_WRITE: Final = 2
 _sync_file_range: Final = getattr(ctypes.CDLL(None), "sync_file_range", None)
-_sync_data: Final = getattr(os, "fdatasync", os.fsync)
+
+
+def _sync_file(descriptor: int, *, is_directory: bool = False) -> None:
+    if sys.platform == "darwin":
+        # Its fsync(2) leaves the data in the drive's cache.
+        fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+    elif is_directory:
+        os.fsync(descriptor)
+    else:
+        os.fdatasync(descriptor)
 
 
 class Disk(Protocol):
@@ -103,7 +113,7 @@ class FileDisk:
     def sync(self, name: str) -> None:
         descriptor = self._open_file(name)
         try:
-            _sync_data(descriptor)
+            _sync_file(descriptor)
         except OSError:
             # Linux marks the unwritten pages clean, so a restart would take them for durable data.
             if hasattr(os, "posix_fadvise"):
@@ -122,7 +132,7 @@ class FileDisk:
     def sync_directory(self, directory: str = "") -> None:
         descriptor = os.open(self._directory / directory, os.O_RDONLY)
         try:
-            os.fsync(descriptor)
+            _sync_file(descriptor, is_directory=True)
         finally:
             os.close(descriptor)
 
