@@ -27,6 +27,7 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.outcome import Reason, Request, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid, Fallback
+from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.generator import generate_scenario
@@ -70,6 +71,8 @@ class Driver:
         self.scenario, self.fault, self.interval = scenario, fault, start_interval
         self.keys = [keys.bidding for keys in district.keys.sites]
         self.planners = [SitePlanner(site, scenario.forecast, start_interval) for site in scenario.sites]
+        for planner in self.planners:
+            planner.account_unit_value = self.genesis.parameters.account_unit.value
         self.random = np.random.default_rng(scenario.seed)
         self.is_centre = np.array([site.kind == "energy_centre" for site in scenario.sites])
         self.is_grid = np.array([card.is_grid_connection for card in self.genesis.sites])
@@ -125,7 +128,7 @@ class Driver:
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
                 request = decode(market.get_requests(self.state).leaves[site], Request)
-                vectors = decode_vector32(request.reference_w), decode_vector64(request.step_w)
+                vectors = decode_vector32(request.reference_w), decode_steps(request.step_bits)
                 plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)
                 busy_until[site] = solve.round + delays[site]
                 bid = Bid(site, solve.solve, solve.round, encode_vector32(plan.power_w))
@@ -172,6 +175,7 @@ def measure_schedule(driver):
     """Return the cost gap and the lost opportunity of the schedule in force, by the independent oracle."""
     scenario, plan = driver.scenario, driver.state.schedule.plan
     inputs = PlanInputs(driver.interval, driver.shift_w / 1000)
+    prices = plan.prices * driver.genesis.parameters.account_unit.value / PRICE_SCALE
     cost = lost_opportunity = 0.0
     for index, (site, planner) in enumerate(zip(scenario.sites, driver.planners, strict=True)):
         row_kw = plan.power_w[index] / 1000
@@ -189,7 +193,7 @@ def measure_schedule(driver):
         best_kw = problem.solve_step(plan.power_w[index], step_w, plan.prices).power_w / 1000
         row_cost, best_cost = (fit_site(site, scenario.forecast, inputs, kw).cost for kw in (row_kw, best_kw))
         cost += row_cost
-        lost_opportunity += row_cost - best_cost + DT * np.vdot(plan.prices / PRICE_SCALE, row_kw - best_kw)
+        lost_opportunity += row_cost - best_cost + DT * np.vdot(prices, row_kw - best_kw)
     optimum = solve_central(scenario, inputs)
     return (cost - optimum.cost) / optimum.absolute_cost, lost_opportunity / optimum.absolute_cost
 

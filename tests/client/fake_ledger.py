@@ -34,6 +34,7 @@ from gridquorum.protocol.outcome import (
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.steps import compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
 
@@ -80,7 +81,7 @@ class FakeLedger:
         self.blocks, self.proofs = {}, {}
         self.height = self.solve = self.round = 0
         self.first_interval = FIRST_INTERVAL
-        self.price, self.reference_w, self.step_w, self.shift_w = 0.1, 0, 10**6, fill_vector(0)
+        self.price, self.reference_w, self.step_w, self.shift_w = 0.1, 0, 2**20, fill_vector(0)
         self.requests = self.schedule = self.schedule_reference = None
         self.pending, self.rejections, self.latest_bids = [], {}, {}
 
@@ -155,7 +156,10 @@ class FakeLedger:
         self.requests = None
         if self.round == 0:
             return None
-        vectors = encode_vector32(fill_vector(self.reference_w)), encode_vector64(fill_vector(self.step_w))
+        vectors = (
+            encode_vector32(fill_vector(self.reference_w)),
+            compute_step_bits(fill_vector(self.step_w)).tobytes(),
+        )
         self.requests = Document(
             encode(Request(site, self.get_heard_round(site), *vectors)) for site in range(SITE_COUNT)
         )

@@ -11,6 +11,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Request, ScheduleRow, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 
 FIRST_INTERVAL = 2_000_000
@@ -100,7 +101,7 @@ class District:
 
     def compute_answer(self, site):
         request = self.get_request(site)
-        step_w = np.maximum(decode_vector64(request.step_w), 1)
+        step_w = np.maximum(decode_steps(request.step_bits), 1)
         prices = decode_vector64(self.outcome.prices) / PRICE_SCALE
         pull = (
             self.demand_w[site] / self.slope_w[site] - prices + decode_vector32(request.reference_w) / step_w

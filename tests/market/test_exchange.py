@@ -1,29 +1,16 @@
 """The integer arithmetic of the exchange and of the convexity check."""
 
-import operator
-
 import numpy as np
 import pytest
-from msgspec import Struct, structs
+from numpy.testing import assert_array_equal
 
-from gridquorum.market import convexity, exchange
+from gridquorum.market import closing, exchange, weights
 from gridquorum.market.convexity import HISTORY_LENGTH, Answers, History, derive_answers, find_non_convex
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.steps import compute_step_bits, expand_steps
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
-
-MAX_POWER_W = 2**31 - 1
-
-
-def convert_to_python_integers(value):
-    if isinstance(value, Struct):
-        return type(value)(*map(convert_to_python_integers, structs.astuple(value)))
-    return value.astype(object) if isinstance(value, np.ndarray) and value.dtype == np.int64 else value
-
-
-def flatten(value):
-    if isinstance(value, Struct):
-        return [flatten(field) for field in structs.astuple(value)]
-    return value.tolist() if isinstance(value, np.ndarray) else value
+from tests.market import exact_exchange
+from tests.market.exact_exchange import MAX_POWER_W
 
 
 def draw_extremes(random, site_count, lowest, highest):
@@ -34,58 +21,80 @@ def draw_extremes(random, site_count, lowest, highest):
     return values.clip(lowest, highest)
 
 
+def draw_vectors(random, site_count):
+    return draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W).astype(np.int32)
+
+
+def draw_prices(random):
+    return draw_extremes(random, 1, -exchange.MAX_PRICE, exchange.MAX_PRICE)[0]
+
+
 def draw_answers(random, site_count):
-    return derive_answers(
-        draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W),
-        draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W),
-        draw_extremes(random, site_count, 1, exchange.MAX_STEP_W),
-        draw_extremes(random, 1, -exchange.MAX_PRICE, exchange.MAX_PRICE)[0],
-    )
+    step_bits = compute_step_bits(draw_extremes(random, site_count, 1, 2**31))
+    vectors = draw_vectors(random, site_count), draw_vectors(random, site_count)
+    return derive_answers(*vectors, step_bits, draw_prices(random))
 
 
-def run_round(state, power_w, previous, target_w, masks, level):
-    requests = state.requests
-    answers = derive_answers(power_w, requests.reference_w, requests.step_w, requests.prices)
-    observation = exchange.observe_round(requests, target_w, answers, previous, *masks)
-    return (
-        exchange.update_exchange(state, observation, level, is_relaxed=True, adapts_weights=True),
-        answers,
-        exchange.Closing().add_round(state, observation),
-        exchange.has_converged(requests, observation),
-    )
+def create_answers(power_w, gradient, step_bits):
+    return Answers(power_w, gradient, step_bits, np.abs(gradient).max((1, 2)))
 
 
-@pytest.mark.parametrize(("site_count", "levels"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1000, [2**28])])
-def test_int64_matches_python_integers_at_extreme_inputs(monkeypatch, site_count, levels):
+def answer_requests(requests, power_w):
+    return derive_answers(power_w, requests.reference_w, requests.step_bits, requests.prices)
+
+
+@pytest.mark.parametrize("bits", [0, 12])
+@pytest.mark.parametrize(("site_count", "levels"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1001, [2**28])])
+def test_update_matches_python_integers_at_extreme_inputs(site_count, levels, bits):
     random = np.random.default_rng(site_count)
     width_w = draw_extremes(random, site_count, 1, 2 * MAX_POWER_W)[:, :, -1:]
+    width_w[-1, 1] = 0
+    warm_weights = draw_extremes(random, site_count, weights.MIN_WEIGHT, weights.MAX_WEIGHT).astype(np.int16)
     warm_start = exchange.WarmStart(
-        0,
-        draw_extremes(random, 1, -exchange.MAX_PRICE, exchange.MAX_PRICE)[0],
-        draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W),
-        draw_extremes(random, site_count, exchange.MIN_WEIGHT, exchange.MAX_WEIGHT),
+        0, draw_prices(random) >> bits, draw_vectors(random, site_count) >> bits, warm_weights
     )
     state = exchange.start_exchange(MarketParameters(warm_level=2**28), width_w, warm_start, 0)
     previous = draw_answers(random, site_count)
     for level in levels:
-        power_w = draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W)
-        target_w = draw_extremes(random, 1, -MAX_POWER_W, MAX_POWER_W)[0]
+        power_w = (draw_vectors(random, site_count) >> bits) * (width_w > 0)
+        target_w = draw_vectors(random, 1)[0] >> bits
         masks = random.random((3, site_count)) < [[0.9], [0.9], [0.1]]
-        inputs = (state, power_w, previous, target_w, masks, level)
-        results = run_round(*inputs)
-        with monkeypatch.context() as patch:
-            for module in (convexity, exchange):
-                patch.setattr(module, "divide_magnitudes", operator.floordiv)
-            expected = run_round(*map(convert_to_python_integers, inputs))
-        assert expected[0].requests.reference_w.dtype == object
-        assert list(map(flatten, results)) == list(map(flatten, expected))
-        state, previous = results[:2]
-        assert np.abs(state.requests.reference_w).max() <= MAX_POWER_W
+        answers = answer_requests(state.requests, power_w)
+        assert_array_equal(answers.gradient, exact_exchange.compute_gradient(power_w, state.requests))
+        observation = exchange.observe_round(state, target_w, answers, previous, *masks)
+        updated = exchange.update_exchange(state, observation, level, is_relaxed=True, adapts_weights=True)
+        prices, reference_w, step_w, expected_weights = exact_exchange.compute_next_round(
+            state, power_w, previous, target_w, masks, level, updated.min_weights
+        )
+        # The weights of a market in which a site cannot trade have no effect.
+        assert_array_equal(updated.weights * (width_w > 0), expected_weights * (width_w > 0))
+        assert_array_equal(expand_steps(updated.requests.step_bits), step_w)
+        assert_array_equal(updated.total_step_w, step_w.sum(0))
+        assert_array_equal(updated.requests.prices, prices)
+        assert_array_equal(updated.requests.reference_w, reference_w)
+        state, previous = updated, answers
+
+
+@pytest.mark.parametrize(("gradient", "expected"), [(0, True), (2**56, False), (-(2**56), False)])
+def test_saving_does_not_overflow_at_the_largest_step(gradient, expected):
+    zeros, is_accepted = np.zeros((60, *VECTOR_SHAPE), np.int32), np.ones(60, bool)
+    requests = exchange.Requests(
+        np.zeros(VECTOR_SHAPE, np.int64), zeros, compute_step_bits(zeros + np.int64(2**31))
+    )
+    answers = create_answers(zeros, zeros + np.int64(gradient), requests.step_bits)
+    observation = exchange.Observation(
+        answers, answers, is_accepted, is_accepted, ~is_accepted, zeros, requests.prices, requests.prices
+    )
+    assert closing.has_converged(requests, observation) == expected
 
 
 def is_non_convex(answers, earlier, site):
     total = 0
-    columns = (array[site].ravel().tolist() for item in (answers, earlier) for array in structs.astuple(item))
+    columns = (
+        array[site].ravel().tolist()
+        for item in (answers, earlier)
+        for array in (item.power_w, item.gradient, expand_steps(item.step_bits))
+    )
     for power_w, gradient, step_w, old_power_w, old_gradient, old_step_w in zip(*columns, strict=True):
         if step_w:
             rounding = PRICE_SCALE // step_w + PRICE_SCALE // old_step_w + 2
@@ -100,7 +109,9 @@ def test_convexity_check_matches_python_integers(bits):
     random = np.random.default_rng(bits)
     answers, earlier = draw_answers(random, 60), draw_answers(random, 60)
     answers, earlier = (
-        Answers(item.power_w >> min(bits, 26), random.permuted(item.gradient, axis=2) >> bits, item.step_w)
+        create_answers(
+            item.power_w >> min(bits, 26), random.permuted(item.gradient, axis=2) >> bits, item.step_bits
+        )
         for item in (answers, earlier)
     )
     expected = [is_non_convex(answers, earlier, site) for site in range(60)]
@@ -108,7 +119,7 @@ def test_convexity_check_matches_python_integers(bits):
     assert find_non_convex(answers, earlier).tolist() == expected
     is_checked = np.ones(60, bool)
     history = History.create(earlier.power_w).append(earlier, is_checked)
-    width_w = np.abs(answers.power_w - earlier.power_w).max((1, 2))
+    width_w = np.abs(answers.power_w.astype(np.int64) - earlier.power_w).max((1, 2))
     assert history.find_violations(answers, is_checked, width_w).tolist() == expected
 
 
@@ -118,7 +129,7 @@ def test_history_keeps_each_sites_last_accepted_answers():
     history, accepted_rounds = History.create(zeros), [[] for _ in zeros]
     for round_number in range(1, 15):
         is_accepted = random.random(20) < np.linspace(0, 1, 20)
-        history = history.append(Answers(*[zeros + round_number] * 3), is_accepted)
+        history = history.append(create_answers(*[zeros + round_number] * 3), is_accepted)
         for site, rounds in enumerate(accepted_rounds):
             rounds[:0] = [round_number] * int(is_accepted[site])
             stored = [slot.gradient[site, 0, 0] for slot in history.slots[: history.counts[site]]]
@@ -128,15 +139,13 @@ def test_history_keeps_each_sites_last_accepted_answers():
 def test_with_unchanged_steps_the_price_update_is_admms():
     state = exchange.start_exchange(MarketParameters(), np.full((4, 2, 1), 2**20), None, 0)
     requests, is_accepted = state.requests, np.ones(4, bool)
-    power_w = np.random.default_rng(4).integers(0, 2**19, (4, *VECTOR_SHAPE))
-    answers = derive_answers(power_w, requests.reference_w, requests.step_w, requests.prices)
-    observation = exchange.observe_round(
-        requests, 0, answers, answers, is_accepted, is_accepted, ~is_accepted
-    )
+    power_w = np.random.default_rng(4).integers(0, 2**19, (4, *VECTOR_SHAPE), np.int32)
+    answers = answer_requests(requests, power_w)
+    observation = exchange.observe_round(state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted)
     updated = exchange.update_exchange(
         state, observation, state.level, is_relaxed=False, adapts_weights=False
     )
-    expected = requests.prices + power_w.sum(0) * PRICE_SCALE / requests.step_w.sum(0)
+    expected = requests.prices + power_w.sum(0) * PRICE_SCALE / state.total_step_w
     np.testing.assert_allclose(updated.requests.prices, expected, atol=8)
     np.testing.assert_allclose(updated.requests.reference_w, power_w - power_w.mean(0) * 5 / 4, atol=1)
 
@@ -152,4 +161,4 @@ def test_warm_start_aligns_the_intervals_and_keeps_the_last_one_last(elapsed_cou
     requests = exchange.start_exchange(MarketParameters(), width_w, warm_start, 10 + elapsed_count).requests
     assert requests.prices.tolist() == [expected, expected]
     assert requests.reference_w.tolist() == [[expected, [0] * HORIZON]]
-    assert (requests.step_w[0, 0].min(), requests.step_w[0, 1].max()) == (8, 0)
+    assert expand_steps(requests.step_bits)[0, :, 0].tolist() == [128, 0]

@@ -25,6 +25,7 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.outcome import Request
 from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import PRICE_SCALE
 from tests.simulator.checkers import CheckError
 from tests.simulator.district import CONNECTION_LIMIT_W, get_key
@@ -39,7 +40,7 @@ REFERENCE_PRICES = np.array([[0.15], [0.05]])
 
 
 def solve_local_step(draw_w, request, prices):
-    step_w = np.maximum(decode_vector64(request.step_w), 1)
+    step_w = np.maximum(decode_steps(request.step_bits), 1)
     price_excess = decode_vector64(prices) / PRICE_SCALE - REFERENCE_PRICES
     pull = draw_w / FLEXIBILITY_W + decode_vector32(request.reference_w) / step_w - price_excess
     power_w = np.rint(pull / (1 / FLEXIBILITY_W + 1 / step_w))

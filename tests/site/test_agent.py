@@ -63,7 +63,7 @@ def get_draw_kw(core, interval=FIRST_INTERVAL):
 
 def test_bid_is_the_signed_proximal_step_and_each_round_is_answered_once(ledger):
     core = create_core(ledger)
-    ledger.reference_w, ledger.step_w, ledger.price = 20_000, 100_000, 0.1
+    ledger.reference_w, ledger.step_w, ledger.price = 20_000, 2**17, 0.2 - 10_000 / 2**17
     first, second = open_round(ledger), open_round(ledger)
     [entry] = core.answer_request(*second)
     assert (entry.payload.site, entry.payload.solve, entry.payload.round) == (SITE, 1, 2)
@@ -114,7 +114,7 @@ def test_inputs_are_frozen_until_the_next_solve(ledger):
 
 def test_vector_that_fails_the_convexity_check_is_not_signed(ledger, monkeypatch):
     core = create_core(ledger)
-    ledger.step_w = 100_000
+    ledger.step_w = 2**17
     for _ in range(30):
         ledger.pending += core.answer_request(*open_round(ledger))
         assert len(ledger.pending) == 1
@@ -133,7 +133,7 @@ def test_vector_that_fails_the_convexity_check_is_not_signed(ledger, monkeypatch
 def test_published_round_is_adopted_and_not_the_latest_one(ledger, monkeypatch):
     core = create_core(ledger)
     monkeypatch.delattr(LocalProblem, "find_nearest_plan")
-    ledger.step_w = 100_000
+    ledger.step_w, ledger.price = 2**17, 0.2 - 10_000 / 2**17
     ledger.pending += core.answer_request(*open_round(ledger))
     ledger.reference_w = 50_000
     for _ in range(40):
@@ -228,7 +228,7 @@ async def test_failed_sync_is_reported_and_no_bid_is_signed():
 @pytest.mark.parametrize("is_confirmed", [False, True])
 def test_schedule_does_not_bind_intervals_that_began_before_its_finality(ledger, monkeypatch, is_confirmed):
     core = create_core(ledger)
-    ledger.reference_w, ledger.step_w, ledger.price = 20_000, 100_000, 0.1
+    ledger.reference_w, ledger.step_w, ledger.price = 20_000, 2**17, 0.2 - 10_000 / 2**17
     [entry] = core.answer_request(*open_round(ledger))
     header, row = publish_row(ledger)
     schedule = structs.replace(

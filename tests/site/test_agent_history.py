@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from gridquorum.market.convexity import derive_answers, find_non_convex
+from gridquorum.protocol.steps import MAX_STEP_BITS, compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.problem import LocalPlan
@@ -15,7 +16,7 @@ def test_floating_point_shortcut_agrees_with_the_validators_check(scale_w):
         # Some markets have no choice, and so a step of 0.
         has_choice = random.random((2, 1)) < 0.8
         for round_number in (1, 2):
-            step_w = np.full(VECTOR_SHAPE, int(2 ** random.uniform(0, 40))) * has_choice
+            step_w = np.full(VECTOR_SHAPE, 2 ** random.integers(MAX_STEP_BITS)) * has_choice
             power_w = random.integers(-scale_w, scale_w, VECTOR_SHAPE) * has_choice
             # A nearly linear cost, whose curvature of either sign is close to the check's allowances.
             gradient = power_w / scale_w * random.normal(0, 2 ** random.uniform(0, 26))
@@ -24,7 +25,8 @@ def test_floating_point_shortcut_agrees_with_the_validators_check(scale_w):
             step = StepInput(reference_w.astype(np.int32), step_w, prices)
             plan = LocalPlan(power_w.astype(np.int32), prices, None, None)
             is_added = history.try_add(round_number, 0, step, plan)
-            answers.append(derive_answers(power_w[None], reference_w[None], step_w[None], prices))
+            step_bits = compute_step_bits(step_w[None])
+            answers.append(derive_answers(plan.power_w[None], step.reference_w[None], step_bits, prices))
         assert is_added != find_non_convex(*answers)[0]
         verdicts.add(is_added)
     assert verdicts == {True, False}

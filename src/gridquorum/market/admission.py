@@ -9,17 +9,17 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 
-from gridquorum.market.arrays import Mask, find_out_of_bounds, stack_vectors
+from gridquorum.market.arrays import Mask, find_extremes, find_out_of_bounds, stack_vectors
 from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT
 from gridquorum.market.block import Findings
 from gridquorum.market.convexity import Answers, History, derive_answers
 from gridquorum.market.exchange import Requests
 from gridquorum.market.trading_limits import TradingLimits
 from gridquorum.protocol.encoding import Digest, encode_vector32
-from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
-from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import VECTOR_SHAPE, Int32Array, Int64Array
 
 MAX_VIOLATION_COUNT: Final = 3
 _ZERO_VECTOR: Final = encode_vector32(np.zeros(VECTOR_SHAPE, np.int32))
@@ -37,7 +37,8 @@ class RoundRecord(Struct, frozen=True):
     """A round that bids may still answer: its requests, and each site's first bid for it."""
 
     requests: Requests
-    submissions: dict[int, Submission]
+    # Not parsed, which would keep each vector twice.
+    entries: dict[int, bytes]
 
 
 class Register(Struct, frozen=True):
@@ -149,13 +150,13 @@ class Admission:
             record = self._rounds.get(number)
             if record is None:
                 self._reject(submission, Reason.REPLAY if 0 < number <= heard[site] else Reason.WRONG_ROUND)
-            elif first := record.submissions.get(site):
-                self._reject_repeat(submission, first)
+            elif first := record.entries.get(site):
+                self._reject_repeat(submission, parse_entry(first))
             else:
                 if number not in copied_rounds:
                     copied_rounds.add(number)
-                    record = self._rounds[number] = RoundRecord(record.requests, dict(record.submissions))
-                record.submissions[site] = submission
+                    record = self._rounds[number] = RoundRecord(record.requests, dict(record.entries))
+                record.entries[site] = submission.entry.data
                 if number < heard[site]:
                     self._reject(submission, Reason.SUPERSEDED)
                     continue
@@ -164,11 +165,11 @@ class Admission:
                 newest[site], heard[site] = submission, number
         return newest
 
-    def _reject_repeat(self, submission: Submission, first: Submission) -> None:
-        if submission.bid == first.bid:
+    def _reject_repeat(self, submission: Submission, first: Entry) -> None:
+        if submission.bid == first.payload:
             self._reject(submission, Reason.DUPLICATE)
         else:
-            self._count_violation(submission, Reason.EQUIVOCATION, MAX_VIOLATION_COUNT, first.entry)
+            self._count_violation(submission, Reason.EQUIVOCATION, MAX_VIOLATION_COUNT, first)
 
     def _check_vectors(self, candidates: dict[int, Submission]) -> None:
         """Works on arrays of all sites, because gathering and scattering rows would cost more."""
@@ -180,10 +181,11 @@ class Admission:
             if candidate.bid.has_notice:
                 has_notice[site] = True
         power_w, rounds = stack_vectors(vectors), np.array(round_numbers, np.int64)
-        answers = self._derive_answers(power_w.astype(np.int64), rounds)
+        answers = self._derive_answers(power_w, rounds)
         is_candidate = rounds > 0
-        is_out_of_bounds = find_out_of_bounds(power_w, register.lower_w, register.upper_w)
-        is_beyond_limit, is_unannounced = register.limits.find_violations(power_w, has_notice)
+        extremes_w = find_extremes(power_w)
+        is_out_of_bounds = find_out_of_bounds(extremes_w, register.lower_w, register.upper_w)
+        is_beyond_limit, is_unannounced = register.limits.find_violations(extremes_w, has_notice)
         is_valid = is_candidate & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
         width_w = (register.upper_w - register.lower_w).max((1, 2))
         is_non_convex = self._history.find_violations(answers, is_valid, width_w)
@@ -205,19 +207,19 @@ class Admission:
             else:
                 self._reject(candidates[site], Reason.CLOSING)
 
-    def _derive_answers(self, power_w: Int64Array, rounds: Int64Array) -> Answers:
+    def _derive_answers(self, power_w: Int32Array, rounds: Int64Array) -> Answers:
         """A late vector is read against the requests of the round that it answers."""
         requests = self._rounds[self._round].requests
-        answers = derive_answers(power_w, requests.reference_w, requests.step_w, requests.prices)
+        answers = derive_answers(power_w, requests.reference_w, requests.step_bits, requests.prices)
         late_rounds = set(rounds.tolist()) - {0, self._round}
         if late_rounds:
-            answers = Answers(power_w, answers.gradient, answers.step_w.copy())
+            answers = answers.copy()
         for number in late_rounds:
             sites, requests = rounds == number, self._rounds[number].requests
             late = derive_answers(
-                power_w[sites], requests.reference_w[sites], requests.step_w[sites], requests.prices
+                power_w[sites], requests.reference_w[sites], requests.step_bits[sites], requests.prices
             )
-            answers.gradient[sites], answers.step_w[sites] = late.gradient, late.step_w
+            answers.assign(sites, late)
         return answers
 
     def _count_violation(self, submission: Submission, reason: Reason, count: int, *evidence: Entry) -> None:

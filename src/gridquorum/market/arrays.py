@@ -1,13 +1,13 @@
 """Array types, and conversions between a site's vector and arrays of all sites."""
 
-from collections.abc import Callable, Iterable, Sequence
-from typing import Final
+from collections.abc import Iterable, Sequence
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.units import VECTOR_SHAPE, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int32Array, Int64Array
 
 Mask = NDArray[np.bool_]
 
@@ -15,31 +15,20 @@ Mask = NDArray[np.bool_]
 BLOCK_SITE_COUNT: Final = 50
 
 
-def map_site_blocks(
-    compute: Callable[[slice], Sequence[Int64Array]], site_count: int
-) -> Sequence[Int64Array]:
-    """Evaluate a formula over blocks of sites, and join each of its results.
+def split_sites(site_count: int) -> list[slice]:
+    """Return the blocks of sites over which to evaluate a formula.
 
     On whole arrays every operation would be a pass over main memory, which is the limit for a large
     district, and for validators that share a machine.
     """
-    if site_count <= BLOCK_SITE_COUNT:
-        return compute(slice(None))
-    results: list[Int64Array] = []
-    for start in range(0, site_count, BLOCK_SITE_COUNT):
-        sites = slice(start, start + BLOCK_SITE_COUNT)
-        blocks = compute(sites)
-        results = results or [np.empty((site_count, *block.shape[1:]), block.dtype) for block in blocks]
-        for result, block in zip(results, blocks, strict=True):
-            result[sites] = block
-    return results
+    return [slice(start, start + BLOCK_SITE_COUNT) for start in range(0, site_count, BLOCK_SITE_COUNT)]
 
 
 def stack_vectors(vectors: Iterable[bytes]) -> Int32Array:
     return np.frombuffer(b"".join(vectors), "<i4").reshape(-1, *VECTOR_SHAPE)
 
 
-def split_rows(array: Int32Array | Int64Array) -> list[bytes]:
+def split_rows(array: NDArray[Any]) -> list[bytes]:
     """Return the bytes of each site's vector."""
     rows = np.ascontiguousarray(array).reshape(len(array), -1)
     row_bytes: list[bytes] = rows.view(f"V{rows.shape[1] * rows.itemsize}").ravel().tolist()
@@ -52,6 +41,13 @@ def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, I
         [[(-market.max_supply_w, market.max_draw_w) for market in site] for site in bounds], np.int64
     ).reshape(-1, VECTOR_SHAPE[0], 2)
     return limits_w[:, :, :1], limits_w[:, :, 1:]
+
+
+def find_extremes(power_w: Int32Array) -> Int32Array:
+    """Return each market's minimum and maximum, which meet any limit exactly if the whole vector does."""
+    starts, values = np.arange(0, power_w.size, HORIZON), power_w.ravel()
+    extremes_w = np.stack((np.minimum.reduceat(values, starts), np.maximum.reduceat(values, starts)), -1)
+    return extremes_w.reshape(len(power_w), -1, 2)
 
 
 def find_out_of_bounds(power_w: Int32Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:

@@ -5,15 +5,17 @@ solve, and subgradients are monotone: (g - g_j) . (x - x_j) >= 0 for any two ans
 of error in each x, and the rounding of g. A site runs it too, before it signs.
 """
 
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Any, Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import Mask, divide_magnitudes, map_site_blocks, sum_products
-from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
+from gridquorum.market.arrays import Mask, split_sites, sum_products
+from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits, expand_steps
+from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int32Array, Int64Array
 
 # A vector is compared with this many of the site's last accepted ones.
 HISTORY_LENGTH: Final = 4
@@ -22,53 +24,62 @@ _MAX_TERM: Final = 1 << 54
 
 
 class Answers(Struct, frozen=True, dict=True):
-    """Vectors and their gradients, stacked by site. step_w is 0 where the bounds leave no choice."""
+    """Vectors and their gradients, stacked by site. Where the bounds leave no choice, the step is 0."""
 
-    power_w: Int64Array
+    power_w: Int32Array
     gradient: Int64Array
-    step_w: Int64Array
+    step_bits: StepBits
+    # By site: the largest magnitude in `gradient`.
+    max_gradient: Int64Array
 
     @cached_property
-    def max_gradient(self) -> Int64Array:
-        max_gradient: Int64Array = np.maximum(self.gradient.max((1, 2)), -self.gradient.min((1, 2)))
-        return max_gradient
+    def total_w(self) -> Int64Array:
+        total_w: Int64Array = self.power_w.sum(0, np.int64)
+        return total_w
 
     def select(self, sites: Mask) -> "Answers":
-        return Answers(self.power_w[sites], self.gradient[sites], self.step_w[sites])
+        return Answers(*(array[sites] for array in structs.astuple(self)))
+
+    def copy(self) -> "Answers":
+        return Answers(*(array.copy() for array in structs.astuple(self)))
+
+    def assign(self, sites: Mask, rows: "Answers") -> None:
+        """Only for a value that nothing else refers to yet."""
+        for array, source in zip(structs.astuple(self), structs.astuple(rows), strict=True):
+            array[sites] = source
 
     def replace_sites(self, sites: Mask, source: "Answers") -> "Answers":
         if not sites.any():
             return self
-        replaced = Answers(self.power_w.copy(), self.gradient.copy(), self.step_w.copy())
-        replaced.power_w[sites] = source.power_w[sites]
-        replaced.gradient[sites] = source.gradient[sites]
-        replaced.step_w[sites] = source.step_w[sites]
+        replaced = self.copy()
+        replaced.assign(sites, source.select(sites))
         return replaced
 
 
 def derive_answers(
-    power_w: Int64Array, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array
+    power_w: Int32Array, reference_w: Int32Array, step_bits: StepBits, prices: Int64Array
 ) -> Answers:
     """Return the marginal costs that vectors reveal, given the request that they answer."""
-
-    def compute_gradient(sites: slice) -> tuple[Int64Array]:
-        offset_w = reference_w[sites] - power_w[sites]
-        scaled_w = np.abs(offset_w)
-        scaled_w <<= PRICE_BITS
-        gradient = divide_magnitudes(scaled_w, np.maximum(step_w[sites], 1))
-        gradient *= np.sign(offset_w)
-        gradient -= prices
-        gradient[step_w[sites, :, 0] == 0] = 0
-        return (gradient,)
-
-    (gradient,) = map_site_blocks(compute_gradient, len(power_w))
-    return Answers(power_w, gradient, step_w)
+    gradient, max_gradient = np.empty(power_w.shape, np.int64), np.empty(len(power_w), np.int64)
+    is_fixed, shifts = step_bits[:, :, 0] == 0, MAX_STEP_BITS - step_bits
+    shifts[is_fixed] = 0
+    for sites in split_sites(len(power_w)):
+        # A 33-bit offset, shifted by up to 31 bits, still fits.
+        block = reference_w[sites].astype(np.int64)
+        block -= power_w[sites].astype(np.int64)
+        block <<= shifts[sites].astype(np.int64)
+        block >>= MAX_STEP_BITS - 1 - PRICE_BITS
+        block -= prices
+        block[is_fixed[sites]] = 0
+        gradient[sites] = block
+        max_gradient[sites] = np.abs(block, out=block).max((1, 2))
+    return Answers(power_w, gradient, step_bits, max_gradient)
 
 
 def find_non_convex(answers: Answers, earlier: Answers) -> Mask:
-    power_change_w = answers.power_w - earlier.power_w
+    power_change_w = answers.power_w.astype(np.int64) - earlier.power_w
     gradient_change = answers.gradient - earlier.gradient
-    rounding = (_get_rounding(answers.step_w) + _get_rounding(earlier.step_w)) * (answers.step_w > 0)
+    rounding = (_get_rounding(answers) + _get_rounding(earlier)) * (answers.step_bits > 0)
     is_non_convex = _is_sum_negative(gradient_change, power_change_w, rounding)
     max_gradient = (np.abs(gradient_change) + 2 * rounding).max((1, 2))
     may_overflow = max_gradient >= _MAX_TERM // (np.abs(power_change_w).max((1, 2)) + 4)
@@ -79,8 +90,8 @@ def find_non_convex(answers: Answers, earlier: Answers) -> Mask:
     return is_non_convex
 
 
-def _get_rounding(step_w: Int64Array) -> Int64Array:
-    rounding: Int64Array = PRICE_SCALE // np.maximum(step_w, 1) + 1
+def _get_rounding(answers: Answers) -> Int64Array:
+    rounding: Int64Array = PRICE_SCALE // np.maximum(expand_steps(answers.step_bits), 1) + 1
     return rounding
 
 
@@ -89,12 +100,19 @@ def _is_sum_negative(gradient: NDArray[Any], power_w: NDArray[Any], rounding: ND
     return np.asarray(terms.sum((1, 2)) < 0, np.bool_)
 
 
-def _compute_lenient_products(answers: Answers, earlier: Answers, sites: slice) -> Int64Array:
+def _compute_lenient_products(answers: Answers, slots: Sequence[Answers]) -> Int64Array:
     """Most answers pass without allowances, and nearly all without the expensive one for rounding."""
-    gradient_change = answers.gradient[sites] - earlier.gradient[sites]
-    products = sum_products(gradient_change, answers.power_w[sites] - earlier.power_w[sites])
-    if (is_negative := products < 0).any():
-        products[is_negative] += 4 * np.abs(gradient_change[is_negative]).sum((1, 2))
+    products = np.empty((len(slots), len(answers.power_w)), np.int64)
+    for sites in split_sites(len(answers.power_w)):
+        power_w, gradient = answers.power_w[sites].astype(np.int64), answers.gradient[sites]
+        for age, slot in enumerate(slots):
+            gradient_change = slot.gradient[sites] - gradient
+            power_change_w = slot.power_w[sites].astype(np.int64)
+            power_change_w -= power_w
+            block = sum_products(gradient_change, power_change_w)
+            if block.min() < 0:
+                block += 4 * np.abs(gradient_change, out=gradient_change).sum((1, 2))
+            products[age, sites] = block
     return products
 
 
@@ -107,19 +125,16 @@ class History(Struct, frozen=True):
     @classmethod
     def create(cls, held_w: Int64Array) -> "History":
         """The newest slot has a site's held vector until it has an answer."""
-        zeros = np.zeros_like(held_w)
-        return cls((Answers(held_w, zeros, zeros),) * HISTORY_LENGTH, np.zeros(len(held_w), np.int64))
+        shape, counts = held_w.shape, np.zeros(len(held_w), np.int64)
+        held = Answers(held_w.astype(np.int32), np.zeros(shape, np.int64), np.zeros(shape, np.uint8), counts)
+        return cls((held,) * HISTORY_LENGTH, counts)
 
     def find_violations(self, answers: Answers, is_checked: Mask, width_w: Int64Array) -> Mask:
         """A checked site's vectors must differ by at most its width_w."""
         is_violation = np.zeros_like(is_checked)
         max_gradient = _MAX_TERM // (width_w + 4) - answers.max_gradient
         slots = self.slots[: self.counts.max()]
-
-        def compute_products(sites: slice) -> list[Int64Array]:
-            return [_compute_lenient_products(answers, slot, sites) for slot in slots]
-
-        for age, products in enumerate(map_site_blocks(compute_products, len(is_checked))):
+        for age, products in enumerate(_compute_lenient_products(answers, slots)):
             slot = slots[age]
             is_suspect = (
                 is_checked & (self.counts > age) & ((products < 0) | (slot.max_gradient > max_gradient))

@@ -1,77 +1,58 @@
 """The exchange update in integers: relaxed ADMM with a step for each site, market and interval.
 
 docs/exchange.md gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
-The limits below keep every intermediate value within int64.
+Arrays by site are stored in the smallest type that fits, and widened block by block. The limits below keep
+every intermediate value within int64.
 """
 
-from math import isqrt
-from operator import mul
 from typing import Final
 
 import numpy as np
 from msgspec import Struct
 
-from gridquorum.market.arrays import Mask, clip_values, divide_magnitudes, map_site_blocks, sum_products
+from gridquorum.market import weights as weight_rules
+from gridquorum.market.arrays import Mask, clip_values, split_sites
 from gridquorum.market.convexity import Answers
+from gridquorum.market.weights import Logarithms
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import HORIZON, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.steps import StepBits, expand_steps
+from gridquorum.protocol.units import HORIZON, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int32Array, Int64Array
 
-MAX_WIDTH_W: Final = 1 << 31
-# Of a site's width to the sum of all other sites' in its market.
-MAX_WIDTH_RATIO: Final = 4
-MAX_REFERENCE_W: Final = (1 << 31) - 1
-MAX_STEP_W: Final = 1 << 31
+MAX_POWER_W: Final = (1 << 31) - 1
 MAX_IMBALANCE_W: Final = 1 << 37
 MAX_PRICE: Final = 1 << 34
 MAX_PRICE_DIFFERENCE: Final = 1 << 30
 # A round may change a price by this much, or by half of that price if that is more.
 BASE_PRICE_CHANGE: Final = 4 * PRICE_SCALE
-
-WEIGHT_BITS: Final = 12
-MIN_WEIGHT: Final = 128
-MAX_WEIGHT: Final = 24_576
-# What the last solve learned holds only in part, so a warm start limits the weights to this range.
-WARM_WEIGHT_RANGE: Final = (320, 16_384)
-# The largest factor by which a round changes a weight.
-WEIGHT_GAIN: Final = 4
-# Movements of a few W are rounding, and leave a weight unchanged.
-WEIGHT_DAMPING_W: Final = 32
-LEVEL_BITS: Final = 16
-MIN_LEVEL: Final = 4
-# Above infeasible_price / this, steps shrink as a price grows, so that a shortage raises it geometrically.
-SCARCITY_PRICE_DIVISOR: Final = 256
-# Closing may begin when another round would save less than the traded value divided by this.
-CONVERGENCE_RATIO: Final = 80_000
-_CONVERGENCE_BITS: Final = 16
-# The same, for the value of the remaining imbalance.
-IMBALANCE_VALUE_RATIO: Final = 16_000
+# A late answer revealed its cost under a smaller step, which must not multiply its share in the price.
+MAX_PULL_PER_WIDTH: Final = 4
 
 
 class WarmStart(Record, frozen=True):
     first_interval: int
     prices: Int64Array
-    reference_w: Int64Array
-    weights: Int64Array
+    reference_w: Int32Array
+    weights: Logarithms
 
 
 class Requests(Struct, frozen=True):
     """What one round asks of the sites."""
 
     prices: Int64Array
-    reference_w: Int64Array
-    step_w: Int64Array
+    reference_w: Int32Array
+    step_bits: StepBits
 
 
 class Exchange(Struct, frozen=True):
     requests: Requests
     width_w: Int64Array
-    scarcity_price: int
-    weights: Int64Array
+    weights: Logarithms
     level: int
-    # Decaying sums of how far each value moved, and of how far its marginal cost did, times its step.
-    movement_w: Int64Array
-    resistance_w: Int64Array
+    # By market and interval.
+    total_step_w: Int64Array
+    min_weights: Logarithms
+    previous_imbalance_w: Int64Array
 
 
 class Observation(Struct, frozen=True):
@@ -84,26 +65,10 @@ class Observation(Struct, frozen=True):
     # The sites that had an accepted answer before this round.
     has_previous: Mask
     is_held: Mask
-    assumed_w: Int64Array
+    assumed_w: Int32Array
     imbalance_w: Int64Array
     # The price change that would remove the imbalance if every site moved by its whole step.
     imbalance_price: Int64Array
-
-
-class Closing(Struct, frozen=True):
-    """The rounds of closing so far. Smaller steps make prices swing more, so later rounds count for less."""
-
-    round_count: int = 0
-    price_sum: Int64Array = np.zeros(VECTOR_SHAPE, np.int64)
-    weight_sum: int = 0
-
-    def add_round(self, exchange: Exchange, observation: Observation) -> "Closing":
-        prices = clip_values(exchange.requests.prices + observation.imbalance_price, MAX_PRICE)
-        weight = isqrt(exchange.level)
-        return Closing(self.round_count + 1, self.price_sum + weight * prices, self.weight_sum + weight)
-
-    def get_prices(self) -> Int64Array:
-        return self.price_sum // self.weight_sum
 
 
 def get_starting_prices(parameters: MarketParameters) -> Int64Array:
@@ -113,29 +78,34 @@ def get_starting_prices(parameters: MarketParameters) -> Int64Array:
 def start_exchange(
     parameters: MarketParameters, width_w: Int64Array, warm_start: WarmStart | None, first_interval: int
 ) -> Exchange:
-    width_w = _limit_widths(width_w)
-    zeros = np.zeros((len(width_w), *VECTOR_SHAPE), np.int64)
+    width_w = weight_rules.limit_widths(width_w)
     if warm_start is None:
-        prices = get_starting_prices(parameters)
-        reference_w, weights, level = zeros, zeros + (1 << WEIGHT_BITS), parameters.cold_level
+        prices, level = get_starting_prices(parameters), parameters.cold_level
+        reference_w = np.zeros((len(width_w), *VECTOR_SHAPE), np.int32)
+        weights = np.zeros(reference_w.shape, np.int16)
     else:
         columns = np.arange(HORIZON) + first_interval - warm_start.first_interval
         # A plan's end is shaped by its terminal conditions, so the old last interval predicts the new one
         # better than the same time of the day before.
         columns[-1] = HORIZON - 1
-        prices, reference_w, weights = (
-            array.take(columns % HORIZON, axis=-1)
-            for array in (warm_start.prices, warm_start.reference_w, warm_start.weights)
-        )
-        reference_w, weights = reference_w * (width_w > 0), weights.clip(*WARM_WEIGHT_RANGE)
-        level = parameters.warm_level
-    scarcity_price = parameters.infeasible_price // SCARCITY_PRICE_DIVISOR
-    requests = Requests(prices, reference_w, _compute_steps(width_w, weights, level, prices, scarcity_price))
-    return Exchange(requests, width_w, scarcity_price, weights, level, zeros, zeros)
+        columns %= HORIZON
+        prices, level = warm_start.prices.take(columns, axis=-1), parameters.warm_level
+        reference_w = warm_start.reference_w.take(columns, axis=-1) * (width_w > 0)
+        weights = warm_start.weights.take(columns, axis=-1).clip(*weight_rules.WARM_WEIGHT_RANGE)
+    step_bits = weight_rules.compute_steps(width_w, weights, level, prices)
+    return Exchange(
+        Requests(prices, reference_w, step_bits),
+        width_w,
+        weights,
+        level,
+        expand_steps(step_bits).sum(0),
+        np.full(VECTOR_SHAPE, weight_rules.MIN_WEIGHT, np.int16),
+        np.zeros(VECTOR_SHAPE, np.int64),
+    )
 
 
 def observe_round(
-    requests: Requests,
+    exchange: Exchange,
     target_w: Int64Array,
     answers: Answers,
     previous: Answers,
@@ -143,45 +113,17 @@ def observe_round(
     has_previous: Mask,
     is_held: Mask,
 ) -> Observation:
-    assumed_w, is_missing = answers.power_w, ~(is_accepted | is_held)
-    if is_missing.any():
+    requests, assumed_w, total_w = exchange.requests, answers.power_w, answers.total_w
+    if (is_missing := ~(is_accepted | is_held)).any():
         assumed_w = assumed_w.copy()
         assumed_w[is_missing] = requests.reference_w[is_missing]
-    imbalance_w = assumed_w.sum(0) - target_w
-    imbalance_price = _divide_by_steps(imbalance_w, _sum_steps(requests.step_w, is_held), requests.prices)
+        total_w = assumed_w.sum(0, np.int64)
+    imbalance_w = total_w - target_w
+    free_step_w = _subtract_held_steps(exchange.total_step_w, requests.step_bits, is_held)
+    imbalance_price = _divide_by_steps(imbalance_w, free_step_w, requests.prices)
     return Observation(
         answers, previous, is_accepted, has_previous, is_held, assumed_w, imbalance_w, imbalance_price
     )
-
-
-def has_converged(requests: Requests, observation: Observation) -> bool:
-    """Whether moving each site by its step times its cost difference would save next to nothing."""
-    answers, shift = observation.answers, PRICE_BITS - _CONVERGENCE_BITS
-    prices = requests.prices + observation.imbalance_price
-
-    def compute_savings(sites: slice) -> tuple[Int64Array]:
-        difference = clip_values(answers.gradient[sites] + prices, BASE_PRICE_CHANGE) >> shift
-        movement_w = _multiply_scaled(requests.step_w[sites], difference, _CONVERGENCE_BITS)
-        return (sum_products(movement_w, difference),)
-
-    (savings,) = map_site_blocks(compute_savings, len(answers.gradient))
-    is_counted = ~observation.is_held & (observation.is_accepted | observation.has_previous)
-    # Each site's sum fits int64; the district's needs Python integers.
-    saving: int = sum(savings[is_counted].tolist())
-    # Sites can agree on a price at which they are far from balance.
-    imbalance_cost = _multiply_exactly(observation.imbalance_w, observation.imbalance_price) // 2
-    return CONVERGENCE_RATIO * ((saving << shift) + imbalance_cost) <= _compute_traded_value(prices, answers)
-
-
-def is_imbalance_negligible(prices: Int64Array, imbalance_w: Int64Array, answers: Answers) -> bool:
-    """In a small district, the energy within the balance tolerance is worth more than the cost target."""
-    return IMBALANCE_VALUE_RATIO * abs(_multiply_exactly(prices, imbalance_w)) <= _compute_traded_value(
-        prices, answers
-    )
-
-
-def reduce_level(level: int) -> int:
-    return max(level * 5 // 8, MIN_LEVEL)
 
 
 def update_exchange(
@@ -192,138 +134,94 @@ def update_exchange(
     The new price is the mean of the sites' marginal costs, weighted by their new steps. With unchanged steps
     that is ADMM's multiplier update; with changed ones, it keeps the change itself from causing imbalance.
     """
-    prices, is_held = exchange.requests.prices, observation.is_held
-    is_pulling = observation.is_accepted & ~is_held
-
-    def compute_steps_and_pulls(sites: slice) -> tuple[Int64Array, ...]:
-        weights, movement_w, resistance_w = (
-            _adapt_weights(exchange, observation, sites) if adapts_weights else _get_weights(exchange, sites)
-        )
-        step_w = _compute_steps(exchange.width_w[sites], weights, level, prices, exchange.scarcity_price)
-        difference = observation.answers.gradient[sites] + prices
-        difference[~is_pulling[sites]] = 0
-        # How much less each site would draw at the old price.
-        pull_w = _multiply_scaled(step_w, clip_values(difference, MAX_PRICE_DIFFERENCE), PRICE_BITS)
-        # A late answer revealed its cost under a smaller step, which must not multiply its say in the price.
-        max_pull_w = WEIGHT_GAIN * exchange.width_w[sites]
-        np.maximum(np.minimum(pull_w, max_pull_w, out=pull_w), -max_pull_w, out=pull_w)
-        return weights, movement_w, resistance_w, step_w, pull_w
-
-    weights, movement_w, resistance_w, step_w, pull_w = map_site_blocks(compute_steps_and_pulls, len(is_held))
-    total_step_w = _sum_steps(step_w, is_held)
-    price_change = _divide_by_steps(-pull_w.sum(0), total_step_w, prices)
+    prices, imbalance_w = exchange.requests.prices, observation.imbalance_w
+    weights, min_weights = exchange.weights, exchange.min_weights
+    # A falling level accelerates the prices already.
+    if level >= exchange.level:
+        min_weights = weight_rules.adapt_min_weights(min_weights, imbalance_w, exchange.previous_imbalance_w)
+    if adapts_weights:
+        weights = _adapt_weights(exchange, observation, min_weights)
+    step_bits = weight_rules.compute_steps(exchange.width_w, weights, level, prices)
+    pull_w, total_pull_w, total_step_w = _compute_pulls(exchange, observation, step_bits)
+    free_step_w = _subtract_held_steps(total_step_w, step_bits, observation.is_held)
+    price_change = _divide_by_steps(-total_pull_w, free_step_w, prices)
     # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
-    correction = _divide_by_steps(observation.imbalance_w, total_step_w, prices) * 5 // 4
+    correction = _divide_by_steps(imbalance_w, free_step_w, prices) * 5 // 4
     if is_relaxed:
         correction += price_change >> 1
-
-    def compute_references(sites: slice) -> tuple[Int64Array]:
-        share_w = _multiply_scaled(step_w[sites], correction, PRICE_BITS)
-        if is_relaxed:
-            share_w += pull_w[sites] >> 1
-        share_w[is_held[sites]] = 0
-        return (clip_values(observation.assumed_w[sites] - share_w, MAX_REFERENCE_W),)
-
-    (reference_w,) = map_site_blocks(compute_references, len(is_held))
-    requests = Requests(clip_values(prices + price_change, MAX_PRICE), reference_w, step_w)
-    return Exchange(
-        requests, exchange.width_w, exchange.scarcity_price, weights, level, movement_w, resistance_w
-    )
+    reference_w = _compute_references(observation, step_bits, correction, pull_w if is_relaxed else None)
+    requests = Requests(clip_values(prices + price_change, MAX_PRICE), reference_w, step_bits)
+    return Exchange(requests, exchange.width_w, weights, level, total_step_w, min_weights, imbalance_w)
 
 
-def _limit_widths(width_w: Int64Array) -> Int64Array:
-    """No site trades more than all others, so a nominally unlimited connection must not set the steps."""
-    width_w = np.minimum(width_w, MAX_WIDTH_W)
-    others_w = width_w.sum(0) - width_w
-    return np.where(others_w > 0, np.minimum(width_w, MAX_WIDTH_RATIO * others_w), width_w)
-
-
-def _get_weights(exchange: Exchange, sites: slice) -> tuple[Int64Array, Int64Array, Int64Array]:
-    return exchange.weights[sites], exchange.movement_w[sites], exchange.resistance_w[sites]
-
-
-def _adapt_weights(
-    exchange: Exchange, observation: Observation, sites: slice
-) -> tuple[Int64Array, Int64Array, Int64Array]:
-    """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case."""
-    answers, previous, has_previous = (
+def _adapt_weights(exchange: Exchange, observation: Observation, min_weights: Logarithms) -> Logarithms:
+    weights = weight_rules.compute_weight_changes(
+        exchange.requests.step_bits,
+        exchange.requests.prices,
+        observation.imbalance_price,
         observation.answers,
         observation.previous,
-        observation.has_previous[sites],
+        observation.has_previous,
     )
-    step_w, power_w = exchange.requests.step_w[sites], answers.power_w[sites]
-    old_weights, old_movement_w, old_resistance_w = _get_weights(exchange, sites)
-    share_w = _multiply_scaled(step_w, observation.imbalance_price, PRICE_BITS)
-    surprise_w = power_w - exchange.requests.reference_w[sites]
-    surprise_w -= share_w
-    cost_change = clip_values(answers.gradient[sites] - previous.gradient[sites], MAX_PRICE_DIFFERENCE)
-    movement_w = _accumulate(old_movement_w, surprise_w, power_w - previous.power_w[sites], has_previous)
-    resistance_w = _accumulate(
-        old_resistance_w, share_w, _multiply_scaled(step_w, cost_change, PRICE_BITS), has_previous
-    )
-    base_w = movement_w + resistance_w
-    base_w += WEIGHT_DAMPING_W
-    numerator, denominator = movement_w * (WEIGHT_GAIN - 1), resistance_w * (WEIGHT_GAIN - 1)
-    numerator += base_w
-    numerator *= old_weights
-    denominator += base_w
-    weights = divide_magnitudes(numerator, denominator).clip(MIN_WEIGHT, MAX_WEIGHT)
-    if (is_missing := ~observation.is_accepted[sites]).any():
-        weights[is_missing] = old_weights[is_missing]
-        movement_w[is_missing] = old_movement_w[is_missing]
-        resistance_w[is_missing] = old_resistance_w[is_missing]
-    return weights, movement_w, resistance_w
+    weights += exchange.weights
+    np.maximum(weights, min_weights, out=weights)
+    np.minimum(weights, np.full_like(min_weights, weight_rules.MAX_WEIGHT), out=weights)
+    is_missing = ~observation.is_accepted
+    weights[is_missing] = exchange.weights[is_missing]
+    return weights
 
 
-def _accumulate(
-    total_w: Int64Array, residual_w: Int64Array, change_w: Int64Array, has_change: Mask
-) -> Int64Array:
-    """Return total_w / 4 + |residual_w| / 2 + |change_w|. Overwrites residual_w and change_w."""
-    change_w[~has_change] = 0
-    np.abs(residual_w, out=residual_w)
-    residual_w += total_w >> 1
-    residual_w >>= 1
-    residual_w += np.abs(change_w, out=change_w)
-    return residual_w
+def _compute_pulls(
+    exchange: Exchange, observation: Observation, step_bits: StepBits
+) -> tuple[Int32Array, Int64Array, Int64Array]:
+    """Return how much less each site would draw at the old price, the sum of that, and that of the steps."""
+    pull_w = np.empty(step_bits.shape, np.int32)
+    total_pull_w, total_step_w = np.zeros((2, *VECTOR_SHAPE), np.int64)
+    max_pull_w = np.minimum(MAX_PULL_PER_WIDTH * exchange.width_w, MAX_POWER_W)
+    max_pull_w[~observation.is_accepted | observation.is_held] = 0
+    min_pull_w = -max_pull_w
+    for sites in split_sites(len(pull_w)):
+        shifts = step_bits[sites].astype(np.int64)
+        difference = observation.answers.gradient[sites] + exchange.requests.prices
+        block_w = _multiply_by_steps(clip_values(difference, MAX_PRICE_DIFFERENCE), shifts)
+        np.minimum(block_w, max_pull_w[sites], out=block_w)
+        pull_w[sites] = np.maximum(block_w, min_pull_w[sites], out=block_w)
+        total_pull_w += block_w.sum(0)
+        total_step_w += np.left_shift(1, shifts, out=shifts).sum(0)
+    # That sum has each step twice, and 1 for a step of 0.
+    total_step_w -= (exchange.width_w == 0).sum(0)
+    return pull_w, total_pull_w, total_step_w >> 1
 
 
-def _compute_steps(
-    width_w: Int64Array, weights: Int64Array, level: int, prices: Int64Array, scarcity_price: int
-) -> Int64Array:
-    if np.abs(prices).max() <= scarcity_price:
-        step_w = weights * ((width_w * level) >> WEIGHT_BITS)
-    else:
-        levels = np.maximum(level * scarcity_price // np.maximum(np.abs(prices), scarcity_price), MIN_LEVEL)
-        step_w = weights * ((width_w * levels) >> WEIGHT_BITS)
-    step_w >>= LEVEL_BITS
-    step_w += np.sign(width_w)
-    return clip_values(step_w, MAX_STEP_W)
+def _compute_references(
+    observation: Observation, step_bits: StepBits, correction: Int64Array, pull_w: Int32Array | None
+) -> Int32Array:
+    reference_w = np.empty(step_bits.shape, np.int32)
+    for sites in split_sites(len(reference_w)):
+        share_w = _multiply_by_steps(correction, step_bits[sites].astype(np.int64))
+        if pull_w is not None:
+            share_w += (pull_w[sites] >> 1).astype(np.int64)
+        np.subtract(observation.assumed_w[sites].astype(np.int64), share_w, out=share_w)
+        reference_w[sites] = clip_values(share_w, MAX_POWER_W)
+    is_fixed = observation.is_held[:, None] | (step_bits[:, :, 0] == 0)
+    reference_w[is_fixed] = observation.assumed_w[is_fixed]
+    return reference_w
 
 
-def _sum_steps(step_w: Int64Array, is_held: Mask) -> Int64Array:
-    total_step_w: Int64Array = step_w.sum(0) - step_w[is_held].sum(0)
-    return total_step_w
+def _subtract_held_steps(total_step_w: Int64Array, step_bits: StepBits, is_held: Mask) -> Int64Array:
+    return total_step_w - expand_steps(step_bits[is_held]).sum(0) if is_held.any() else total_step_w
 
 
 def _divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:
     """Return the limited price change that moves sites with these steps by power_w in total."""
     change = (clip_values(power_w, MAX_IMBALANCE_W) << PRICE_BITS) // np.maximum(total_step_w, 1)
-    limit = (np.abs(prices) >> 1).clip(BASE_PRICE_CHANGE, MAX_PRICE_DIFFERENCE)
-    return np.where(total_step_w > 0, change.clip(-limit, limit), 0)
+    limit = np.minimum(np.maximum(np.abs(prices) >> 1, BASE_PRICE_CHANGE), MAX_PRICE_DIFFERENCE)
+    return np.where(total_step_w > 0, np.maximum(np.minimum(change, limit), -limit), 0)
 
 
-def _compute_traded_value(prices: Int64Array, answers: Answers) -> int:
-    return _multiply_exactly(np.abs(prices), np.abs(answers.power_w).sum(0))
-
-
-def _multiply_exactly(first: Int64Array, second: Int64Array) -> int:
-    product: int = sum(map(mul, first.ravel().tolist(), second.ravel().tolist()))
-    return product
-
-
-def _multiply_scaled(step_w: Int64Array, prices: Int64Array, bits: int) -> Int64Array:
-    """Return step_w * prices / 2^bits, rounded to nearest so that a sum over sites has no bias."""
-    power_w = step_w * prices
-    power_w += 1 << (bits - 1)
-    power_w >>= bits
+def _multiply_by_steps(prices: Int64Array, shifts: Int64Array) -> Int64Array:
+    """Return the power in W, rounded to nearest so that a sum over sites has no bias."""
+    power_w = prices << shifts
+    power_w += PRICE_SCALE
+    power_w >>= PRICE_BITS + 1
     return power_w

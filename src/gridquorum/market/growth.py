@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 from gridquorum.market.accounts import Accounts
 from gridquorum.market.arithmetic import pack_array, pack_zeros, unpack_array
 from gridquorum.market.conduct import Conduct
-from gridquorum.market.exchange import WEIGHT_BITS
 from gridquorum.market.history import History, IntervalRecord
 from gridquorum.market.metering import Meter
 from gridquorum.market.reconciliation import Monitor
@@ -30,7 +29,7 @@ def add_site(state: State, card: SiteCard, time_ms: int) -> State:
         plan = replace(plan, power_w=_append_row(plan.power_w), rounds=_append_row(plan.rounds))
         schedule = replace(schedule, plan=plan)
     if warm_start is not None:
-        weights = _append_row(warm_start.weights, 1 << WEIGHT_BITS)
+        weights = _append_row(warm_start.weights)
         warm_start = replace(warm_start, reference_w=_append_row(warm_start.reference_w), weights=weights)
     return replace(
         state,
@@ -46,8 +45,8 @@ def add_site(state: State, card: SiteCard, time_ms: int) -> State:
     )
 
 
-def _append_row(array: NDArray[Any], value: int = 0) -> NDArray[Any]:
-    return np.concatenate((array, np.full((1, *array.shape[1:]), value, array.dtype)))
+def _append_row(array: NDArray[Any]) -> NDArray[Any]:
+    return np.concatenate((array, np.zeros((1, *array.shape[1:]), array.dtype)))
 
 
 def _extend_accounts(topology: Topology, accounts: Accounts, meter: Meter) -> Accounts:

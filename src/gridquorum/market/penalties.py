@@ -65,7 +65,7 @@ def reclaim_price_gains(state: State, solve: Solve, prices: Int64Array) -> State
             state, conduct=replace(conduct, clean_prices=np.roll(prices, plan_start % HORIZON, -1))
         )
     sites = np.flatnonzero(is_violator)
-    change_w = register.answers.power_w[sites]
+    change_w = register.answers.power_w[sites].astype(np.int64)
     for column in range(HORIZON):
         if position := state.accounts.positions.get(plan_start + column):
             change_w[:, :, column] -= position.power_w[sites]

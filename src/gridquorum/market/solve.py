@@ -18,18 +18,9 @@ from gridquorum.market.admission import (
 from gridquorum.market.arrays import Mask, split_rows
 from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT, MAX_STALE_ROUND_COUNT, Attendance
 from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.closing import Closing, has_converged, is_imbalance_negligible, reduce_level
 from gridquorum.market.convexity import Answers
-from gridquorum.market.exchange import (
-    Closing,
-    Exchange,
-    Observation,
-    WarmStart,
-    has_converged,
-    is_imbalance_negligible,
-    observe_round,
-    reduce_level,
-    update_exchange,
-)
+from gridquorum.market.exchange import Exchange, Observation, WarmStart, observe_round, update_exchange
 from gridquorum.market.roster import Roster
 from gridquorum.market.schedule import Plan
 from gridquorum.protocol.encoding import encode, encode_vector32
@@ -37,6 +28,7 @@ from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, SolveFailure, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.steps import expand_steps
 from gridquorum.protocol.units import HORIZON, Int64Array
 
 MIN_COLD_CLOSING_ROUND: Final = 16
@@ -45,7 +37,7 @@ MIN_WARM_CLOSING_ROUND: Final = 8
 FORCED_CLOSING_ROUND: Final = 60
 MAX_CLOSING_ROUND_COUNT: Final = 64
 # From this round of closing on, any imbalance within the tolerance ends the solve.
-MAX_REFINING_ROUND_COUNT: Final = 10
+MAX_REFINING_ROUND_COUNT: Final = 20
 # The level stays while sites with this share of all steps have missed this many rounds, and may yet return.
 PAUSE_STEP_DIVISOR: Final = 8
 PAUSE_STALE_ROUND_COUNT: Final = 4
@@ -121,7 +113,7 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def imbalance_w(self) -> Int64Array:
-        imbalance_w: Int64Array = self.register.answers.power_w.sum(0) - self.task.shift_w
+        imbalance_w: Int64Array = self.register.answers.total_w - self.task.shift_w
         return imbalance_w
 
     @property
@@ -131,8 +123,8 @@ class Solve(Struct, frozen=True, dict=True):
     @cached_property
     def request_document(self) -> Document:
         requests = self.exchange.requests
-        references = split_rows(requests.reference_w.astype("<i4"))
-        steps = split_rows(requests.step_w.astype("<i8", copy=False))
+        references = split_rows(requests.reference_w.astype("<i4", copy=False))
+        steps = split_rows(requests.step_bits)
         heard_rounds = self.attendance.heard_rounds.tolist()
         limits = self.register.limits.by_site
         columns = (range(len(steps)), heard_rounds, references, steps, limits, self.salts)
@@ -180,7 +172,7 @@ class Solve(Struct, frozen=True, dict=True):
             return None
         rounds = self.register.answered_rounds
         return (
-            Plan(self.number, task.first_interval, prices, task.shift_w, power_w.astype(np.int32), rounds),
+            Plan(self.number, task.first_interval, prices, task.shift_w, power_w, rounds),
             WarmStart(task.first_interval, prices, power_w, self.exchange.weights),
         )
 
@@ -285,7 +277,7 @@ def _observe_round(solve: Solve, previous: Register) -> Observation:
     stale_round_counts = solve.round - register.accepted_rounds
     is_absent = (register.accepted_rounds == 0) & ~solve.attendance.is_expected
     return observe_round(
-        solve.exchange.requests,
+        solve.exchange,
         solve.task.shift_w,
         register.answers,
         previous.answers,
@@ -332,11 +324,12 @@ def _is_balanced(solve: Solve, parameters: MarketParameters) -> bool:
 
 def _is_paused(solve: Solve) -> bool:
     """Closing without a large site would fix prices that are far from those with it."""
-    register, step_w = solve.register, solve.exchange.requests.step_w
+    register, exchange = solve.register, solve.exchange
     stale_round_counts = solve.round - register.accepted_rounds
     is_away = (stale_round_counts >= PAUSE_STALE_ROUND_COUNT) & (stale_round_counts <= MAX_LATE_ROUND_COUNT)
     is_away &= (register.accepted_rounds > 0) & ~register.is_contained
-    return bool(is_away.any() and PAUSE_STEP_DIVISOR * step_w[is_away].sum() > step_w.sum())
+    away_step_w = expand_steps(exchange.requests.step_bits[is_away]).sum()
+    return bool(PAUSE_STEP_DIVISOR * away_step_w > exchange.total_step_w.sum())
 
 
 def _is_price_exhausted(solve: Solve, parameters: MarketParameters) -> bool:

@@ -14,6 +14,7 @@ from gridquorum.market.conduct import DRAW, SUPPLY, Conduct, measure_range
 from gridquorum.market.convexity import find_non_convex
 from gridquorum.market.solve import Solve
 from gridquorum.market.trading_limits import clip_to_range
+from gridquorum.market.weights import SCARCITY_PRICE
 from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
@@ -36,7 +37,7 @@ class Diagnosis(NamedTuple):
 def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tolerance_w: int) -> Diagnosis:
     """`standing_w` has the sites' last rows extended by their fallbacks, before any limit."""
     register, imbalance_w = solve.register, solve.imbalance_w
-    power_w, plausible_w = register.answers.power_w, register.limits.plausible_w
+    power_w, plausible_w = register.answers.power_w.astype(np.int64), register.limits.plausible_w
     sign = _find_failing_signs(solve, tolerance_w)
     contained_w = clip_to_range(register.held_w, plausible_w)
     relief_w = ((power_w - contained_w) * sign).clip(0)
@@ -78,7 +79,7 @@ def _find_failing_signs(solve: Solve, tolerance_w: int) -> Int64Array:
     A solve fails as soon as one price is exhausted, when intervals at ordinary prices have not yet converged.
     """
     sign: Int64Array = np.sign(solve.imbalance_w) * (np.abs(solve.imbalance_w) > tolerance_w)
-    is_scarce = solve.exchange.requests.prices * sign >= solve.exchange.scarcity_price
+    is_scarce = solve.exchange.requests.prices * sign >= SCARCITY_PRICE
     return sign * is_scarce if is_scarce.any() else sign
 
 

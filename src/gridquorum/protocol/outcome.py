@@ -7,6 +7,7 @@ from gridquorum.protocol.changes import RosterReference, SeatReplacement
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.merkle import Salt
+from gridquorum.protocol.steps import StepVector
 
 
 class Trigger(IntEnum):
@@ -171,7 +172,7 @@ class Request(Record, frozen=True):
     # The latest round of this solve for which a bid of the site is on the ledger; 0 if none.
     last_heard_round: Counter
     reference_w: Vector32
-    step_w: Vector64
+    step_bits: StepVector
     # None if only the connection limits apply.
     limits: SiteLimits | None = None
     salt: Salt = b""

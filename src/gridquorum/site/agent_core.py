@@ -14,6 +14,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, SolveRequest
+from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array, Int64Array
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
@@ -93,7 +94,7 @@ class AgentCore:
             allowed_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
             self._history = SolveHistory(solve.solve, self._create_problem(solve, allowed_w))
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
-            reference_w, step_w = decode_vector32(request.reference_w), decode_vector64(request.step_w)
+            reference_w, step_w = decode_vector32(request.reference_w), decode_steps(request.step_bits)
             step = StepInput(reference_w, step_w, decode_vector64(header.outcome.prices))
             self._unsigned_plan = (round_id, step, self._history.problem.solve_step(*step))
         return self._unsigned_plan[1:]

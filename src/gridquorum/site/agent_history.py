@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
+from gridquorum.protocol.steps import compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, Int32Array, Int64Array
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.planner import LocalPlan, LocalProblem
@@ -44,8 +45,9 @@ class _Record:
 
     def derive_answer(self) -> Answers:
         reference_w, step_w, prices = self.step
-        power_w = self.plan.power_w.astype(np.int64)
-        return derive_answers(power_w[None], reference_w.astype(np.int64)[None], step_w[None], prices)
+        return derive_answers(
+            self.plan.power_w[None], reference_w[None], compute_step_bits(step_w[None]), prices
+        )
 
 
 class SolveHistory:

@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 
 from gridquorum.market.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
+from gridquorum.protocol.steps import compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.simulation.site_attacks.base import Outgoing, Round, SiteAdversary
 from gridquorum.site.forecast import FloatArray
@@ -25,11 +26,12 @@ class Adaptive(SiteAdversary):
 
     def replace_bid(self, current: Round) -> list[Outgoing]:
         reference_w, step_w, prices = current.decode_inputs()
+        step_bits = compute_step_bits(step_w[None])
         candidates = list(self._list_candidates(current))
         self._last_prices = prices
         for candidate_w in candidates:
-            power_w = np.rint(candidate_w).clip(*self.get_allowed_limits(current)).astype(np.int64)
-            answer = derive_answers(power_w[None], reference_w, step_w[None], prices)
+            power_w = np.rint(candidate_w).clip(*self.get_allowed_limits(current)).astype(np.int32)
+            answer = derive_answers(power_w[None], reference_w[None].astype(np.int32), step_bits, prices)
             if not any(find_non_convex(answer, earlier)[0] for earlier in self._answers):
                 self._answers = [*self._answers, answer][-HISTORY_LENGTH:]
                 return self.sign_vector(current, power_w)

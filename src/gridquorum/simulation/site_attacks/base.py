@@ -12,6 +12,7 @@ from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encod
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import OpenSolve, Request
 from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.site.agent_core import AgentCore
@@ -41,7 +42,7 @@ class Round:
     def decode_inputs(self) -> tuple[Int64Array, Int64Array, Int64Array]:
         """Return the reference, the step and the prices."""
         reference_w = decode_vector32(self.request.reference_w).astype(np.int64)
-        return reference_w, decode_vector64(self.request.step_w), decode_vector64(self.header.outcome.prices)
+        return reference_w, decode_steps(self.request.step_bits), decode_vector64(self.header.outcome.prices)
 
 
 class SiteAdversary:

@@ -1,0 +1,30 @@
+"""Shortages that only a costly device can cover, with the real planners and the central oracle."""
+
+import numpy as np
+import pytest
+
+from benchmarks.rounds import Driver, measure_schedule
+from tests.scenario.builders import BATTERY, GENERATOR, build_document, build_load, build_rows, build_scenario
+
+
+@pytest.mark.parametrize("cost", [5, 100, 500])
+@pytest.mark.parametrize("import_kw", [350, 400])
+def test_cost_is_within_the_target_when_curtailment_sets_the_price(tmp_path, import_kw, cost):
+    """The battery spreads a small shortage over many intervals, and most of the power is not curtailed."""
+    rows = build_rows(row_count=2 * 96)
+    for index, row in enumerate(rows[1:]):
+        row[1] = f"{0.7 + 0.3 * np.sin(index * np.pi / 48):.4f}"
+    load = build_load(300, profile="base_load")
+    document = build_document([load | {"type": "curtailable_load", "min_fraction": 0, "cost_per_kwh": cost}])
+    grid, plant = document["sites"]
+    grid["devices"][0]["max_import_kw"] = import_kw
+    for name, device in (("store", BATTERY), ("works", GENERATOR), ("office", build_load(100))):
+        document["sites"].append(
+            plant | {"id": name, "devices": [build_load(60, profile="base_load"), device]}
+        )
+    scenario = build_scenario(tmp_path, document, rows)
+    driver = Driver(scenario, scenario.start_interval)
+    for step in "cr":
+        assert driver.run_step(step).is_published
+        assert driver.state.schedule.plan.prices.max() / 2**24 == pytest.approx(cost, rel=0.1)
+        assert abs(measure_schedule(driver)[0]) < 0.001
