@@ -18,12 +18,10 @@ _SYNC_FILE_RANGE_WRITE: Final = 2
 _sync_file_range: Final = getattr(ctypes.CDLL(None), "sync_file_range", None)
 
 
-def _sync_file(descriptor: int, *, is_directory: bool = False) -> None:
+def _sync_data(descriptor: int) -> None:
     if sys.platform == "darwin":
         # Its fsync(2) leaves the data in the drive's cache.
         fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
-    elif is_directory:
-        os.fsync(descriptor)
     else:
         os.fdatasync(descriptor)
 
@@ -113,7 +111,7 @@ class FileDisk:
     def sync(self, name: str) -> None:
         descriptor = self._open_file(name)
         try:
-            _sync_file(descriptor)
+            _sync_data(descriptor)
         except OSError:
             # Linux marks the unwritten pages clean, so a restart would take them for durable data.
             if hasattr(os, "posix_fadvise"):
@@ -132,7 +130,7 @@ class FileDisk:
     def sync_directory(self, directory: str = "") -> None:
         descriptor = os.open(self._directory / directory, os.O_RDONLY)
         try:
-            _sync_file(descriptor, is_directory=True)
+            (_sync_data if sys.platform == "darwin" else os.fsync)(descriptor)
         finally:
             os.close(descriptor)
 
