@@ -1,4 +1,6 @@
 import shutil
+from contextlib import closing
+from functools import partial
 
 import pytest
 from msgspec import structs
@@ -18,6 +20,11 @@ from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import VoteKind
+from gridquorum.storage import snapshots
+from gridquorum.storage.disk import FileDisk
+from gridquorum.storage.offload import move_segments
+from gridquorum.storage.store import StoreLimits
+from tests.audit import ledgers
 from tests.audit.ledgers import (
     alter,
     certify,
@@ -220,6 +227,42 @@ def test_flipped_bit_is_damage(ledger, directory, pattern):
     data = path.read_bytes()
     path.write_bytes(change_value(data[:1000]) + data[1000:])
     assert find_fault(ledger, directory).kind == FaultKind.DAMAGED
+
+
+@pytest.fixture
+def write_archived_copy(tmp_path, monkeypatch):
+    """Segments of 8 blocks, and every snapshot in the archive."""
+    monkeypatch.setattr(snapshots, "SEGMENTS_PER_ARCHIVED_SNAPSHOT", 1)
+    monkeypatch.setattr(ledgers, "LIMITS", StoreLimits(log_segment_bytes=100_000, archive_block_count=8))
+    return partial(write_copy, tmp_path / "copy")
+
+
+def test_altered_or_damaged_archived_snapshot_is_named(ledger, write_archived_copy):
+    height = min(ledger.snapshots)
+    altered = {**ledger.snapshots, height: change_value(ledger.snapshots[height])}
+    directory = write_archived_copy(ledger._replace(snapshots=altered))
+    min(directory.glob("snapshot-*")).unlink()
+    assert find_fault(ledger, directory)[:2] == (FaultKind.INVALID, height)
+    min(directory.glob("archive/snapshot-*")).write_bytes(b"damaged")
+    assert find_fault(ledger, directory)[:2] == (FaultKind.DAMAGED, None)
+
+
+def test_audit_continues_above_moved_segments(ledger, write_archived_copy, tmp_path):
+    directory, height = write_archived_copy(ledger), min(ledger.snapshots)
+    with closing(FileDisk(directory, is_owner=False)) as disk, closing(FileDisk(tmp_path / "cold")) as cold:
+        assert move_segments(disk, cold, ledger.genesis.fingerprint, height + 20)[-1].stop <= height
+    assert "moved to other storage" in find_fault(ledger, directory).cause
+    result = run_audit(ledger, directory, "--from-height", height + 20)
+    assert result.exit_code == 0 and f"from height {height + 1} up to" in result.output
+
+
+def test_audit_from_a_snapshot_does_not_trust_its_header(ledger, write_archived_copy):
+    height = min(ledger.snapshots)
+    blocks = alter(ledger.blocks, (height - 1, *HEADER, "context", "time_ms"), change_value)
+    result = run_audit(
+        ledger, write_archived_copy(ledger._replace(blocks=blocks)), "--from-height", height + 1
+    )
+    assert result.exit_code == 1 and "does not name its parent" in result.output
 
 
 def test_missing_archive_segment_is_named(ledger, directory):

@@ -4,12 +4,15 @@ import random
 from functools import cache
 
 from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
+from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.outcome import Outcome
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 from gridquorum.protocol.votes import Certificate, Statement, Vote, VoteKind
 from gridquorum.storage.store import Store, StoreLimits
 from tests.storage.simulated_disk import SimulatedDisk
 
 DISTRICT = b"d" * 32
-SMALL_LIMITS = StoreLimits(log_segment_bytes=6000, archive_block_count=4)
+SMALL_LIMITS = StoreLimits(log_segment_bytes=12_000, archive_block_count=4)
 
 
 def make_vote(kind, view):
@@ -25,7 +28,8 @@ def make_finalized(height):
     """Of view height. Some have no batches, some have documents, and every fifth has no certificate."""
     rng = random.Random(height)
     context = Context(0, height, height, height - 1, b"p" * 32, height, False)
-    header = Header(context, b"b" * 32, b"e" * 32, b"r" * 32, False, (), rng.randbytes(20))
+    outcome = Outcome(bytes(8 * MARKET_COUNT * HORIZON), None, None, None, (), ())
+    header = Header(context, b"b" * 32, b"e" * 32, b"r" * 32, False, (), encode(outcome))
     entries = (b"k" * 32 + rng.randbytes(850), rng.randbytes(40))
     batches = (Batch(1, height, entries, (1,)),) if height % 3 else ()
     documents = ((rng.randbytes(30), b""), ()) if height % 2 else ()

@@ -7,8 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec import structs
 
+from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import SafetyError
+from gridquorum.protocol.outcome import ScheduleReference
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.storage import archive, envelope
@@ -186,6 +189,23 @@ def test_moved_segments_are_absent_but_not_a_gap():
     assert LedgerReader(disk, DISTRICT).read_block(1) == missing
     assert restore_segments(disk, destination, DISTRICT) == moved
     assert_complete(store, 18)
+
+
+def test_segments_with_a_handover_or_the_schedule_in_force_are_not_moved():
+    disk, store = create_store()
+    for height in range(1, 19):
+        stored = make_finalized(height)
+        header, schedule = stored.block.header, ScheduleReference(1, 10, b"r" * 32)
+        header = structs.replace(
+            header,
+            context=structs.replace(header.context, epoch=int(height > 2)),
+            outcome_bytes=encode(structs.replace(header.outcome, schedule=schedule)),
+        )
+        store.commit(structs.replace(stored, block=structs.replace(stored.block, header=header)))
+    store.save_snapshot(18, b"state")
+    run_maintenance(store)
+    moved = move_segments(disk, SimulatedDisk(random.Random(0)), DISTRICT, 100)
+    assert moved == [range(5, 9), range(13, 17)]
 
 
 def test_a_damaged_segment_is_not_moved():

@@ -20,12 +20,13 @@ def audit_data_directory(
     references: Sequence[Reference],
     job_count: int,
     on_progress: ProgressCallback = lambda _: None,
+    from_height: int = 1,
 ) -> AuditResult:
     try:
         copy = LedgerCopy(directory, genesis.fingerprint)
     except FaultError as error:
         return AuditResult(genesis, Findings([error.fault]))
-    return audit_ledger(genesis, [copy], references, job_count, on_progress)
+    return audit_ledger(genesis, [copy], references, job_count, on_progress, from_height=from_height)
 
 
 def load_reference(genesis: Genesis, path: Path) -> Reference:

@@ -9,13 +9,17 @@ from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.proofs import Proof
+from gridquorum.storage.archive import get_segment_heights
 
 
 def find_epochs(genesis: Genesis, copy: LedgerCopy) -> Epochs:
     """Stop at the first handover that is damaged or invalid, which the audit of its height then reports."""
-    epochs = Epochs.from_genesis(genesis)
+    epochs, archive = Epochs.from_genesis(genesis), copy.reader.history.archive
 
     def read_epoch(height: int) -> int:
+        # A moved segment has no handover, so its epoch is that of the next block.
+        while archive.is_moved(height):
+            height = get_segment_heights(height, archive.block_count).stop
         # A damaged block must not hide the handovers before it.
         with suppress(FaultError):
             return copy.read_block(height).block.header.context.epoch

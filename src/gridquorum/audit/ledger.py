@@ -1,4 +1,4 @@
-"""Audits a ledger from its genesis.
+"""Audits a ledger from its genesis, or from a snapshot.
 
 A ledger that lacks its last blocks is a valid earlier ledger, so only a reference shows the truncation:
 another copy, a proof or height that the auditor has, or the copy's own snapshots, archive and torn log.
@@ -13,7 +13,7 @@ from typing import Final, NamedTuple
 from gridquorum.audit.authenticity import check_heights
 from gridquorum.audit.findings import Fault, FaultError, FaultKind, Findings
 from gridquorum.audit.handovers import find_epochs
-from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.audit.ledger_copy import LedgerCopy, Snapshot
 from gridquorum.audit.replay import replay_heights, restore_snapshot
 from gridquorum.audit.tasks import Monitor, Task, run_tasks
 from gridquorum.protocol.blocks import Header
@@ -46,6 +46,7 @@ class AuditResult:
     findings: Findings
     # The last header; None if the ledger is empty or has a fault.
     tip: Header | None = None
+    first_height: int = 1
 
 
 def audit_ledger(
@@ -55,30 +56,44 @@ def audit_ledger(
     job_count: int,
     on_progress: ProgressCallback = lambda _: None,
     extra_tasks: Sequence[Task] = (),
+    from_height: int = 1,
 ) -> AuditResult:
-    """Replay the first of `copies`, and compare the others with it. Only the first must be complete."""
+    """Replay the first of `copies`, and compare the others with it. Only the first must be complete.
+
+    The blocks up to the last snapshot below `from_height` are taken as audited.
+    """
     copy, epochs = copies[0], find_epochs(genesis, copies[0])
     if faults := _check_cards(genesis):
         return AuditResult(genesis, Findings(faults))
+    # A damaged snapshot is reported below, and must not keep the blocks above it from being replayed.
+    snapshots = (item for item in copy.list_snapshots() if item.height < copy.height)
+    intact = {item.height: item for item in snapshots if copy.read_state(item) is not None}
+    base_height = max((height for height in intact if height < from_height), default=0)
+    bounds = [base_height, *(height for height in intact if height > base_height), copy.height]
     # The replays come first, since they are the longest tasks.
-    starts = sorted(height for height in _list_snapshot_heights(copy) if height < copy.height)
     tasks: list[Task] = [
-        partial(replay_heights, genesis, copy, range(start + 1, stop + 1))
-        for start, stop in pairwise([0, *starts, copy.height])
+        partial(replay_heights, genesis, copy, intact.get(start), stop) for start, stop in pairwise(bounds)
     ]
-    size = min(max(copy.height // (TASKS_PER_JOB * job_count), MIN_TASK_BLOCK_COUNT), MAX_TASK_BLOCK_COUNT)
-    size = max(size, copy.height // MAX_TASK_COUNT)
-    heights, genesis_header = range(1, copy.height + 1), execute_genesis(genesis).header
+    heights, genesis_header = range(base_height + 1, copy.height + 1), execute_genesis(genesis).header
+    count = copy.height - base_height
+    size = min(max(count // (TASKS_PER_JOB * job_count), MIN_TASK_BLOCK_COUNT), MAX_TASK_BLOCK_COUNT)
+    size = max(size, count // MAX_TASK_COUNT)
     tasks += [
         partial(check_heights, epochs, genesis_header, copies, heights[offset : offset + size])
-        for offset in range(0, copy.height, size)
+        for offset in range(0, count, size)
     ]
-    tasks += [partial(_check_snapshots, genesis, item) for item in copies]
+    tasks += [
+        partial(_check_snapshot, genesis, item, snapshot)
+        for item in copies
+        for snapshot in item.list_snapshots()
+        if snapshot.height >= base_height
+    ]
     tasks += [partial(_check_end, copy, references), *extra_tasks]
-    findings = run_tasks(tasks, job_count, lambda count: on_progress(count / max(2 * copy.height, 1)))
+    findings = run_tasks(tasks, job_count, lambda step_count: on_progress(step_count / max(2 * count, 1)))
     findings.faults += [fault for item in copies for fault in item.list_damage()]
     is_readable = copy.height > 0 and not findings.faults
-    return AuditResult(genesis, findings, copy.read_block(copy.height).block.header if is_readable else None)
+    tip = copy.read_block(copy.height).block.header if is_readable else None
+    return AuditResult(genesis, findings, tip, heights.start)
 
 
 def check_reach(copy: LedgerCopy, reference: Reference) -> None:
@@ -100,13 +115,10 @@ def _check_cards(genesis: Genesis) -> list[Fault]:
     ]
 
 
-def _list_snapshot_heights(copy: LedgerCopy) -> list[int]:
-    return [height for height, state in copy.snapshots.items() if state and 0 < height <= copy.height]
-
-
-def _check_snapshots(genesis: Genesis, copy: LedgerCopy, monitor: Monitor, findings: Findings) -> None:
-    for height in sorted(_list_snapshot_heights(copy)):
-        restore_snapshot(genesis, copy, height)
+def _check_snapshot(
+    genesis: Genesis, copy: LedgerCopy, snapshot: Snapshot, monitor: Monitor, findings: Findings
+) -> None:
+    restore_snapshot(genesis, copy, snapshot)
 
 
 def _check_end(

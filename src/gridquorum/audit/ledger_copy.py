@@ -1,7 +1,7 @@
 """One validator's data directory, opened read-only."""
 
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 from zstandard import ZstdError
 
@@ -10,7 +10,7 @@ from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.storage.archive import list_archive_segments
-from gridquorum.storage.disk import FileDisk
+from gridquorum.storage.disk import ARCHIVE_DIRECTORY, FileDisk
 from gridquorum.storage.errors import DamageError, StorageError
 from gridquorum.storage.frames import list_segments
 from gridquorum.storage.inspection import LedgerReader, MissingBlock
@@ -29,13 +29,19 @@ _MALFORMED_DATA_ERRORS: Final = (
 )
 
 
+class Snapshot(NamedTuple):
+    height: int
+    is_archived: bool
+
+
 class LedgerCopy:
     def __init__(self, directory: Path, fingerprint: Digest) -> None:
-        self.directory = directory
+        self.directory, self._fingerprint = directory, fingerprint
         try:
-            disk = FileDisk(directory, is_owner=False)
+            self._disk = disk = FileDisk(directory, is_owner=False)
             # Before the log, which in a live directory only grows.
             states = {height: read_state(disk, fingerprint, height) for height in list_snapshot_heights(disk)}
+            archived_heights = list_snapshot_heights(disk, ARCHIVE_DIRECTORY)
             sealed = list_archive_segments(disk)
             if not (states or sealed or list_segments(disk) or disk.get_size(MANIFEST_NAME)):
                 raise InputError(f"{directory}: not a validator's data directory")
@@ -48,11 +54,12 @@ class LedgerCopy:
             raise FaultError(FaultKind.DAMAGED, None, directory, cause) from error
         self.height = self.reader.height
         # By height; None if the file is damaged. A live validator may have pruned one meanwhile.
-        self.snapshots = {
+        self._latest_states = {
             height: state for height, state in states.items() if state is not None or height in kept_heights
         }
+        self._archived_heights = archived_heights
         # A height that the directory's other files show to exist.
-        self.recorded_height = max([0, *states, *(heights.start for heights in sealed)])
+        self.recorded_height = max([0, *states, *archived_heights, *(heights.start for heights in sealed)])
 
     def __str__(self) -> str:
         return str(self.directory)
@@ -66,10 +73,20 @@ class LedgerCopy:
             raise FaultError(FaultKind.DAMAGED, height, self, f"the block is missing: {stored.cause}")
         return stored
 
+    def list_snapshots(self) -> list[Snapshot]:
+        """In ascending order, without those ahead of the log."""
+        snapshots = [Snapshot(height, False) for height in self._latest_states]
+        snapshots += [Snapshot(height, True) for height in self._archived_heights]
+        return sorted(snapshot for snapshot in snapshots if 0 < snapshot.height <= self.height)
+
+    def read_state(self, snapshot: Snapshot) -> bytes | None:
+        """Return None if the file is damaged."""
+        if not snapshot.is_archived:
+            return self._latest_states[snapshot.height]
+        try:
+            return read_state(self._disk, self._fingerprint, snapshot.height, ARCHIVE_DIRECTORY)
+        except (StorageError, OSError, *_MALFORMED_DATA_ERRORS):
+            return None
+
     def list_damage(self) -> list[Fault]:
-        faults = [Fault(FaultKind.DAMAGED, None, str(self), cause) for cause in self.reader.damage]
-        return faults + [
-            Fault(FaultKind.DAMAGED, None, str(self), f"the snapshot of height {height} fails its checksum")
-            for height, state in self.snapshots.items()
-            if state is None
-        ]
+        return [Fault(FaultKind.DAMAGED, None, str(self), cause) for cause in self.reader.damage]

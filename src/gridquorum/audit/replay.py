@@ -2,7 +2,7 @@
 
 from gridquorum import market
 from gridquorum.audit.findings import FaultError, FaultKind, Findings
-from gridquorum.audit.ledger_copy import LedgerCopy
+from gridquorum.audit.ledger_copy import LedgerCopy, Snapshot
 from gridquorum.audit.tasks import Monitor
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import DecodeError, VerificationError
@@ -13,13 +13,17 @@ from gridquorum.validator.execution import execute_batches
 
 
 def replay_heights(
-    genesis: Genesis, copy: LedgerCopy, heights: range, monitor: Monitor, findings: Findings
+    genesis: Genesis,
+    copy: LedgerCopy,
+    start: Snapshot | None,
+    last_height: int,
+    monitor: Monitor,
+    findings: Findings,
 ) -> None:
     """Start from the genesis or a snapshot. The replay of the heights below proves that snapshot's root."""
     committee = Committee.from_genesis(genesis)
-    is_first = heights.start == 1
-    state = market.create_state(genesis) if is_first else restore_snapshot(genesis, copy, heights.start - 1)
-    for height in monitor.iterate_heights(heights):
+    state = restore_snapshot(genesis, copy, start) if start else market.create_state(genesis)
+    for height in monitor.iterate_heights(range(start.height + 1 if start else 1, last_height + 1)):
         block = copy.read_block(height).block
         try:
             if not block.matches_header():
@@ -44,10 +48,13 @@ def replay_heights(
         findings.counts["billed intervals"] += outcome.document_kinds.count(DocumentKind.BILLS)
 
 
-def restore_snapshot(genesis: Genesis, copy: LedgerCopy, height: int) -> market.State:
+def restore_snapshot(genesis: Genesis, copy: LedgerCopy, snapshot: Snapshot) -> market.State:
+    height, state_bytes = snapshot.height, copy.read_state(snapshot)
+    if state_bytes is None:
+        raise FaultError(FaultKind.DAMAGED, None, copy, f"the snapshot of height {height} fails its checksum")
     state_root = copy.read_block(height).block.header.state_root
     try:
-        return market.restore_state(genesis, copy.snapshots[height] or b"", state_root)
+        return market.restore_state(genesis, state_bytes, state_root)
     except (VerificationError, DecodeError) as error:
         raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
 

@@ -29,6 +29,9 @@ def run_audit(
             "--compare", help="Another validator's data, or a proof file, that the copy must reach."
         ),
     ] = None,
+    from_height: Annotated[
+        int, typer.Option(min=1, help="Start at the last snapshot below it, after an earlier audit.")
+    ] = 1,
     job_count: Annotated[int | None, typer.Option("--jobs", min=1, help="By default one per core.")] = None,
 ) -> None:
     """Check every signature and certificate, and recompute every result. Exit 0 only if all are right."""
@@ -44,15 +47,15 @@ def run_audit(
         if genesis_path is None:
             from gridquorum.audit.run_output import audit_run
 
-            if references or reference_paths:
-                raise InputError("--min-height and --compare need --genesis; a run's report has its height")
+            if references or reference_paths or from_height > 1:
+                raise InputError("--min-height, --compare and --from-height need --genesis")
             result = audit_run(directory, fingerprint, job_count, on_progress)
         elif fingerprint is None:
             raise InputError("--genesis needs --fingerprint, from a source other than the audited validator")
         else:
             genesis = read_genesis_file(genesis_path, fingerprint)
             references += [load_reference(genesis, path) for path in reference_paths or ()]
-            result = audit_data_directory(genesis, directory, references, job_count, on_progress)
+            result = audit_data_directory(genesis, directory, references, job_count, on_progress, from_height)
     typer.echo(
         f"District {result.genesis.name!r}, fingerprint {format_fingerprint(result.genesis.fingerprint)}"
     )
@@ -90,7 +93,8 @@ def _print_summary(result: "AuditResult", elapsed_s: float) -> None:
     context, findings = result.tip.context, result.findings
     counts = {**findings.counts, "flags": len(findings.flags)}
     typer.echo("Checked " + ", ".join(f"{count:,} {name}" for name, count in counts.items()))
+    start = "" if result.first_height == 1 else f" from height {result.first_height}"
     typer.echo(
-        f"OK: whole and right up to height {context.height} ({format_time(context.time_ms)}), "
+        f"OK: whole and right{start} up to height {context.height} ({format_time(context.time_ms)}), "
         f"state root {result.tip.state_root.hex()}; {elapsed_s:.1f} s"
     )

@@ -7,6 +7,7 @@ three streams, so that each can be read without decompressing the others.
 
 import re
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import Final, NamedTuple, TypeVar
 from zlib import crc32
 
@@ -121,7 +122,8 @@ class ArchiveReader:
         self._disk = disk
         self._fingerprint = fingerprint
         self.block_count = block_count
-        # The last stream of each kind. The index is not cached, because an operator may move files.
+        self._index: tuple[str, list[_Chunk]] = ("", [])
+        # The last stream of each kind.
         self._cache: dict[str, tuple[tuple[str, _Stream], list[Raw]]] = {}
 
     def is_moved(self, height: int) -> bool:
@@ -151,7 +153,16 @@ class ArchiveReader:
 
     def _read_item(self, height: int, kind: str, expected_type: type[T]) -> T:
         name = self._get_name(height)
-        chunk = next((chunk for chunk in self._read_index(name) if height in chunk.heights), None)
+        if self._index[0] == name:
+            # Fails if the file has been sealed again or moved since its index was read.
+            with suppress(DamageError):
+                return self._read_indexed_item(height, kind, expected_type)
+        self._index = (name, self._read_index(name))
+        return self._read_indexed_item(height, kind, expected_type)
+
+    def _read_indexed_item(self, height: int, kind: str, expected_type: type[T]) -> T:
+        name, chunks = self._index
+        chunk = next((item for item in chunks if item.heights[-1] >= height and height in item.heights), None)
         if chunk is None:
             raise DamageError(f"{name} lacks height {height}")
         stream: _Stream = getattr(chunk, kind)

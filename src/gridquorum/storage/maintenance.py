@@ -7,7 +7,7 @@ from gridquorum.protocol.encoding import Digest
 from gridquorum.storage.archive import get_segment_heights, get_segment_name, write_segment
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.history import History
-from gridquorum.storage.snapshots import write_snapshot
+from gridquorum.storage.snapshots import is_first_of_span, write_snapshot
 
 _SEALING_NAME: Final = f"{ARCHIVE_DIRECTORY}/sealing.tmp"
 # The fraction of a segment's heights that stays in the log above it, for peers that lag a little.
@@ -47,12 +47,15 @@ class Job:
     disk: Disk
     fingerprint: Digest
     snapshot: tuple[int, bytes] | None
+    archive_block_count: int
     sealing: Sealing | None
     is_complete: bool = False
 
     def run(self) -> None:
         """May run on any thread while the store is in use. Raises StorageError."""
         if self.snapshot:
+            if is_first_of_span(self.disk, self.snapshot[0], self.archive_block_count):
+                write_snapshot(self.disk, self.fingerprint, *self.snapshot, ARCHIVE_DIRECTORY)
             write_snapshot(self.disk, self.fingerprint, *self.snapshot)
         if self.sealing:
             self.sealing.write()

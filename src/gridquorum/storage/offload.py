@@ -6,21 +6,26 @@ from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import read_file, replace_file
 from gridquorum.storage.errors import DamageError, StorageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
+from gridquorum.storage.history import History
+from gridquorum.storage.inspection import LedgerReader
 from gridquorum.storage.manifest import MANIFEST_NAME
 from gridquorum.storage.snapshots import list_snapshot_heights
 
 
 def move_segments(disk: Disk, destination: Disk, fingerprint: Digest, below_height: int) -> list[range]:
-    """Move the segments that end below below_height and that no restart needs; return their heights."""
+    """Move the segments that end below below_height and that no restart or current read needs."""
     disk, destination = FailStopDisk(disk), FailStopDisk(destination)
     # Moving a directory into itself would remove the only copy.
     if destination.get_size(MANIFEST_NAME) or list_snapshot_heights(destination):
         raise StorageError("the destination is a validator's data directory")
+    # The next audit then finds the blocks from the last archived snapshot on.
+    archived_heights = list_snapshot_heights(disk, ARCHIVE_DIRECTORY)
+    below_height = next((height for height in archived_heights if height <= below_height), below_height)
     stop_height = min(below_height, min(list_snapshot_heights(disk), default=0))
-    moved = []
+    history, moved = LedgerReader(disk, fingerprint).history, []
     for heights in list_archive_segments(disk):
         name = get_segment_name(heights)
-        if heights.stop <= stop_height and disk.get_size(name):
+        if heights.stop <= stop_height and disk.get_size(name) and not _is_needed_for_reads(history, heights):
             _copy_segment(disk, destination, fingerprint, heights)
             replace_file(disk, name + MOVED_SUFFIX, b"This segment was moved to other storage.\n")
             _remove_durably(disk, name)
@@ -39,6 +44,16 @@ def restore_segments(disk: Disk, source: Disk, fingerprint: Digest) -> list[rang
             _remove_durably(disk, name + MOVED_SUFFIX)
             restored.append(heights)
     return restored
+
+
+def _is_needed_for_reads(history: History, heights: range) -> bool:
+    """Every answer carries all handovers, and the tip refers to the documents that are in force."""
+    first, last, tip = map(history.read_header, (heights[0], heights[-1], history.height))
+    if first is None or last is None or tip is None:
+        return tip is None  # The copy reports a damaged segment.
+    references = (tip.outcome.schedule, tip.outcome.bills, tip.outcome.roster)
+    has_handover = first.context.epoch != last.context.epoch or last.outcome.handover is not None
+    return has_handover or any(reference and reference.height in heights for reference in references)
 
 
 def _copy_segment(source: Disk, destination: Disk, fingerprint: Digest, heights: range) -> None:

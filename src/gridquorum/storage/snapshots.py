@@ -1,5 +1,9 @@
-"""Snapshot files: the market's encoded state at a checkpoint."""
+"""Snapshot files: the market's encoded state at a checkpoint.
 
+The data directory has those for a restart. Its archive directory keeps older ones, from which audits start.
+"""
+
+import posixpath
 import re
 from contextlib import suppress
 from typing import Final
@@ -13,23 +17,32 @@ from gridquorum.storage.errors import DamageError
 
 # The latest, and a spare in case that one is damaged.
 KEPT_SNAPSHOT_COUNT: Final = 2
+# The first snapshot of each span of this many archive segments is also archived.
+SEGMENTS_PER_ARCHIVED_SNAPSHOT: Final = 8
 COMPRESSION_LEVEL: Final = 1
-_SNAPSHOT_NAME: Final = re.compile(r"snapshot-(\d+)")
+_SNAPSHOT_NAME: Final = re.compile(r"(?:\w+/)?snapshot-(\d+)")
 
 
-def list_snapshot_heights(disk: Disk) -> list[int]:
+def list_snapshot_heights(disk: Disk, directory: str = "") -> list[int]:
     """Highest first."""
-    matches = filter(None, map(_SNAPSHOT_NAME.fullmatch, disk.list_files()))
+    matches = filter(None, map(_SNAPSHOT_NAME.fullmatch, disk.list_files(directory)))
     return sorted((int(match[1]) for match in matches), reverse=True)
 
 
-def write_snapshot(disk: Disk, fingerprint: Digest, height: int, state_bytes: bytes) -> None:
+def is_first_of_span(disk: Disk, height: int, archive_block_count: int) -> bool:
+    span = SEGMENTS_PER_ARCHIVED_SNAPSHOT * archive_block_count
+    return height // span > max(list_snapshot_heights(disk), default=0) // span
+
+
+def write_snapshot(
+    disk: Disk, fingerprint: Digest, height: int, state_bytes: bytes, directory: str = ""
+) -> None:
     payload = zstandard.compress(state_bytes, COMPRESSION_LEVEL)
-    replace_file(disk, _get_name(height), wrap_payload(payload, fingerprint))
+    replace_file(disk, _get_name(height, directory), wrap_payload(payload, fingerprint))
 
 
-def read_state(disk: Disk, fingerprint: Digest, height: int) -> bytes | None:
-    name = _get_name(height)
+def read_state(disk: Disk, fingerprint: Digest, height: int, directory: str = "") -> bytes | None:
+    name = _get_name(height, directory)
     with suppress(DamageError):
         return zstandard.decompress(unwrap_payload(read_file(disk, name), fingerprint, name))
     return None
@@ -44,5 +57,5 @@ def prune_snapshots(disk: Disk, committed_height: int) -> None:
             disk.remove(_get_name(height))
 
 
-def _get_name(height: int) -> str:
-    return f"snapshot-{height:012}"
+def _get_name(height: int, directory: str = "") -> str:
+    return posixpath.join(directory, f"snapshot-{height:012}")

@@ -186,7 +186,8 @@ class Store:
         # Neither a snapshot nor the archive may be ahead of the durable log.
         self.sync()
         sealing = Sealing(self._disk, self._fingerprint, self._history, heights) if heights else None
-        self._job = Job(self._disk, self._fingerprint, self._pending_snapshot, sealing)
+        block_count = self._manifest.archive_block_count
+        self._job = Job(self._disk, self._fingerprint, self._pending_snapshot, block_count, sealing)
         self._pending_snapshot = None
         return self._job
 
