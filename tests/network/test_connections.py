@@ -1,11 +1,14 @@
 import asyncio
+import contextlib
 import socket
 import ssl
+import time
 
 import pytest
 import uvloop
 from msgspec import structs
 
+from gridquorum.config.process_settings import prepare_environment
 from gridquorum.network import Dialer, HandshakeError, Limits, connect, handshake, listen
 from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
@@ -221,3 +224,29 @@ async def test_dialer_outlasts_a_slow_lookup_and_an_address_that_never_answers(m
         monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", resolve_slowly)
         connection = await connect_member(structs.replace(card, host="localhost"))
     assert connection.remote_key == TLS_KEY.public_key
+
+
+@pytest.mark.parametrize("iteration_count", [2, 3])
+@run_in_loop
+async def test_attempt_that_is_cancelled_in_a_busy_loop_leaves_no_dead_connection(iteration_count):
+    """While over 1,024 sockets are ready, libuv polls again, so a handshake can end within one iteration."""
+    _, card = await start_server(RecordingHandler())
+    handler = RecordingHandler()
+    prepare_environment()
+
+    async def cancel_attempt(descriptors):
+        loop = asyncio.get_running_loop()
+        for descriptor in descriptors:
+            loop.add_writer(descriptor, int)
+        loop.add_writer(descriptors[0], time.sleep, 0.001)
+        attempt = asyncio.create_task(connect_member(card, handler))
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        attempt.cancel()
+        await asyncio.wait([attempt])
+        for connection in handler.connections:
+            connection.send(b"frame")
+
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(1100)]
+        await asyncio.to_thread(uvloop.run, cancel_attempt(descriptors))

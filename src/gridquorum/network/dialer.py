@@ -4,7 +4,6 @@ import asyncio
 import logging
 import random
 import socket
-from collections.abc import Callable
 from typing import Final
 
 from gridquorum.network.connection import TlsConnection
@@ -77,9 +76,12 @@ async def connect(
     """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError."""
     name = f"validator {card.name!r} at {card.host}:{card.port}"
     try:
-        connection = await _open_tcp(card, lambda: DialedConnection(card, key, district, limits, handler))
+        transport = await _open_tcp(card)
     except (OSError, UnicodeError) as error:  # UnicodeError: `host` is not a valid host name.
         raise ConnectionError(f"{name}: {str(error) or 'the connection attempt timed out'}") from error
+    connection = DialedConnection(card, key, district, limits, handler)
+    transport.set_protocol(connection)
+    connection.connection_made(transport)
     try:
         await connection.handshake_ended.wait()
     except asyncio.CancelledError:
@@ -91,13 +93,19 @@ async def connect(
     return connection
 
 
-async def _open_tcp(card: ValidatorCard, create_protocol: Callable[[], DialedConnection]) -> DialedConnection:
-    """The timeout applies to each address, and not to the lookup: a name server that is down costs 5 s."""
+async def _open_tcp(card: ValidatorCard) -> asyncio.Transport:
+    """The timeout applies to each address, and not to the lookup: a name server that is down costs 5 s.
+
+    The protocol is set afterwards, because uvloop closes a cancelled attempt without `connection_lost`.
+    """
     loop, last_error = asyncio.get_running_loop(), OSError("the host has no address")
     for *_, address in await loop.getaddrinfo(card.host, card.port, type=socket.SOCK_STREAM):
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                return (await loop.create_connection(create_protocol, str(address[0]), card.port))[1]
+                transport, _ = await loop.create_connection(asyncio.Protocol, str(address[0]), card.port)
+            if not transport.is_closing():
+                return transport
+            last_error = OSError("the remote end closed the connection")
         except OSError as error:
             last_error = error
     raise last_error
