@@ -161,6 +161,8 @@ def test_members_change_while_solves_go_on(tmp_path):
             root, "replace-validator", "--validator", "validator-1", "--card", card, owners=(0, 2, 1)
         )
         wait_until(lambda: any(line.get("problem") == "no_seat" for line in validators[1].read_log()))
+        status = run_command("validator", "status", validators[1].config, exit_code=1)
+        assert status.startswith("validator-1: unhealthy")
         run_command("validator", "init", successor.config, "--owner-key", card.parent / "owner.key")
         successor.start()
         run_command("validator", "status", successor.config, "--wait", TIMEOUT_S)

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import gc
 import logging
+import os
 import shutil
 import socket
 from collections.abc import Iterator
@@ -85,7 +86,10 @@ class ValidatorService:
         )
 
     def assess_health(self) -> Health:
-        return assess_health(self.process.node, self.clock, shutil.disk_usage(self.setup.data_directory).free)
+        free_bytes = shutil.disk_usage(self.setup.data_directory).free
+        health = assess_health(self.process.node, self.clock, free_bytes)
+        # The seat has another name before a successor has caught up, and after a replacement.
+        return msgspec.structs.replace(health, name=self.setup.card.name)
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -141,23 +145,34 @@ async def run_validator(setup: ValidatorSetup) -> None:
 
 def query_health(data_directory: Path) -> Health:
     try:
-        with socket.socket(socket.AF_UNIX) as connection:
+        with socket.socket(socket.AF_UNIX) as connection, _open_socket_path(data_directory) as path:
             connection.settimeout(STATUS_TIMEOUT_S)
-            with contextlib.chdir(data_directory):
-                connection.connect(STATUS_SOCKET_NAME)
+            connection.connect(path)
             return msgspec.json.decode(connection.makefile("rb").read(), type=Health)
     except (FileNotFoundError, ConnectionError, msgspec.DecodeError) as error:
         raise ServiceError(
             f"no validator runs on {data_directory}; start `gridquorum validator run`"
         ) from error
+    except PermissionError as error:
+        raise ServiceError(f"{data_directory}: {error.strerror}; {_CURE_BY_ERRNO[errno.EACCES]}") from error
     except TimeoutError as error:
         raise ServiceError(f"the validator on {data_directory} does not answer; check its log") from error
 
 
 def _bind_socket(data_directory: Path) -> socket.socket:
-    """The caller holds the directory's lock. A relative name avoids the 108-byte limit on socket paths."""
+    """The caller holds the directory's lock."""
     listener = socket.socket(socket.AF_UNIX)
-    with contextlib.chdir(data_directory):
-        Path(STATUS_SOCKET_NAME).unlink(missing_ok=True)
-        listener.bind(STATUS_SOCKET_NAME)
+    with _open_socket_path(data_directory) as path:
+        Path(path).unlink(missing_ok=True)
+        listener.bind(path)
     return listener
+
+
+@contextlib.contextmanager
+def _open_socket_path(data_directory: Path) -> Iterator[str]:
+    """Yield a path within the 108-byte limit. After a `chdir`, a user of `runuser` could not return."""
+    descriptor = os.open(data_directory, os.O_RDONLY)
+    try:
+        yield f"/proc/self/fd/{descriptor}/{STATUS_SOCKET_NAME}"
+    finally:
+        os.close(descriptor)

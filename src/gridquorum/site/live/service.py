@@ -1,6 +1,7 @@
 """Initializes a site's state directory, and runs its agent with the configured gateways."""
 
 import asyncio
+import errno
 from contextlib import closing
 from typing import Any
 
@@ -49,9 +50,10 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         ):
             await _run_tasks(site)
     except OSError as error:
-        raise ServiceError(
-            f"{error.filename or directory}: {error.strerror}; check the disk's space and permissions"
-        ) from error
+        cure = "check the disk's space and permissions"
+        if error.errno == errno.EROFS:
+            cure = "under the systemd unit, use a directory below /var/lib/gridquorum-site"
+        raise ServiceError(f"{error.filename or directory}: {error.strerror}; {cure}") from error
 
 
 async def _run_tasks(site: LiveSite) -> None:
