@@ -37,6 +37,9 @@ class _RootGroup(TyperGroup):
         except InputError as error:
             typer.echo(f"error: {error}", err=True)
             raise typer.Exit(INPUT_ERROR_EXIT_CODE) from error
+        except UnicodeEncodeError as error:
+            typer.echo(f"error: cannot encode {error.object!a}; use a UTF-8 locale and terminal", err=True)
+            raise typer.Exit(INPUT_ERROR_EXIT_CODE) from error
         except BrokenPipeError:
             raise
         except (ServiceError, OSError) as error:
