@@ -25,6 +25,7 @@ from gridquorum.cli import (
     validator,
 )
 from gridquorum.cli.services import FAILURE_EXIT_CODE, INPUT_ERROR_EXIT_CODE
+from gridquorum.config.process_settings import prepare_environment
 from gridquorum.protocol.errors import InputError, ServiceError
 
 
@@ -66,10 +67,10 @@ def _print_version(is_requested: bool) -> None:
 
 
 @app.callback()
-def accept_root_options(
+def prepare_command(
     _: Annotated[bool, typer.Option("--version", help="Print the release.", callback=_print_version)] = False,
 ) -> None:
-    pass
+    prepare_environment()
 
 
 app.add_typer(founding.card_app, name="card")

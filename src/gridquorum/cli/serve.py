@@ -17,7 +17,6 @@ from gridquorum.cli.district import (
     read_members,
 )
 from gridquorum.cli.services import LogFormat, LogFormatOption, run_service
-from gridquorum.config.process_settings import prepare_environment
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -43,7 +42,6 @@ def run_serve(
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Serve the read API, Prometheus metrics and the dashboard, with what one member's key may read."""
-    prepare_environment()
     from gridquorum.config.secret_files import ensure_token
     from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, run_gateway
     from gridquorum.network.addresses import is_loopback

@@ -4,7 +4,6 @@ import typer
 
 from gridquorum.cli.district import read_members
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
-from gridquorum.config.process_settings import prepare_environment
 
 app = typer.Typer(help="Run the agent of one site.", no_args_is_help=True)
 
@@ -33,7 +32,6 @@ def run_init(config_path: ConfigPath) -> None:
 @app.command("run")
 def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Bid, follow the schedule and exchange data with the site's equipment, until SIGTERM or SIGINT."""
-    prepare_environment()
     from gridquorum.network import SystemClock
     from gridquorum.site.live.config import load_site_setup
     from gridquorum.site.live.service import run_site

@@ -10,7 +10,6 @@ import typer
 
 from gridquorum.cli.district import load_credentials, read_members
 from gridquorum.cli.services import FAILURE_EXIT_CODE, ConfigPath, LogFormat, LogFormatOption, run_service
-from gridquorum.config.process_settings import prepare_environment
 from gridquorum.protocol.errors import ServiceError
 
 STATUS_POLL_S = 0.2
@@ -44,7 +43,6 @@ def run_init(
 @app.command("run")
 def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Run until SIGTERM or SIGINT."""
-    prepare_environment()
     from gridquorum.validator.config import load_validator_setup
     from gridquorum.validator.service import run_validator
 
