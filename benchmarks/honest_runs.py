@@ -1,9 +1,11 @@
 """Counts the flags and limits that honest sites get in long runs across both clock changes.
 
 Run it from the repository's root: python -m benchmarks.honest_runs [--sites 12] [--days 30] [--seeds 1 2]
+It also prints each innocent condition as the run showed it. It exits with 1 on a flag or a missing condition.
 """
 
 import argparse
+import datetime
 import json
 import logging
 import multiprocessing
@@ -12,50 +14,112 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+import numpy as np
+
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.payloads import Bid
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
-from tests.attacks.honest_run import add_disruptions
+from gridquorum.site.specification import Generator
+from tests.attacks.honest_run import ENERGY_CENTRE, RESTARTING_FACTORY, add_disruptions
 
 # The days from a generated season's start to the next clock change in London.
 CLOCK_CHANGE_DAY_BY_SEASON = {"winter": 75, "autumn": 19}
 SHUTDOWN_INTERVAL_COUNT = HORIZON + 36
+MIN_RUNNING_KW = 1
+
+
+class HonestRun:
+    def __init__(self, scenario):
+        self.scenario, self.counts = scenario, Counter()
+        self.district = InProcessDistrict(scenario, reading_period_ms=INTERVAL_MS, on_block=self._count_block)
+        self._meter_errors, self._factory_loads_kw, self._first_standby_indexes = [], [], {}
+
+    def run_intervals(self, interval_count):
+        district, site_count = self.district, len(self.scenario.sites)
+        for index in range(interval_count):
+            district.run_until(15 * index + 14.9)
+            true_wh = district.physics.compute_power_w()[:site_count, ELECTRICITY] / 4
+            self._observe_devices(index)
+            district.run_until(15 * index + 15)
+            for _, bills in district.bills:
+                metered_wh = np.array([bill.metered_wh[ELECTRICITY] for bill in bills])
+                self._meter_errors.append(np.where(true_wh > 5000, metered_wh / (true_wh + 1e-9) - 1, np.nan))
+                self.counts.update(line.kind.name.lower() for bill in bills for line in bill.lines)
+            district.bills.clear()
+
+    def describe_conditions(self):
+        """Each value is 0 or empty if its condition did not occur."""
+        scenario, loads_kw = self.scenario, self._factory_loads_kw
+        errors = np.ma.masked_invalid(self._meter_errors)
+        gain_errors = np.ma.median(errors, 0)
+        end = scenario.start + datetime.timedelta(minutes=15 * len(loads_kw))
+        start_offset, end_offset = (
+            time.astimezone(scenario.forecast.timezone).utcoffset() for time in (scenario.start, end)
+        )
+        # Within the first day no bid needs a notice.
+        first_runs = Counter(
+            market for (_, market), index in self._first_standby_indexes.items() if index >= HORIZON
+        )
+        return {
+            "max_gain_error": round(float(abs(gain_errors).max()), 4),
+            # The median absolute deviation of a normal distribution is 0.6745 standard deviations.
+            "reading_noise": round(float(np.ma.median(abs(errors - gain_errors))) / 0.6745, 4),
+            "feeder_loss_fraction": scenario.feeder_loss_fraction,
+            "forecast_error_fraction": scenario.forecast_error_fraction,
+            "events": Counter(type(event).__name__ for event in scenario.events),
+            "factory_restart_hour": int(np.argmax(np.array(loads_kw) > MIN_RUNNING_KW)) / 4,
+            **{f"first_standby_runs_{market}": first_runs[market] for market in MARKETS},
+            "clock_change_hours": (end_offset - start_offset).total_seconds() / 3600,
+        }
+
+    def _observe_devices(self, index):
+        agents, interval = self.district.agents, self.scenario.start_interval + index
+        set_points = agents[RESTARTING_FACTORY].planner.get_set_points(interval)
+        loads = (point for point in set_points if point.device.type_name == "fixed_load")
+        self._factory_loads_kw.append(sum(point.draw_kw[ELECTRICITY] for point in loads))
+        for site, agent in enumerate(agents[:ENERGY_CENTRE]):
+            for point in agent.planner.get_set_points(interval):
+                if isinstance(point.device, Generator) and -sum(point.draw_kw) > MIN_RUNNING_KW:
+                    self._first_standby_indexes.setdefault((site, point.device.market), index)
+
+    def _count_block(self, block, transition):
+        bids = [entry.payload for entry in block.entries if isinstance(entry.payload, Bid)]
+        self.counts.update(bids=len(bids), notices=sum(bid.has_notice for bid in bids))
+        if (solve := transition.state.solve) is not None and solve.round == 1:
+            is_limited = solve.register.limits.allowed_w < transition.state.roster.topology.connections_w
+            is_suspect = transition.state.conduct.suspect_end_intervals >= solve.task.first_interval
+            self.counts.update(
+                limited_site_solves=int(is_limited.any((1, 2)).sum()),
+                suspect_site_solves=int(is_suspect.any((1, 2)).sum()),
+            )
 
 
 def run_district(site_count, day_count, events_per_day, season, seed):
+    """Return the faults of one run."""
     start_day = max(CLOCK_CHANGE_DAY_BY_SEASON[season] - day_count // 2, 0)
     with tempfile.TemporaryDirectory() as directory:
         generate_scenario(Path(directory), site_count, season, start_day + day_count + 1, seed)
         scenario = load_scenario(Path(directory))
     scenario = add_disruptions(scenario, start_day, SHUTDOWN_INTERVAL_COUNT, 1440 * day_count, events_per_day)
-    counts = Counter()
-
-    def count_block(block, transition):
-        bids = [entry.payload for entry in block.entries if isinstance(entry.payload, Bid)]
-        counts.update(bids=len(bids), notices=sum(bid.has_notice for bid in bids))
-        if (solve := transition.state.solve) is not None and solve.round == 1:
-            is_limited = solve.register.limits.allowed_w < transition.state.roster.topology.connections_w
-            counts.update(site_solves=site_count, limited_site_solves=int(is_limited.any((1, 2)).sum()))
-            is_suspect = transition.state.conduct.suspect_end_intervals >= solve.task.first_interval
-            counts.update(suspect_site_solves=int(is_suspect.any((1, 2)).sum()))
-
-    district = InProcessDistrict(scenario, reading_period_ms=INTERVAL_MS, on_block=count_block)
-    district.run_until(1440 * day_count)
-    lines = (line for _, bills in district.bills for bill in bills for line in bill.lines)
+    run = HonestRun(scenario)
+    run.run_intervals(HORIZON * day_count)
+    district, conditions = run.district, run.describe_conditions()
     result = {
         "season": season,
         "seed": seed,
         "flags": Counter(flag.rule for flag in district.flags),
-        "penalties": sum(line.kind == LineKind.PENALTY for line in lines),
+        "penalties": run.counts[LineKind.PENALTY.name.lower()],
         "solves": len(district.solve_ends),
         "failed_solves": sum(end.failure is not None and not end.is_retried for end in district.solve_ends),
-        **counts,
+        **{key: run.counts[key] for key in ("bids", "notices", "limited_site_solves", "suspect_site_solves")},
+        **conditions,
     }
     print(json.dumps(result), flush=True)
-    return not district.flags
+    faults = [*map(str, district.flags), *(f"no {key}" for key, value in conditions.items() if not value)]
+    return [f"{season}, seed {seed}: {fault}" for fault in faults]
 
 
 def main():
@@ -69,7 +133,8 @@ def main():
     sizes = (arguments.sites, arguments.days, arguments.events_per_day)
     jobs = [(*sizes, season, seed) for season in CLOCK_CHANGE_DAY_BY_SEASON for seed in arguments.seeds]
     with multiprocessing.get_context("fork").Pool(len(jobs)) as pool:
-        sys.exit(0 if all(pool.starmap(run_district, jobs)) else "an honest site was flagged")
+        faults = [fault for run_faults in pool.starmap(run_district, jobs) for fault in run_faults]
+    sys.exit("\n".join(faults) or 0)
 
 
 if __name__ == "__main__":

@@ -12,12 +12,14 @@ from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.forecast import Forecast
 
 RESTARTING_FACTORY, STANDBY_HOST, ENERGY_CENTRE = 0, -3, -2
+SPIKE_PRICE = 1.5
 
 
 def add_disruptions(scenario, start_day, restart_interval_count, end_minute, events_per_day):
     """The first factory is shut down for `restart_interval_count` intervals after the new start.
 
-    At its restart the energy centre's plant fails, so that the hospital's standby boiler first runs.
+    At its restart the energy centre's plant fails, so that standby boilers first run. The import tariff then
+    exceeds the cost of diesel for an hour, so that standby generators first run.
     """
     scenario = replace(scenario, start=scenario.start + datetime.timedelta(days=start_day))
     forecast, factory = scenario.forecast, scenario.sites[RESTARTING_FACTORY]
@@ -29,6 +31,9 @@ def add_disruptions(scenario, start_day, restart_interval_count, end_minute, eve
             columns[f"restart_{device.profile}"] = values * is_running
             device = replace(device, profile=f"restart_{device.profile}")
         devices.append(device)
+    spike_index = start_day * HORIZON + restart_interval_count + 1
+    columns["import_price"] = columns["import_price"].copy()
+    columns["import_price"][spike_index : spike_index + 4] = SPIKE_PRICE
     centre_id, restart_minute = scenario.sites[ENERGY_CENTRE].id, 15 * restart_interval_count
     events = [
         DeviceOutage((centre_id,), device_type, at_minute=restart_minute + 2, duration_minutes=180)
