@@ -131,12 +131,9 @@ class ObservedDistrict(InProcessDistrict):
         feeders = self.state.roster.topology.site_feeders
         for flag in list_flags(self.state.accounts.cases):
             culprits = [site for site in self.attackers if site == flag.site or feeders[site] == flag.feeder]
-            if is_check_meter_false and flag.feeder is not None:
-                ruling = Ruling(1, flag.case, Verdict.CHECK_METER_FALSE)
-            elif culprits:
-                ruling = Ruling(
-                    1, flag.case, Verdict.SITE_LIABLE, flag.site if flag.site in culprits else culprits[0]
-                )
+            if culprits:
+                verdict = Verdict.CHECK_METER_FALSE if is_check_meter_false else Verdict.SITE_LIABLE
+                ruling = Ruling(1, flag.case, verdict, flag.site if flag.site in culprits else culprits[0])
             else:
                 ruling = Ruling(1, flag.case, Verdict.DISMISSED)
             for keys in self.district.keys.validators:

@@ -1,6 +1,6 @@
 """Replays an honest run's feeder samples with one false meter, from thousands of random starts.
 
-python -m tests.market.gain_study SCENARIO [--days N] [--seed N]
+python -m tests.market.gain_study SCENARIO [--days N] [--seed N] [--starts N]
 
 The honest run is that of `metering_study metering`, in which no reading changes a later schedule.
 """
@@ -9,63 +9,87 @@ import argparse
 import random
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import NamedTuple
 from unittest.mock import patch
 
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market import reconciliation
-from gridquorum.market.reconciliation import GROSS, NET, Monitor, reconcile
+from gridquorum.market import gap_checks
+from gridquorum.market.reconciliation import GROSS, NET, SCHEDULED, Monitor, reconcile
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 from gridquorum.simulation.scenario import load_scenario
 from tests.market.metered_district import NOISE
 from tests.market.metering_study import run_metering
 
-START_COUNT = 30
-SITE_GAIN, SITE_INTERVAL_COUNT = 0.75, 8
-CHECK_METER_GAINS, CHECK_METER_INTERVAL_COUNT = (0.9, 0.96, 0.98, 1.02, 1.04, 1.1), 96
-SHARE_LIMITS = (0.05, 0.1, 0.2)
+SITE_GAIN, TWO_HOURS = 0.75, 8
+CHECK_METER, CHECK_METER_GAINS = -1, (0.9, 0.96, 0.98, 1.02, 1.04, 1.1)
+# The share of the trials that are repeated for a whole day, and in the rarer variants.
+VARIANT_PROBABILITY = 0.2
+
+
+class Lie(NamedTuple):
+    meter: int
+    gain: float
+    # The share of the first interval in which the meter lies; None if it has lied since the founding.
+    first_share: float | None
+    rows: tuple[int, ...] = (NET, GROSS)
 
 
 def record_histories(scenario, day_count):
     """Return the monitor before each sample and that sample, by feeder and market, and the parameters."""
-    with patch.object(reconciliation, "reconcile", wraps=reconcile) as spy:
+    with patch.object(gap_checks, "reconcile", wraps=reconcile) as spy:
         run_metering(scenario, day_count, None, None)
     calls = [call.args for call in spy.call_args_list]
-    count = sum(arguments[4] == calls[0][4] for arguments in calls)
-    return [[arguments[:2] for arguments in calls[index::count]] for index in range(count)], calls[0][5]
+    # The last call of each interval is the district's.
+    count = MARKET_COUNT * len({site.feeder for site in scenario.sites} - {None})
+    return [[arguments[:2] for arguments in calls[index :: count + 1]] for index in range(count)], calls[0][5]
 
 
-def replay(history, meter, gain, first_share, parameters):
-    """The meter lies for `first_share` of the first interval."""
-    monitor, result = history[0][0], "missed"
+def replay_lie(history, lie, parameters):
+    """Return the result at the end of `history`, and whether an honest site was ever a suspect."""
+    monitor, result = Monitor() if lie.first_share is None else history[0][0], "undetected"
+    suspects, has_honest_suspect = set(), False
     for index, (_, honest) in enumerate(history):
-        sample = honest.copy()
-        sample[[NET, GROSS], meter] = np.rint(
-            honest[[NET, GROSS], meter] * gain ** (1 if index else first_share)
-        )
+        sample, share = honest.copy(), 1 if index or lie.first_share is None else lie.first_share
+        sample[lie.rows, lie.meter] = np.rint(honest[lie.rows, lie.meter] * lie.gain**share)
         monitor, finding = reconcile(monitor, sample, True, False, 1 + index, parameters)
-        if finding and finding.position is not None:
-            return "named" if finding.position == meter else "honest site named"
-        result = "feeder_gap" if finding else result
-    return result
+        if finding and (named := finding.location.named) is not None:
+            return "named" if named == lie.meter else "honest site named", has_honest_suspect
+        if finding:
+            suspects = finding.location.suspects or suspects
+            has_honest_suspect |= bool(suspects - {lie.meter})
+            result = "held" if lie.meter in suspects else "feeder_gap"
+    return result, has_honest_suspect
 
 
-def run_trials(history, generator, parameters, results):
-    start = generator.randrange(len(history) - CHECK_METER_INTERVAL_COUNT)
-    window = history[start : start + SITE_INTERVAL_COUNT]
-    energies_wh = sum(sample[GROSS, :-1] for _, sample in window)
-    if not energies_wh.any():
-        return
-    for site, share in enumerate(energies_wh / energies_wh.sum()):
-        if limits := [limit for limit in SHARE_LIMITS if share >= limit]:
-            result = replay(window, site, SITE_GAIN, generator.random(), parameters)
-            results[f"site from {limits[-1]:.2f} of its feeder"][result] += 1
-            if share >= SHARE_LIMITS[1] and start % START_COUNT == 0:
-                fresh = [(Monitor(), sample) for _, sample in window]
-                result = replay(fresh, site, SITE_GAIN, 1, parameters)
-                results[f"site from {limits[-1]:.2f}, false since the founding"][result] += 1
-    gain, window = generator.choice(CHECK_METER_GAINS), history[start : start + CHECK_METER_INTERVAL_COUNT]
-    results[f"check meter at {gain}"][replay(window, -1, gain, generator.random(), parameters)] += 1
+def list_trials(window, generator):
+    """Yield a name, a lie and a number of intervals."""
+    energies_wh = sum(sample[GROSS, :-1] for _, sample in window[:TWO_HOURS])
+    for site, share in enumerate(energies_wh / max(energies_wh.sum(), 1)):
+        lie = Lie(site, SITE_GAIN, generator.random())
+        if share >= 0.05:
+            yield "large site" if share >= 0.1 else "site with 5-10%", lie, TWO_HOURS
+        if share >= 0.1 and generator.random() < VARIANT_PROBABILITY:
+            yield "large site that bids as it meters", lie._replace(rows=(NET, GROSS, SCHEDULED)), TWO_HOURS
+            name = f"site with {'20% or more' if share >= 0.2 else '10-20%'}, since the founding"
+            yield name, lie._replace(first_share=None), TWO_HOURS
+            yield f"{name}, after a day", lie._replace(first_share=None), HORIZON
+    lie = Lie(CHECK_METER, generator.choice(CHECK_METER_GAINS), generator.random())
+    yield "check meter", lie, TWO_HOURS
+    if generator.random() < VARIANT_PROBABILITY:
+        yield "check meter, after a day", lie, HORIZON
+        yield "check meter, since the founding, after a day", lie._replace(first_share=None), HORIZON
+
+
+def run_trials(histories, parameters, start_count, seed):
+    generator, results = random.Random(seed), defaultdict(Counter)
+    for history in histories * start_count:
+        window = history[generator.randrange(TWO_HOURS, len(history) - HORIZON) :]
+        for name, lie, interval_count in list_trials(window, generator):
+            result, has_honest_suspect = replay_lie(window[:interval_count], lie, parameters)
+            results[name].update({"trials": 1, result: 1, "honest suspect": has_honest_suspect})
+    return results
 
 
 def main():
@@ -73,14 +97,12 @@ def main():
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--days", type=int, default=30)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--starts", type=int, default=150, help="per feeder and market")
     arguments = parser.parse_args()
     scenario = replace(load_scenario(arguments.scenario), seed=arguments.seed, **NOISE)
-    histories, parameters = record_histories(scenario, arguments.days)
-    generator, results = random.Random(arguments.seed), defaultdict(Counter)
-    for history in histories * START_COUNT:
-        run_trials(history, generator, parameters, results)
+    results = run_trials(*record_histories(scenario, arguments.days), arguments.starts, arguments.seed)
     for name, counts in sorted(results.items()):
-        print(name, dict(counts))
+        print(name, dict(sorted(counts.items())))
 
 
 if __name__ == "__main__":

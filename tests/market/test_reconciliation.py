@@ -1,7 +1,9 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.market import regression
+from gridquorum.market.arithmetic import unpack_array
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import encode_vector32
@@ -123,6 +125,105 @@ def test_site_with_the_same_shape_as_a_deviating_liar_is_not_named():
     assert list_findings(district) == [("feeder_gap", None)]
 
 
+def list_held_sites(district):
+    return [bill.site for bill in district.bills[-1] if bill.held_micros]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_liar_and_site_that_deviates_with_it_are_both_held_and_neither_is_flagged(seed):
+    district = start_district(seed)
+    attack(district, "meter_scale", 0.75)
+    event = LoadStep(sites=("site-1",), market="electricity", delta_kw=-500, at_minute=0)
+    district.physics.start_event(event)
+    district.run(8)
+    assert list_findings(district) == [("feeder_gap", None)]
+    assert list_held_sites(district) == [0, 1]
+    assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.3)
+    dispute = Dispute(1, "One production line was stopped.")
+    entries = [district.sign(dispute, district.keys.sites[site].owner) for site in range(3)]
+    assert district.commit(entries) == [Reason.WRONG_KEY]
+    district.physics.meters[0].adversaries.clear()
+    vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3))
+    district.run(1)
+    assert list_held_sites(district) == []
+    assert district.sum_lines(1, LineKind.HELD, LineKind.RESTITUTION, LineKind.PENALTY) == 0
+
+
+def test_suspect_has_at_most_its_deposit_held():
+    district = start_district()
+    event = LoadStep(sites=("site-2",), market="electricity", delta_kw=-780, at_minute=0)
+    district.physics.start_event(event)
+    district.physics.start_event(replace(event, sites=("site-1",)))
+    lie = district.physics.get_check_meter(0).adversaries
+    lie.append(ScaledMeter(1.22))
+    district.run(8)
+    lie.append(ScaledMeter(2))
+    district.run(8)
+    assert list_findings(district) == [("feeder_gap", None)]
+    assert district.accounts.funds.unexplained_micros[0] > district.bills[-1][2].deposit_micros
+    assert district.bills[-1][2].held_micros == district.bills[-1][2].deposit_micros
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_large_site_that_reads_low_from_its_first_reading_is_named_within_two_hours(seed):
+    district = MeteredDistrict(create_scenario(LOADS_KW, seed=seed, **NOISE))
+    district.publish()
+    attack(district, "meter_scale", 0.75)
+    district.run(8)
+    assert list_findings(district)[-1] == ("false_meter", 0)
+    assert list_held_sites(district) == [0]
+
+
+def test_site_without_a_feeder_is_checked_against_the_grid_connection():
+    scenario = create_scenario(LOADS_KW, **NOISE)
+    sites = (replace(scenario.sites[0], feeder=None), *scenario.sites[1:])
+    honest, district = (MeteredDistrict(replace(scenario, sites=sites)) for _ in range(2))
+    for each in (honest, district):
+        each.publish()
+        each.run(4)
+    event = attack(district, "meter_scale", 0.75)
+    district.run(8)
+    assert list_findings(district) == [("district_gap", None), ("false_meter", 0)]
+    assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.2)
+    district.physics.end_event(event)
+    vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3))
+    district.run(40)
+    honest.run(48)
+    assert district.accounts.cases.open_cases == {}
+    assert district.sum_lines(0) > honest.sum_lines(0)
+    assert all(district.sum_lines(site) <= honest.sum_lines(site) for site in range(1, len(LOADS_KW)))
+
+
+@pytest.mark.parametrize(
+    ("gain_by_meter", "liable_site"),
+    [({6: 1.1}, 6), ({0: 0.75, 7: 0.9}, 0)],
+    ids=["grid connection", "site and check meter"],
+)
+def test_lie_that_leaves_no_feeder_gap_is_a_district_gap(gain_by_meter, liable_site):
+    district = start_district()
+    for meter, gain in gain_by_meter.items():
+        district.physics.meters[meter].adversaries.append(ScaledMeter(gain))
+    district.run(8)
+    assert list_findings(district) == [("district_gap", None)]
+    assert vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, liable_site), range(3)) == []
+    for meter in gain_by_meter:
+        district.physics.meters[meter].adversaries.clear()
+    district.run(1)
+    restitution_micros = district.sum_lines(liable_site, LineKind.RESTITUTION)
+    assert restitution_micros == pytest.approx(510 * 2 * 200_000, rel=0.3)
+
+
+def test_noise_in_the_regressors_does_not_accumulate_into_a_score():
+    """One site dominates its feeder, so little but noise separates its meter from the check meter."""
+    generator, state = np.random.default_rng(0), regression.create_regression(2)
+    for energies_wh in np.rint(generator.normal(1e6, 3e3, (14 * 96, 2))).astype(int).tolist():
+        state = regression.add_sample(
+            state, energies_wh, energies_wh[1] - energies_wh[0], MeteringParameters()
+        )
+    assert max(regression.compute_scores(state)) < 1
+    assert np.abs(unpack_array(state.packed_errors)).max() < 1 << regression.VALUE_BITS
+
+
 def test_small_site_is_located_by_the_shape_of_its_load():
     district = start_district()
     district.physics.meters[4].adversaries.append(ScaledMeter(0.75))
@@ -149,6 +250,19 @@ def test_lying_check_meter_costs_honest_sites_nothing_even_during_an_outage():
     assert district.accounts.funds.unexplained_micros == (0,)
     for site in range(len(LOADS_KW)):
         assert district.sum_lines(site) == pytest.approx(honest.sum_lines(site), rel=0.002)
+
+
+def test_site_that_tampered_with_the_check_meter_pays_the_penalty_and_no_restitution():
+    district = start_district()
+    event = attack(district, "check_meter_scale", 0.75)
+    district.run(8)
+    district.physics.end_event(event)
+    assert vote(district, Ruling(0, 1, Verdict.DISMISSED, 0), [0]) == [Reason.OUT_OF_BOUNDS]
+    assert vote(district, Ruling(0, 1, Verdict.CHECK_METER_FALSE, 0), range(3)) == []
+    district.run(4)
+    assert list_findings(district) == [("feeder_gap", None)]
+    assert district.sum_lines(0, LineKind.RESTITUTION) == 0
+    assert district.sum_lines(0, LineKind.PENALTY) == district.bills[-1][0].deposit_micros // 128
 
 
 def test_quorum_ruling_takes_restitution_and_a_penalty():
@@ -194,7 +308,7 @@ def test_only_the_flagged_owner_files_a_dispute():
         Reason.WRONG_KEY,
         Reason.DUPLICATE,
     ]
-    assert district.accounts.cases.open_cases[1].dispute == dispute.statement
+    assert district.accounts.cases.open_cases[1].disputes == {owners[1].public_key: dispute.statement}
 
 
 def test_replayed_forgery_does_not_reopen_a_case():

@@ -133,7 +133,7 @@ def test_payments_sum_to_zero_under_attacks_and_rulings(steps):
         district.physics.meters[meter].adversaries[:] = [adversary] if adversary else []
         district.run(1, lost_meters)
         for case in list(district.accounts.cases.open_cases) if verdict is not None else []:
-            ruling = Ruling(0, case, verdict, *((0, 10**9) if verdict == Verdict.SITE_LIABLE else ()))
+            ruling = Ruling(0, case, verdict, *((0, 10**9) if verdict != Verdict.DISMISSED else ()))
             district.commit([district.sign(ruling, keys.owner) for keys in district.keys.validators[:3]])
     check_money_is_conserved(district)
 

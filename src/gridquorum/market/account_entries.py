@@ -151,15 +151,18 @@ def _apply_service(
     if not (is_agreed or case_rules.is_quorum(topology, supporters)):
         return replace(accounts, services={**accounts.services, number: approvals})
     meters = (*accounts.meters[:index], apply_service(meter, service, height), *accounts.meters[index + 1 :])
+    # Another meter has another gain error.
+    accounts = _change_monitors(
+        accounts,
+        feeder,
+        feeder is None or index >= topology.site_count,
+        lambda monitor: replace(monitor, regression=None, step=None),
+    )
     return replace(
         accounts,
         meters=meters,
         meter_by_key={installed.card.key: position for position, installed in enumerate(meters)},
         services={other: pending for other, pending in accounts.services.items() if other != number},
-        # Another meter has another gain error.
-        monitors=_change_monitors(
-            accounts, feeder, lambda monitor: replace(monitor, regression=None, step=None)
-        ),
     )
 
 
@@ -175,14 +178,18 @@ def _apply_case_entry(
     if payload.case in cases.open_cases:
         return replace(accounts, cases=cases)
     # The ruling has judged the feeder's evidence so far, including the interval in progress.
-    feeder = cases.resolutions[-1].feeder
-    monitors = _change_monitors(accounts, feeder, lambda _: Monitor(is_ruled=True))
-    return replace(accounts, cases=cases, monitors=monitors)
+    flag = cases.resolutions[-1].flag
+    includes_district = case_rules.has_gap_account(flag) and None in (flag.site, flag.feeder)
+    return _change_monitors(
+        replace(accounts, cases=cases), flag.feeder, includes_district, lambda _: Monitor(is_ruled=True)
+    )
 
 
 def _change_monitors(
-    accounts: Accounts, feeder: int | None, change: Callable[[Monitor], Monitor]
-) -> tuple[tuple[Monitor, ...], ...]:
-    return tuple(
+    accounts: Accounts, feeder: int | None, includes_district: bool, change: Callable[[Monitor], Monitor]
+) -> Accounts:
+    monitors = tuple(
         tuple(map(change, pair)) if index == feeder else pair for index, pair in enumerate(accounts.monitors)
     )
+    district_monitor = change(accounts.district_monitor) if includes_district else accounts.district_monitor
+    return replace(accounts, monitors=monitors, district_monitor=district_monitor)

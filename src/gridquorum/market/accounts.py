@@ -47,6 +47,9 @@ class Accounts(Record, frozen=True):
     # They also apply to an interval that no plan has covered.
     settled_prices_micros_per_kwh: tuple[int, ...] = _ZERO_PAIR
     bills: BillsReference | None = None
+    # Of the district's electricity, and the number of meters that it compares with the grid connection's.
+    district_monitor: Monitor = Monitor()
+    district_meter_count: int = 0
 
 
 def create_accounts(topology: Topology) -> Accounts:

@@ -1,7 +1,7 @@
 """Open flags, their disputes and the rulings that close them."""
 
 from collections.abc import Collection, Iterable, Mapping
-from typing import Final
+from typing import Any, Final
 
 from msgspec.structs import replace
 
@@ -11,20 +11,24 @@ from gridquorum.protocol.encoding import PublicKey, Record, hash_record
 from gridquorum.protocol.outcome import Clearance, Flag, Reason
 
 RULE_QUARANTINE: Final = "quarantine"
+RULE_DISTRICT_GAP: Final = "district_gap"
 
 Approvals = dict[PublicKey, Approval]
 
 
 class Case(Record, frozen=True):
     flag: Flag
-    dispute: str | None
+    # By owner key.
+    disputes: dict[PublicKey, str]
     rulings: Approvals
+    # The sites that may have caused a gap whose flag names none. Their money is held, but they have no flag.
+    suspects: tuple[int, ...] = ()
 
 
 class Resolution(Record, frozen=True):
     """A ruling whose money moves with the next bills."""
 
-    feeder: int | None
+    flag: Flag
     ruling: Ruling
 
 
@@ -38,6 +42,11 @@ class Cases(Record, frozen=True):
 
 def list_flags(cases: Cases) -> list[Flag]:
     return [case.flag for case in cases.open_cases.values()]
+
+
+def has_gap_account(flag: Flag) -> bool:
+    """Whether the case concerns the gap of `flag.feeder`, or of the district if that is None."""
+    return flag.rule != RULE_QUARANTINE
 
 
 def get_flagged_sites(cases: Cases) -> set[int]:
@@ -75,11 +84,11 @@ def open_case(cases: Cases, flag: Flag) -> Cases:
     if any((other.rule, other.site, other.feeder) == party for other in list_flags(cases)):
         return cases
     number = cases.case_count + 1
-    return replace(_put_case(cases, Case(replace(flag, case=number), None, {})), case_count=number)
+    return replace(_put_case(cases, Case(replace(flag, case=number), {}, {})), case_count=number)
 
 
-def amend_case(cases: Cases, number: int, flag: Flag) -> Cases:
-    return _put_case(cases, replace(cases.open_cases[number], flag=replace(flag, case=number)))
+def amend_case(cases: Cases, number: int, **changes: Any) -> Cases:
+    return _put_case(cases, replace(cases.open_cases[number], **changes))
 
 
 def close_case(cases: Cases, number: int) -> Cases:
@@ -90,11 +99,12 @@ def apply_dispute(topology: Topology, cases: Cases, signer: PublicKey, dispute: 
     case = cases.open_cases.get(dispute.case)
     if case is None:
         return Reason.UNKNOWN_CASE
-    if signer != topology.get_owner_key(case.flag.site, case.flag.feeder):
+    parties = [(case.flag.site, case.flag.feeder), *((site, None) for site in case.suspects)]
+    if all(signer != topology.get_owner_key(*party) for party in parties):
         return Reason.WRONG_KEY
-    if case.dispute is not None:
-        return Reason.DUPLICATE if case.dispute == dispute.statement else Reason.REPLAY
-    return _put_case(cases, replace(case, dispute=dispute.statement))
+    if signer in case.disputes:
+        return Reason.DUPLICATE if case.disputes[signer] == dispute.statement else Reason.REPLAY
+    return _put_case(cases, replace(case, disputes={**case.disputes, signer: dispute.statement}))
 
 
 def apply_ruling(
@@ -116,7 +126,7 @@ def apply_ruling(
     return replace(
         close_case(cases, ruling.case),
         cleared_ms=cases.cleared_ms if site is None else {**cases.cleared_ms, site: time_ms},
-        resolutions=(*cases.resolutions, Resolution(case.flag.feeder, ruling)),
+        resolutions=(*cases.resolutions, Resolution(case.flag, ruling)),
     )
 
 
@@ -141,12 +151,17 @@ def is_quorum(topology: Topology, signers: Collection[PublicKey]) -> bool:
 
 
 def _is_ruling_in_scope(topology: Topology, flag: Flag, ruling: Ruling) -> bool:
-    """An inspection may find another site of the feeder liable than the one that the flag names."""
-    if ruling.verdict != Verdict.SITE_LIABLE:
-        return ruling.liable_site is None and not ruling.penalty_micros
-    if flag.feeder is not None:
-        return ruling.liable_site in topology.feeder_sites[flag.feeder]
-    return ruling.liable_site is not None and ruling.liable_site == flag.site
+    """An inspection may find another site liable than the one that the flag names."""
+    if ruling.liable_site is None:
+        return ruling.verdict != Verdict.SITE_LIABLE and not ruling.penalty_micros
+    if ruling.verdict == Verdict.DISMISSED:
+        return False
+    if not has_gap_account(flag):
+        return ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site == flag.site
+    # Any site may have tampered with a check meter.
+    if flag.feeder is None or ruling.verdict == Verdict.CHECK_METER_FALSE:
+        return ruling.liable_site < topology.site_count
+    return ruling.liable_site in topology.feeder_sites[flag.feeder]
 
 
 def _put_case(cases: Cases, case: Case) -> Cases:

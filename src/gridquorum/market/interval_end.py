@@ -7,16 +7,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market import cases as case_rules
-from gridquorum.market import reconciliation
 from gridquorum.market.accounts import Accounts
 from gridquorum.market.arithmetic import PPM, QWH_PER_WH
 from gridquorum.market.cases import Cases
-from gridquorum.market.delivery import NO_DELIVERY, Delivery, Usage, settle_usage
+from gridquorum.market.delivery import NO_DELIVERY, Usage, settle_usage
 from gridquorum.market.drift import record_repayment
+from gridquorum.market.gap_checks import check_gaps
 from gridquorum.market.history import record_interval
 from gridquorum.market.metering import Meter
 from gridquorum.market.positions import Position
-from gridquorum.market.reconciliation import GROSS, NET, Finding, compute_expected_loss_wh
+from gridquorum.market.reconciliation import is_undecided
 from gridquorum.market.settlement import SettlementInput, create_empty_position, settle_interval
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import BillsReference
@@ -29,8 +29,6 @@ from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 READING_TIMEOUT_MS: Final = 120_000
 MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
 RULE_SILENT_METER: Final = "meter_silent"
-RULE_FEEDER_GAP: Final = "feeder_gap"
-RULE_FALSE_METER: Final = "false_meter"
 
 
 def get_settlement_due_ms(accounts: Accounts) -> int:
@@ -72,20 +70,19 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
     accounts = replace(
         accounts, meters=tuple(meters), cases=_flag_silent_meters(topology, accounts.cases, meters, height)
     )
-    accounts, expected_losses_wh = _reconcile_feeders(
-        topology, accounts, deliveries, net_wh, scheduled_w, height
-    )
+    accounts = check_gaps(topology, accounts, deliveries, scheduled_w, height)
 
-    undecided_feeders = {
-        feeder for feeder, pair in enumerate(accounts.monitors) if any(map(reconciliation.is_undecided, pair))
+    undecided: set[int | None] = {
+        feeder for feeder, pair in enumerate(accounts.monitors) if any(map(is_undecided, pair))
     }
+    if is_undecided(accounts.district_monitor):
+        undecided.add(None)
     previous_height = accounts.bills.height if accounts.bills else 0
     inputs = SettlementInput(
         interval,
         position,
         deliveries,
-        expected_losses_wh,
-        undecided_feeders,
+        undecided,
         accounts.cases,
         previous_height,
         accounts.penalties_micros,
@@ -148,63 +145,3 @@ def _flag_silent_meters(topology: Topology, cases: Cases, meters: Sequence[Meter
             )
             cases = case_rules.open_case(cases, flag)
     return cases
-
-
-def _reconcile_feeders(
-    topology: Topology,
-    accounts: Accounts,
-    deliveries: Sequence[Delivery],
-    net_wh: Int64Array,
-    scheduled_w: Int64Array,
-    height: int,
-) -> tuple[Accounts, list[list[int]]]:
-    """Also return the expected losses by feeder and market."""
-    corrections_wh = np.array([delivery.correction_wh for delivery in deliveries], np.int64)
-    gross_wh = np.array([delivery.gross_wh for delivery in deliveries], np.int64)
-    samples = np.stack((net_wh, gross_wh, scheduled_w // QWH_PER_WH))
-    # A correction belongs to an estimate in a pending sample, and its sign against the flow is unknown.
-    samples[NET] += corrections_wh
-    samples[GROSS] += np.abs(corrections_wh)
-    cases, monitors, expected_losses_wh = accounts.cases, [], []
-    for feeder, pair in enumerate(accounts.monitors):
-        meters = topology.list_feeder_meters(feeder)
-        is_complete = not any(accounts.meters[meter].usage.incomplete_count for meter in meters)
-        has_gap = any(deliveries[meter].has_gap for meter in meters)
-        updated = []
-        for market, monitor in enumerate(pair):
-            sample = samples[:, meters, market]
-            monitor, finding = reconciliation.reconcile(
-                monitor, sample, is_complete, has_gap, height, topology.parameters
-            )
-            updated.append(monitor)
-            if finding:
-                cases = _record_finding(topology, cases, feeder, market, finding, height)
-        monitors.append(tuple(updated))
-        throughput_wh = gross_wh[meters[:-1]].sum(axis=0).tolist()
-        expected_losses_wh.append(
-            [compute_expected_loss_wh(energy_wh, topology.parameters) for energy_wh in throughput_wh]
-        )
-    return replace(accounts, cases=cases, monitors=tuple(monitors)), expected_losses_wh
-
-
-def _record_finding(
-    topology: Topology, cases: Cases, feeder: int, market: int, finding: Finding, height: int
-) -> Cases:
-    """A feeder has one such case, which names a site as soon as a finding does."""
-    site = None if finding.position is None else topology.feeder_sites[feeder][finding.position]
-    rule, numbers = (
-        RULE_FEEDER_GAP if site is None else RULE_FALSE_METER,
-        (("market", market), *finding.numbers),
-    )
-    flag = Flag(site, rule, None, feeder, numbers, (finding.first_height, height), Clearance.RULING)
-    for other in case_rules.list_flags(cases):
-        if other.feeder == feeder and other.rule in (RULE_FEEDER_GAP, RULE_FALSE_METER):
-            if other.site is None and site is not None:
-                heights = (min(finding.first_height, *(other.heights or (height,))), height)
-                return case_rules.amend_case(cases, other.case, replace(flag, heights=heights))
-            return cases
-    is_explained = site is None and any(
-        other.feeder == feeder and other.clearance == Clearance.RULING
-        for other in case_rules.list_flags(cases)
-    )
-    return cases if is_explained else case_rules.open_case(cases, flag)

@@ -6,10 +6,10 @@ The residual is the check meter's energy less the sites' and the expected losses
 - Step: the residual leaves its prediction abruptly, and stays away. See gain_steps.py.
 - Regression: a smaller residual that follows one meter's energy over many intervals.
 
-Three tests locate. Each must also rule out every other site and the check meter:
+Three tests locate. They name a site only without a rival, and otherwise find suspects. See locations.py.
 
 - Step: it has the shape of one site's load, whose shortfall against its schedule changed with it.
-- Shortfall: a residual that came without a step equals what one site's meter shows less than its schedule.
+- Shortfall: a residual that came without a step has the shape of one site's load, and equals its shortfall.
 - Regression: the residual has the shape of one site's load. It also finds a site that bids as it meters.
 """
 
@@ -19,9 +19,10 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market import gain_steps, regression
+from gridquorum.market import gain_steps, locations, regression
 from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
 from gridquorum.market.gain_steps import Step
+from gridquorum.market.locations import Location
 from gridquorum.market.regression import Regression
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
@@ -40,8 +41,6 @@ ALARM_SCORE: Final = 36
 LOCATING_SCORE_MARGIN: Final = 25
 MAX_REGRESSION_SAMPLE_COUNT: Final = 14 * HORIZON
 MIN_LOCATING_SAMPLE_COUNT: Final = 6
-# A site's shortfall must leave this many times less squared residual than any other explanation.
-SHORTFALL_MARGIN: Final = 3
 INSIDE_SMOOTHING_SAMPLE_COUNT: Final = 4
 # Given days, some honest site's deviation matches any lasting residual by chance.
 MAX_SHORTFALL_ALARM_SAMPLE_COUNT: Final = 32
@@ -72,8 +71,7 @@ class Monitor(Record, frozen=True):
 
 
 class Finding(NamedTuple):
-    # The position among the feeder's sites; None if the site is unknown.
-    position: int | None
+    location: Location
     first_height: int
     numbers: tuple[tuple[str, int], ...]
 
@@ -118,26 +116,22 @@ def reconcile(
         2 * parameters.meter_tolerance_ppm * (PPM + parameters.feeder_loss_ppm) // PPM + LOSS_UNCERTAINTY_PPM
     )
     alarm_ppm = max(BAND_ALARM_NOISE_MULTIPLE * parameters.meter_noise_ppm, LOSS_UNCERTAINTY_PPM)
-    monitor = replace(
-        monitor, excess_ppm=min(max(monitor.excess_ppm + abs(residual_ppm) - band_ppm, 0), alarm_ppm)
-    )
+    excess_ppm = min(max(monitor.excess_ppm + abs(residual_ppm) - band_ppm, 0), alarm_ppm)
     first_height, score, step_score = monitor.first_height, 0, 0
-    position = step_position = regression_position = None
+    step_location, shortfall_location, regression_position = Location(), Location(), None
     # An estimate can leave too much energy unexplained, but says nothing about any meter's gain.
     if not has_gap:
         is_outside_band = abs(residual_ppm) > band_ppm
-        # Without a schedule there is no shortfall.
-        if sample[SCHEDULED].any():
-            monitor, step = _test_step(monitor, sample, residual_wh, throughput_wh, parameters)
-            if step and step.is_confirmed:
-                step_score, step_position = (
-                    step.score,
-                    gain_steps.locate_step(step, sample.shape[1], is_outside_band),
-                )
-            monitor, position = _test_shortfalls(
-                monitor, sample, residual_ppm, throughput_wh, is_outside_band
-            )
+        monitor, step = _test_step(monitor, sample, residual_wh, throughput_wh, parameters)
+        if step:
+            step_score = step.score if step.is_confirmed else 0
+            step_location = gain_steps.locate_step(step, sample[GROSS].tolist(), is_outside_band)
         monitor, score, regression_position = _test_shapes(monitor, sample, residual_wh, height, parameters)
+        misfits = _compute_misfits(sample, residual_ppm, throughput_wh)
+        monitor = _record_misfits(monitor, misfits, is_outside_band, excess_ppm)
+        if is_outside_band:
+            shortfall_location = _locate_shortfall(monitor, sample[GROSS].tolist(), residual_wh)
+    monitor = replace(monitor, excess_ppm=excess_ppm)
     if monitor.alarm_sample_count:
         monitor = replace(monitor, alarm_sample_count=monitor.alarm_sample_count + 1)
     if monitor.excess_ppm < alarm_ppm and score < ALARM_SCORE and not step_score:
@@ -152,20 +146,28 @@ def reconcile(
         ("standard_deviations", isqrt(max(score, step_score))),
         ("intervals_outside_band", monitor.outside_sample_count),
     )
-    positions = (item for item in (step_position, position, regression_position) if item is not None)
-    return monitor, Finding(next(positions, None), first_height, numbers)
+    positions = (step_location.named, shortfall_location.named, regression_position)
+    named = next((position for position in positions if position is not None), None)
+    suspects = step_location.suspects | shortfall_location.suspects
+    return monitor, Finding(Location(named, suspects), first_height, numbers)
 
 
 def _convert_to_ppm(energy_wh: int, throughput_wh: int) -> int:
     return clip_magnitude(energy_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM)
 
 
+def _compute_shortfalls_wh(sample: Int64Array) -> Int64Array:
+    """Without a schedule there is no shortfall."""
+    shortfalls_wh: Int64Array = (sample[SCHEDULED, :-1] - sample[NET, :-1]) * sample[SCHEDULED].any()
+    return shortfalls_wh
+
+
 def _test_step(
     monitor: Monitor, sample: Int64Array, residual_wh: int, throughput_wh: int, parameters: MeteringParameters
 ) -> tuple[Monitor, Step | None]:
-    baseline, step = monitor.packed_baseline, monitor.step
-    shortfalls_wh = sample[SCHEDULED, :-1] - sample[NET, :-1]
-    if monitor.has_stepped and step is None:
+    baseline, step, shortfalls_wh = monitor.packed_baseline, monitor.step, _compute_shortfalls_wh(sample)
+    # A meter that was false before makes a step whenever its load changes.
+    if step is None and (monitor.has_stepped or monitor.excess_ppm):
         return monitor, None
     if baseline and (prior := step.regression if step else monitor.regression):
         mean_wh, deviation_wh = regression.predict_residual_wh(prior, sample[NET].tolist(), parameters)
@@ -175,34 +177,46 @@ def _test_step(
             )
             has_stepped = monitor.has_stepped or step.is_confirmed
             return replace(monitor, step=step if step.is_open else None, has_stepped=has_stepped), step
-    return replace(monitor, packed_baseline=gain_steps.extend_baseline(baseline, shortfalls_wh)), None
+    baseline = gain_steps.extend_baseline(baseline, sample[NET], shortfalls_wh)
+    return replace(monitor, packed_baseline=baseline), None
 
 
-def _test_shortfalls(
-    monitor: Monitor, sample: Int64Array, residual_ppm: int, throughput_wh: int, is_outside_band: bool
-) -> tuple[Monitor, int | None]:
-    shortfalls_wh = (sample[SCHEDULED, :-1] - sample[NET, :-1]).tolist()
+def _compute_misfits(sample: Int64Array, residual_ppm: int, throughput_wh: int) -> Int64Array:
+    shortfalls_wh = _compute_shortfalls_wh(sample).tolist()
     shortfalls_ppm = [_convert_to_ppm(energy_wh, throughput_wh) for energy_wh in shortfalls_wh]
-    misfits = (residual_ppm - np.array([*shortfalls_ppm, 0], np.int64)) ** 2
+    return (residual_ppm - np.array([*shortfalls_ppm, 0], np.int64)) ** 2
+
+
+def _record_misfits(monitor: Monitor, misfits: Int64Array, is_outside_band: bool, excess_ppm: int) -> Monitor:
     if not is_outside_band:
         inside = _update_mean(monitor.packed_inside_misfits, misfits, INSIDE_SMOOTHING_SAMPLE_COUNT)
-        count = monitor.outside_sample_count if monitor.excess_ppm else 0
-        return replace(monitor, packed_inside_misfits=pack_array(inside), outside_sample_count=count), None
+        count = monitor.outside_sample_count if excess_ppm else 0
+        return replace(monitor, packed_inside_misfits=pack_array(inside), outside_sample_count=count)
     count = monitor.outside_sample_count + 1
-    misfits = _update_mean(monitor.packed_outside_misfits, misfits, min(count, HORIZON))
-    monitor = replace(monitor, packed_outside_misfits=pack_array(misfits), outside_sample_count=count)
+    outside = _update_mean(monitor.packed_outside_misfits, misfits, min(count, HORIZON))
+    return replace(monitor, packed_outside_misfits=pack_array(outside), outside_sample_count=count)
+
+
+def _locate_shortfall(monitor: Monitor, gross_wh: list[int], residual_wh: int) -> Location:
+    if monitor.has_stepped or monitor.alarm_sample_count > MAX_SHORTFALL_ALARM_SAMPLE_COUNT:
+        return Location()
+    misfits = unpack_array(monitor.packed_outside_misfits)
     # A shortfall that was there before the residual, such as an outage, did not cause it.
     if monitor.packed_inside_misfits:
         misfits = misfits + unpack_array(monitor.packed_inside_misfits)
-    best, *others = np.argsort(misfits, kind="stable").tolist()
-    is_located = (
-        count >= MIN_LOCATING_SAMPLE_COUNT
-        and monitor.alarm_sample_count <= MAX_SHORTFALL_ALARM_SAMPLE_COUNT
-        and best < len(shortfalls_wh)
-        and not monitor.has_stepped
-        and SHORTFALL_MARGIN * misfits[best] < misfits[others[0]]
-    )
-    return monitor, best if is_located else None
+    suspects, site = locations.select_explaining(range(len(misfits)), misfits.tolist()), None
+    shapes = monitor.regression
+    if (
+        monitor.outside_sample_count >= MIN_LOCATING_SAMPLE_COUNT
+        and shapes is not None
+        and shapes.sample_count >= gain_steps.MIN_SHAPE_SAMPLE_COUNT
+    ):
+        scores = regression.compute_scores(shapes)
+        excesses = (max(scores) - np.array(scores)).tolist()
+        site = locations.find_sole_explanation(suspects, misfits.tolist(), excesses, gross_wh)
+    if site is not None and 0 < locations.MAX_GAP_PER_METERED * gross_wh[site] < abs(residual_wh):
+        site = None
+    return Location(site, frozenset(suspects))
 
 
 def _update_mean(packed_mean: bytes, values: Int64Array, sample_count: int) -> Int64Array:

@@ -11,7 +11,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.arithmetic import PPM, pack_array, pack_zeros, unpack_array
+from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, pack_zeros, unpack_array
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import Int64Array
@@ -24,6 +24,8 @@ MAX_RESIDUAL: Final = 1 << (VALUE_BITS + 12)
 MAX_METER_COUNT: Final = 256
 # Registers count whole Wh, and both ends of an interval are rounded.
 ROUNDING_NOISE_WH: Final = 2
+# In standard deviations. The rest of an innovation is a gain error that the filter has yet to learn.
+MAX_NOISE: Final = 3 << VALUE_BITS
 
 
 class Regression(Record, frozen=True):
@@ -39,19 +41,37 @@ def create_regression(meter_count: int) -> Regression:
     return Regression(pack_zeros(meter_count), pack_array(covariance))
 
 
+def _get_deviations_ppm(parameters: MeteringParameters) -> tuple[int, int]:
+    """Return the standard deviations of a meter's gain and of its noise."""
+    tolerance_ppm = max(parameters.meter_tolerance_ppm, 1)
+    noise_ppm = max(parameters.meter_noise_ppm * 9 // 8, tolerance_ppm // MAX_TOLERANCE_TO_NOISE_RATIO, 1)
+    # A uniform gain error within the tolerance has 0.58 of it as its standard deviation.
+    return tolerance_ppm * 2 // 3, noise_ppm
+
+
 def _normalise(energies_wh: list[int], parameters: MeteringParameters) -> tuple[Int64Array, int]:
     """Return the regressors in units of the sample's noise, and that noise."""
-    count = len(energies_wh)
-    tolerance_ppm = max(parameters.meter_tolerance_ppm, 1)
-    # A uniform gain error within the tolerance has 0.58 of it as its standard deviation.
-    prior_ppm = tolerance_ppm * 2 // 3
-    noise_ppm = max(parameters.meter_noise_ppm * 9 // 8, tolerance_ppm // MAX_TOLERANCE_TO_NOISE_RATIO, 1)
+    count, (prior_ppm, noise_ppm) = len(energies_wh), _get_deviations_ppm(parameters)
     norm_wh = isqrt(sum([energy_wh * energy_wh for energy_wh in energies_wh]))
     noise_microwh = noise_ppm * (norm_wh + 1) + ROUNDING_NOISE_WH * isqrt(count) * PPM
     row = np.array(
         [(energy_wh * prior_ppm << VALUE_BITS) // noise_microwh for energy_wh in energies_wh], np.int64
     )
     return row, noise_microwh
+
+
+def _remove_noise(row: Int64Array, innovation: int, parameters: MeteringParameters) -> Int64Array:
+    """Correct each regressor by its share of the innovation's variance. The check meter's is the last.
+
+    A meter's noise is in both its regressor and the residual, which would bias an honest meter's estimate by
+    up to 0.005 standard deviations in every sample.
+    """
+    prior_ppm, noise_ppm = _get_deviations_ppm(parameters)
+    squared_norm = max((prior_ppm << VALUE_BITS) // noise_ppm, 1) ** 2
+    noise = clip_magnitude(innovation, MAX_NOISE) * prior_ppm // PPM
+    corrections = (noise * row**2 + squared_norm // 2) // squared_norm
+    corrections[-1] *= -1
+    return row + corrections
 
 
 def _project(covariance: Int64Array, row: Int64Array) -> tuple[Int64Array, int]:
@@ -83,7 +103,8 @@ def add_sample(
         unpack_array(regression.packed_errors),
         unpack_array(regression.packed_covariance, len(row)),
     )
-    innovation = max(-MAX_RESIDUAL, min(observed - (int(row @ errors) >> VALUE_BITS), MAX_RESIDUAL))
+    innovation = clip_magnitude(observed - (int(row @ errors) >> VALUE_BITS), MAX_RESIDUAL)
+    row = _remove_noise(row, innovation, parameters)
     projected, variance = _project(covariance, row)
     gain = (projected << COVARIANCE_BITS) // variance
     half = 1 << (COVARIANCE_BITS - 1)

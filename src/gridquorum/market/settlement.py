@@ -1,26 +1,31 @@
 """One interval's bills.
 
 Every payment has the balancing account, a feeder's account or the escrow as its counterparty, so the
-payments sum to zero. The balancing account pays its balance back to the sites by their energy.
+payments sum to zero. The balancing account pays its balance back to the sites by their energy. Shared amounts
+are billed at published rates, so that a site can recompute its share; the rounding stays in that account.
 """
 
 from collections.abc import Collection, Mapping, Sequence
 from typing import Final, NamedTuple
 
-from gridquorum.market.arithmetic import QWH_PER_WH, divide_in_proportion, pack_zeros
-from gridquorum.market.cases import Cases, list_flags
+from gridquorum.market.arithmetic import QWH_PER_WH, clip_magnitude, pack_zeros
+from gridquorum.market.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.delivery import Delivery
 from gridquorum.market.positions import QWH_PER_KWH, Position
+from gridquorum.market.reconciliation import compute_expected_loss_wh
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import MARKET_COUNT
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT
 
 # The account first has to buy back the drift that it was paid for, so it pays out gradually.
 BALANCING_PAYOUT_INTERVAL_COUNT: Final = 16
 # Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
 MIN_PENALTIES_PER_DEPOSIT: Final = 128
+MAX_RATE_MICROS_PER_KWH: Final = 1 << 60
+# The markets of a feeder's rates. None stands for both.
+LOSS_RATE_MARKETS: Final = (*range(MARKET_COUNT), None)
 
 
 class Funds(Record, frozen=True):
@@ -30,6 +35,9 @@ class Funds(Record, frozen=True):
     # By feeder: the value of unexplained energy that no site has been charged for.
     unexplained_micros: tuple[int, ...]
     balancing_micros: int = 0
+    # The value of the district's gap that is in doubt. The balancing account has paid it, and does not share
+    # it out yet.
+    district_gap_micros: int = 0
 
 
 class SettlementInput(NamedTuple):
@@ -37,10 +45,8 @@ class SettlementInput(NamedTuple):
     position: Position
     # By meter.
     deliveries: Sequence[Delivery]
-    # By feeder and market.
-    expected_losses_wh: Sequence[Sequence[int]]
-    # Their unexplained energy stays in their accounts.
-    undecided_feeders: Collection[int]
+    # Their unexplained energy stays in their accounts. None stands for the district.
+    undecided_feeders: Collection[int | None]
     cases: Cases
     previous_height: int
     # By site.
@@ -61,17 +67,23 @@ def compute_value_micros(energy_qwh: int, price_micros_per_kwh: int) -> int:
     return energy_qwh * price_micros_per_kwh // QWH_PER_KWH
 
 
+def compute_share_micros(rate_micros_per_kwh: int, delivery: Delivery, market: int | None) -> int:
+    return compute_value_micros(_get_weight_qwh(delivery, market), rate_micros_per_kwh)
+
+
 def settle_interval(
     topology: Topology, funds: Funds, inputs: SettlementInput
 ) -> tuple[Funds, BillsSummary, list[Bill]]:
     draft = _Draft(topology, funds, inputs)
     draft.bill_energy()
     draft.bill_penalties()
-    for feeder in range(len(topology.feeder_sites)):
-        draft.bill_feeder(feeder)
+    loss_rates = tuple(map(draft.bill_feeder, range(len(topology.feeder_sites))))
+    draft.record_district_gap()
     draft.apply_rulings()
-    payout_micros = funds.balancing_micros // BALANCING_PAYOUT_INTERVAL_COUNT
-    draft.share(draft.select_present(topology.member_sites), LineKind.BALANCING, None, -payout_micros)
+    payout_micros = (funds.balancing_micros + funds.district_gap_micros) // BALANCING_PAYOUT_INTERVAL_COUNT
+    balancing_rate = draft.share(
+        draft.select_present(topology.member_sites), LineKind.BALANCING, None, -payout_micros
+    )
     draft.hold_money()
     draft.collect_deposits()
 
@@ -96,10 +108,18 @@ def settle_interval(
             for market in range(MARKET_COUNT)
         ),
         inputs.position.shift_w,
+        loss_rates,
+        balancing_rate,
     )
     balancing_micros = funds.balancing_micros + surplus_micros
     return (
-        Funds(tuple(draft.held), tuple(draft.deposits), tuple(draft.unexplained), balancing_micros),
+        Funds(
+            tuple(draft.held),
+            tuple(draft.deposits),
+            tuple(draft.unexplained),
+            balancing_micros,
+            draft.district_gap,
+        ),
         summary,
         bills,
     )
@@ -115,14 +135,16 @@ class _Draft:
         self._scheduled_w: list[list[int]] = inputs.position.power_w.tolist()
         self._departed_sites = topology.get_departed_sites(inputs.interval)
         self._flags = list_flags(inputs.cases)
-        self._flagged_feeders = {flag.feeder for flag in self._flags}
         # A ruling also covers the interval that it is settled with.
-        self._flagged_feeders.update(resolution.feeder for resolution in inputs.cases.resolutions)
+        flags = [*self._flags, *(resolution.flag for resolution in inputs.cases.resolutions)]
+        self._feeders_in_doubt = {flag.feeder for flag in flags if has_gap_account(flag)}
+        self._feeders_in_doubt.update(inputs.undecided_feeders)
         self._lines: list[list[Line]] = [[] for _ in range(topology.site_count)]
         self.totals = [0] * topology.site_count
         self.held = list(funds.held_micros)
         self.deposits = list(funds.deposits_micros)
         self.unexplained = list(funds.unexplained_micros)
+        self.district_gap = funds.district_gap_micros
 
     def bill_energy(self) -> None:
         topology, inputs = self._topology, self._inputs
@@ -147,11 +169,14 @@ class _Draft:
 
     def apply_rulings(self) -> None:
         for resolution in self._inputs.cases.resolutions:
-            ruling, feeder, site = resolution.ruling, resolution.feeder, resolution.ruling.liable_site
-            if feeder is not None and ruling.verdict != Verdict.DISMISSED:
-                if site is not None:
-                    self._add_line(site, LineKind.RESTITUTION, None, self.unexplained[feeder])
-                self.unexplained[feeder] = 0
+            flag, ruling, site = resolution.flag, resolution.ruling, resolution.ruling.liable_site
+            if has_gap_account(flag) and ruling.verdict != Verdict.DISMISSED:
+                if site is not None and ruling.verdict == Verdict.SITE_LIABLE:
+                    self._add_line(site, LineKind.RESTITUTION, None, self._get_unexplained(flag.feeder))
+                if flag.feeder is None:
+                    self.district_gap = 0
+                else:
+                    self.unexplained[flag.feeder] = 0
             if site is not None:
                 min_penalty = self.deposits[site] // MIN_PENALTIES_PER_DEPOSIT
                 penalty = min(max(ruling.penalty_micros, min_penalty), self.deposits[site])
@@ -159,55 +184,73 @@ class _Draft:
                 self._add_line(site, LineKind.DEPOSIT, None, -penalty)
                 self.deposits[site] -= penalty
 
-    def bill_feeder(self, feeder: int) -> None:
-        """Charge the feeder's gap to its sites; only the expected losses while the gap is in doubt."""
-        inputs, sites = self._inputs, self.select_present(self._topology.feeder_sites[feeder])
-        is_in_doubt = feeder in inputs.undecided_feeders or feeder in self._flagged_feeders or not sites
-        check = inputs.deliveries[self._topology.site_count + feeder]
-        members = [inputs.deliveries[site] for site in sites]
+    def bill_feeder(self, feeder: int) -> tuple[int, ...]:
+        """Charge its sites the gap, or only the expected losses while in doubt. Return the rates."""
+        topology, deliveries = self._topology, self._inputs.deliveries
+        sites = self.select_present(topology.feeder_sites[feeder])
+        is_in_doubt = feeder in self._feeders_in_doubt or not sites
+        charges = []
         for market, price in enumerate(self._prices):
-            gap_wh = check.net_wh[market] - sum([member.net_wh[market] for member in members])
-            corrections = _value_correction(check, market) - sum(
-                [_value_correction(member, market) for member in members]
+            gap = self._value_energy([topology.site_count + feeder], market) - self._value_energy(
+                sites, market
             )
-            gap = compute_value_micros(QWH_PER_WH * gap_wh, price) + corrections
-            expected = compute_value_micros(QWH_PER_WH * inputs.expected_losses_wh[feeder][market], price)
-            charge = expected if is_in_doubt else gap
+            throughput_wh = sum([deliveries[site].gross_wh[market] for site in sites])
+            expected_qwh = QWH_PER_WH * compute_expected_loss_wh(throughput_wh, topology.parameters)
+            charges.append(compute_value_micros(expected_qwh, price) if is_in_doubt else gap)
+            self.unexplained[feeder] += gap - charges[-1]
+        charges.append(0 if is_in_doubt else self.unexplained[feeder])
+        self.unexplained[feeder] -= charges[-1]
+        return tuple(
             self.share(sites, LineKind.FEEDER_LOSS, market, charge)
-            self.unexplained[feeder] += gap - charge
-        if not is_in_doubt:
-            self.share(sites, LineKind.FEEDER_LOSS, None, self.unexplained[feeder])
-            self.unexplained[feeder] = 0
+            for market, charge in zip(LOSS_RATE_MARKETS, charges, strict=True)
+        )
+
+    def record_district_gap(self) -> None:
+        meters = self._topology.district_meters + self._topology.grid_sites
+        is_in_doubt = None in self._feeders_in_doubt and bool(self._topology.grid_sites)
+        self.district_gap = self.district_gap - self._value_energy(meters, ELECTRICITY) if is_in_doubt else 0
 
     def select_present(self, sites: Sequence[int]) -> list[int]:
         return [site for site in sites if site not in self._departed_sites]
 
-    def share(self, sites: Sequence[int], kind: LineKind, market: int | None, amount: int) -> None:
-        """Divide `amount` among `sites` by their energy in `market`, or in both."""
-        if amount:
-            energies = [self._inputs.deliveries[site].gross_wh for site in sites]
-            weights = [sum(gross_wh) if market is None else gross_wh[market] for gross_wh in energies]
-            for site, part in zip(sites, divide_in_proportion(amount, weights), strict=True):
-                self._add_line(site, kind, market, part)
+    def share(self, sites: Sequence[int], kind: LineKind, market: int | None, amount: int) -> int:
+        """Divide `amount` among `sites` by their energy in `market`, or in both. Return the rate."""
+        if not (amount and sites):
+            return 0
+        deliveries = self._inputs.deliveries
+        weight_qwh = sum([_get_weight_qwh(deliveries[site], market) for site in sites])
+        rate = clip_magnitude((amount * QWH_PER_KWH + weight_qwh // 2) // weight_qwh, MAX_RATE_MICROS_PER_KWH)
+        for site in sites:
+            self._add_line(site, kind, market, compute_share_micros(rate, deliveries[site], market))
+        return rate
 
     def hold_money(self) -> None:
-        """A flagged site is paid nothing, and covers its feeder's unexplained energy until it clears."""
-        disputed = {flag.site: 0 for flag in self._flags if flag.site is not None}
-        for feeder, unexplained in enumerate(self.unexplained):
-            if feeder in self._flagged_feeders:
-                suspects = {
-                    flag.site for flag in self._flags if flag.feeder == feeder and flag.site is not None
-                }
-                disputed.update({site: unexplained // len(suspects) for site in suspects})
+        """A flagged site is paid nothing. It and each suspect cover the unexplained energy of their case."""
+        flagged_sites = {flag.site for flag in self._flags if flag.site is not None}
+        disputed = dict.fromkeys(flagged_sites, 0)
+        gap_flags = [flag for flag in self._flags if has_gap_account(flag)]
+        for case in self._inputs.cases.open_cases.values():
+            flag = case.flag
+            for site in case.suspects:
+                # A suspect may be honest, and the false meter decides how large the gap grows.
+                amount = min(self._get_unexplained(flag.feeder), self.deposits[site])
+                disputed[site] = max(disputed.get(site, 0), amount)
+            if flag.site is not None and has_gap_account(flag):
+                site_count = len({other.site for other in gap_flags if other.feeder == flag.feeder} - {None})
+                disputed[flag.site] = max(
+                    disputed[flag.site], self._get_unexplained(flag.feeder) // site_count
+                )
         for site, held in enumerate(self.held):
-            amount = max(-self.totals[site], disputed[site] - held, 0) if site in disputed else -held
+            amount = disputed.get(site, 0) - held
+            if site in flagged_sites:
+                amount = max(-self.totals[site], amount, 0)
             self._add_line(site, LineKind.HELD, None, amount)
             self.held[site] += amount
 
     def collect_deposits(self) -> None:
         """A site that has left gets its deposit back, once no open case can claim it."""
         flagged_sites = {flag.site for flag in self._flags}
-        feeders_in_dispute = {flag.feeder for flag in self._flags} - {None}
+        feeders_in_dispute = {flag.feeder for flag in self._flags if has_gap_account(flag)}
         for site in self._topology.member_sites:
             amount = self._topology.required_deposits_micros[site] - self.deposits[site]
             if site in self._departed_sites:
@@ -232,10 +275,24 @@ class _Draft:
             for site, delivery in enumerate(self._inputs.deliveries[: self._topology.site_count])
         ]
 
+    def _get_unexplained(self, feeder: int | None) -> int:
+        return self.district_gap if feeder is None else self.unexplained[feeder]
+
+    def _value_energy(self, meters: Sequence[int], market: int) -> int:
+        deliveries = [self._inputs.deliveries[meter] for meter in meters]
+        energy_qwh = QWH_PER_WH * sum([delivery.net_wh[market] for delivery in deliveries])
+        corrections = sum([_value_correction(delivery, market) for delivery in deliveries])
+        return compute_value_micros(energy_qwh, self._prices[market]) + corrections
+
     def _add_line(self, site: int, kind: LineKind, market: int | None, amount: int) -> None:
         if amount:
             self._lines[site].append(Line(kind, market, amount))
             self.totals[site] += amount
+
+
+def _get_weight_qwh(delivery: Delivery, market: int | None) -> int:
+    """At least 1, so that sites without energy can share an amount."""
+    return max(QWH_PER_WH * (sum(delivery.gross_wh) if market is None else delivery.gross_wh[market]), 1)
 
 
 def _value_correction(delivery: Delivery, market: int) -> int:

@@ -22,6 +22,11 @@ class Topology:
         self.grid_sites = [index for index, site in enumerate(sites) if site.is_grid_connection]
         # The sites whose deviations are their own; the grid connection only absorbs them.
         self.member_sites = [index for index, site in enumerate(sites) if not site.is_grid_connection]
+        # The meters that the grid connection's is compared with.
+        self.district_meters = [
+            *range(self.site_count, self.site_count + len(genesis.feeders)),
+            *(site for site in self.member_sites if self.site_feeders[site] is None),
+        ]
         self.site_by_key = {
             key: index for index, site in enumerate(sites) for key in (site.owner_key, site.bidding_key)
         }

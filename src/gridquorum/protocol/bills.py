@@ -72,6 +72,10 @@ class BillsSummary(Record, frozen=True):
     metered_draw_wh: tuple[int, ...]
     # By market: the demand response, as the shift of the interval's balance target.
     shift_w: tuple[int, ...]
+    # Per kWh of a site's draw plus supply. By feeder: its gap in each market, then the earlier gap of both
+    # that is no longer in doubt.
+    loss_rates_micros_per_kwh: tuple[tuple[int, ...], ...]
+    balancing_rate_micros_per_kwh: int
 
 
 class BillsReference(Record, frozen=True):

@@ -27,7 +27,7 @@ class MeterService(Record, frozen=True, tag=20):
 
 
 class Dispute(Record, frozen=True, tag=21):
-    """A flagged site's objection, signed by its owner. It is kept with the case for those who rule."""
+    """The objection of a flagged or suspected party's owner. It is kept with the case for those who rule."""
 
     case: Counter
     statement: Annotated[str, Meta(max_length=1000)]
@@ -38,7 +38,8 @@ class Verdict(IntEnum):
     DISMISSED = 0
     # `liable_site` pays the feeder's unexplained energy, and the penalty from its deposit.
     SITE_LIABLE = 1
-    # The unexplained energy never existed, so no site pays for it.
+    # The unexplained energy never existed, so no site pays for it. A `liable_site` tampered with the check
+    # meter, and pays the penalty.
     CHECK_METER_FALSE = 2
 
 

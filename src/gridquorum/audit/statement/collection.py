@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from gridquorum.client import VerifyingReader
+from gridquorum.market.cases import RULE_DISTRICT_GAP
 from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
@@ -156,7 +157,7 @@ class Collector:
         outcome, context = header.outcome, header.context
         for flag in outcome.flags:
             is_on_feeder = flag.site is None and flag.feeder is not None and flag.feeder == self._feeder
-            if flag.site == self._site or is_on_feeder:
+            if flag.site == self._site or is_on_feeder or flag.rule == RULE_DISTRICT_GAP:
                 flags.append(RaisedFlag.from_header(header, flag, self._site))
         for raised in flags if outcome.closed_cases else ():
             if raised.flag.case in outcome.closed_cases:

@@ -9,18 +9,25 @@ from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records, Trade
 from gridquorum.market.cases import Cases
-from gridquorum.market.delivery import NO_DELIVERY, Span, Usage, add_span, settle_usage
+from gridquorum.market.delivery import NO_DELIVERY, Delivery, Span, Usage, add_span, settle_usage
 from gridquorum.market.positions import Position, trade_plan
 from gridquorum.market.schedule import Plan
-from gridquorum.market.settlement import SettlementInput, create_empty_position, create_funds, settle_interval
+from gridquorum.market.settlement import (
+    LOSS_RATE_MARKETS,
+    SettlementInput,
+    compute_share_micros,
+    create_empty_position,
+    create_funds,
+    settle_interval,
+)
 from gridquorum.market.topology import Topology
-from gridquorum.protocol.bills import Bill, LineKind
+from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
 
-# The other kinds depend on other sites' meters, so only an audit recomputes them.
-RECOMPUTED_KINDS: Final = (LineKind.TRADE, LineKind.DEVIATION, LineKind.DEVIATION_ADDER, LineKind.CORRECTION)
+# The other kinds follow from a flag or a case, so only an audit recomputes them.
+RECOMPUTED_KINDS: Final = frozenset(LineKind) - {LineKind.HELD, LineKind.RESTITUTION, LineKind.PENALTY}
 
 
 def recompute_bills(members: Members, site: int, records: Records) -> Iterator[Bill]:
@@ -28,6 +35,7 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     single_site = structs.replace(members.genesis, sites=(members.sites[site],), feeders=())
     topology = Topology(Members(single_site), quorum=1)
     funds, trades = create_funds(topology), deque(records.trades)
+    feeder = Topology(members, quorum=1).site_feeders[site]
     positions: dict[int, Position] = {}
     usage, base, base_service_count = Usage(), None, 0
     for index, (_, summary, bill, readings) in enumerate(records.intervals):
@@ -45,7 +53,7 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         position = planned or create_empty_position(topology, summary.prices_micros_per_kwh)
         scheduled_w = position.power_w[0].tolist()
         usage, delivery = settle_usage(usage, bill.interval, scheduled_w, position.prices_micros_per_kwh)
-        if bill.interval >= members.final_intervals.get(site, bill.interval + 1):
+        if has_left := bill.interval >= members.final_intervals.get(site, bill.interval + 1):
             usage, delivery = Usage(), NO_DELIVERY
         elif index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             usage = Usage(usage.spans)  # This bill is exact, although its first reading was not read.
@@ -53,15 +61,34 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             interval=bill.interval,
             position=position,
             deliveries=[delivery],
-            expected_losses_wh=(),
             undecided_feeders=(),
             cases=Cases({}, {}),
             previous_height=0,
             penalties_micros={},
         )
         recomputed = settle_interval(topology, funds, inputs)[2][0]
-        lines = tuple(line for line in recomputed.lines if line.kind in RECOMPUTED_KINDS)
-        yield structs.replace(recomputed, site=site, lines=lines)
+        lines = recomputed.lines
+        if has_left:
+            # Whether a case still claims the deposit is not known here.
+            lines = (Line(LineKind.DEPOSIT, None, bill.deposit_micros - funds.deposits_micros[0]),)
+        elif not members.sites[site].is_grid_connection:
+            lines += _compute_shares(summary, feeder, delivery)
+        funds = structs.replace(funds, deposits_micros=(bill.deposit_micros,))
+        yield structs.replace(
+            recomputed, site=site, lines=tuple(line for line in lines if line.amount_micros)
+        )
+
+
+def _compute_shares(summary: BillsSummary, feeder: int | None, delivery: Delivery) -> tuple[Line, ...]:
+    rates: list[tuple[LineKind, int | None, int]] = [
+        (LineKind.BALANCING, None, summary.balancing_rate_micros_per_kwh)
+    ]
+    if feeder is not None:
+        pairs = zip(LOSS_RATE_MARKETS, summary.loss_rates_micros_per_kwh[feeder], strict=True)
+        rates += [(LineKind.FEEDER_LOSS, market, rate) for market, rate in pairs]
+    return tuple(
+        Line(kind, market, compute_share_micros(rate, delivery, market)) for kind, market, rate in rates
+    )
 
 
 def _create_plan(trade: Trade) -> Plan:

@@ -57,7 +57,8 @@ def create_statement(members: Members, site: int, records: Records, period: rang
 
 def describe_flag(raised: RaisedFlag) -> str:
     flag = raised.flag
-    party = "the site" if flag.site is not None else "the site's feeder"
+    party = "the district" if flag.feeder is None else "the site's feeder"
+    party = party if flag.site is None else "the site"
     parts = [f"{flag.rule} against {party} at height {raised.height} ({format_time(raised.time_ms)})"]
     if flag.numbers:
         parts.append(", ".join(f"{name} = {value}" for name, value in flag.numbers))
