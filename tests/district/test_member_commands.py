@@ -95,7 +95,7 @@ def test_finished_run_passes_and_each_altered_file_fails(tmp_path):
     output, report = district.output_directory, district.read_json("report.json")
     assert f"{len(report['solves'])} schedules, 1 billed intervals" in run_command("audit", output).stdout
     statement = run_command("statement", output, "--site", district.scenario.sites[3].id)
-    assert {row["difference"] for row in parse_rows(statement.stdout)} == {"0.000000", ""}
+    assert {row["difference"] for row in parse_rows(statement.stdout)} == {"0.000000"}
     solve = report["solves"][0]
     rows = parse_rows(run_command("read", "schedule", output, "--height", solve["height"]).stdout)
     assert rows == parse_rows((output / "schedules/solve-0001.csv").read_text())

@@ -106,8 +106,10 @@ class ChangingDistrict(District):
     def _sign_readings(self, time_ms):
         entries = []
         for name, (drawn_wh, digest) in self.meters.items():
-            drawn_wh += {0: 0, "check": DRAWN_WH * (len(self.meters) - 2)}.get(name, DRAWN_WH)
-            reading = Reading(time_ms // INTERVAL_MS, time_ms, (drawn_wh, 0, 0, 0), digest)
+            drawn_wh += DRAWN_WH * (len(self.meters) - 2 if name in (0, "check") else 1)
+            # The grid connection supplies what the check meter measures.
+            registers_wh = (0, drawn_wh, 0, 0) if name == 0 else (drawn_wh, 0, 0, 0)
+            reading = Reading(time_ms // INTERVAL_MS, time_ms, registers_wh, digest)
             entries.append(self.sign_with(reading, "meter", name))
             self.meters[name] = (drawn_wh, entries[-1].digest)
         return entries

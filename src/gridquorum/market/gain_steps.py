@@ -12,7 +12,7 @@ import numpy as np
 
 from gridquorum.market import locations
 from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
-from gridquorum.market.locations import Location, select_explaining
+from gridquorum.market.locations import MIN_LOCATING_SAMPLE_COUNT, Location, select_explaining
 from gridquorum.market.regression import Regression
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
@@ -23,8 +23,6 @@ MIN_STEP_PPM: Final = 10_000
 MIN_SCORE_PER_SAMPLE: Final = 4
 CONFIRMING_SCORE: Final = 100
 BASELINE_SAMPLE_COUNT: Final = 6
-MIN_SHAPE_SAMPLE_COUNT: Final = 4
-MIN_SHORTFALL_SAMPLE_COUNT: Final = 6
 MAX_STEP_SAMPLE_COUNT: Final = 8
 # A meter has the step's shape if the chi-squared of its best gain is below this.
 MAX_SHAPE_MISFIT: Final = 30
@@ -123,21 +121,16 @@ def locate_step(step: Step, gross_wh: list[int], is_outside_band: bool) -> Locat
         if excesses[site] < locations.CLOSE_SHAPE_MARGIN
         and step.squared_step <= locations.MAX_GAP_PER_METERED**2 * sums[_SQUARED_ENERGY][site]
     }
-    has_shape = best_misfit < MAX_SHAPE_MISFIT
     # A meter that stops, or leaves out one load, lacks the shape.
-    short = select_explaining(shaped if has_shape and not is_outside_band else meters, sums[_GROWTH])
-    if step.is_confirmed and step.sample_count >= MIN_SHAPE_SAMPLE_COUNT:
-        if has_shape and len(plausible) == 1 and plausible == shaped | short:
-            return Location(plausible.pop())
-        rivals = select_explaining(plausible, sums[_FALL], locations.NAMING_MARGIN)
-        site = locations.find_sole_explanation(short | rivals, sums[_GROWTH], excesses, gross_wh)
-        if site is not None and step.sample_count >= MIN_SHORTFALL_SAMPLE_COUNT:
-            return Location(site)
+    needs_shape = best_misfit < MAX_SHAPE_MISFIT and not is_outside_band
+    short = select_explaining(shaped if needs_shape else meters, sums[_GROWTH])
     # Fewer samples fit too many sites.
-    if step.sample_count < MIN_SHORTFALL_SAMPLE_COUNT:
+    if step.sample_count < MIN_LOCATING_SAMPLE_COUNT:
         return Location(None, frozenset(short & shaped))
-    suspects = short | select_explaining(shaped, sums[_CHANGE])
-    suspects |= select_explaining(plausible, sums[_FALL], locations.NAMING_MARGIN)
+    suspects = short | select_explaining(plausible, sums[_FALL], locations.NAMING_MARGIN)
+    site = locations.find_sole_explanation(suspects, sums[_GROWTH], excesses, gross_wh)
+    suspects |= select_explaining(shaped, sums[_CHANGE])
+    # The shape alone names nobody: a prediction that has absorbed an older lie makes steps of any shape.
     if not suspects and excesses[-1] >= locations.CLOSE_SHAPE_MARGIN:
         suspects = plausible
-    return Location(None, frozenset(suspects))
+    return Location(site if step.is_confirmed else None, frozenset(suspects))

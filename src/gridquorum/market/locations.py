@@ -10,6 +10,7 @@ only makes a suspect, whose money is held without a flag. Naming also needs the 
 from collections.abc import Iterable, Sequence
 from typing import Final, NamedTuple
 
+MIN_LOCATING_SAMPLE_COUNT: Final = 6
 # A meter is ruled out by this shape excess, and can be named below the second.
 SHAPE_MARGIN: Final = 36
 CLOSE_SHAPE_MARGIN: Final = 12

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from gridquorum.market import gain_steps, locations, regression
 from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
 from gridquorum.market.gain_steps import Step
-from gridquorum.market.locations import Location
+from gridquorum.market.locations import MIN_LOCATING_SAMPLE_COUNT, Location
 from gridquorum.market.regression import Regression
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
@@ -40,7 +40,8 @@ THROUGHPUT_FLOOR_WH: Final = 200
 ALARM_SCORE: Final = 36
 LOCATING_SCORE_MARGIN: Final = 25
 MAX_REGRESSION_SAMPLE_COUNT: Final = 14 * HORIZON
-MIN_LOCATING_SAMPLE_COUNT: Final = 6
+# The regression restarts at the first finding, so it has fewer samples than the shortfalls.
+MIN_SHAPE_SAMPLE_COUNT: Final = 4
 INSIDE_SMOOTHING_SAMPLE_COUNT: Final = 4
 # Given days, some honest site's deviation matches any lasting residual by chance.
 MAX_SHORTFALL_ALARM_SAMPLE_COUNT: Final = 32
@@ -209,7 +210,7 @@ def _locate_shortfall(monitor: Monitor, gross_wh: list[int], residual_wh: int) -
     if (
         monitor.outside_sample_count >= MIN_LOCATING_SAMPLE_COUNT
         and shapes is not None
-        and shapes.sample_count >= gain_steps.MIN_SHAPE_SAMPLE_COUNT
+        and shapes.sample_count >= MIN_SHAPE_SAMPLE_COUNT
     ):
         scores = regression.compute_scores(shapes)
         excesses = (max(scores) - np.array(scores)).tolist()
