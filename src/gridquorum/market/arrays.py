@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int32Array, Int64Array
 
 Mask = NDArray[np.bool_]
 
@@ -43,16 +43,23 @@ def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, I
     return limits_w[:, :, :1], limits_w[:, :, 1:]
 
 
+def reduce_by_site(operation: np.ufunc, values: Int64Array) -> Int64Array:
+    return _reduce_groups(operation, values, MARKET_COUNT * HORIZON)
+
+
+def _reduce_groups(operation: np.ufunc, values: NDArray[Any], group_size: int) -> NDArray[Any]:
+    """Up to four times faster than `reduce` along so short an axis."""
+    return operation.reduceat(values.ravel(), np.arange(0, values.size, group_size))
+
+
 def find_extremes(power_w: Int32Array) -> Int32Array:
     """Return each market's minimum and maximum, which meet any limit exactly if the whole vector does."""
-    starts, values = np.arange(0, power_w.size, HORIZON), power_w.ravel()
-    extremes_w = np.stack((np.minimum.reduceat(values, starts), np.maximum.reduceat(values, starts)), -1)
-    return extremes_w.reshape(len(power_w), -1, 2)
+    extremes_w = [_reduce_groups(operation, power_w, HORIZON) for operation in (np.minimum, np.maximum)]
+    return np.stack(extremes_w, -1).reshape(len(power_w), -1, 2)
 
 
 def find_out_of_bounds(power_w: Int32Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:
-    is_outside = (power_w.min(2, keepdims=True) < lower_w) | (power_w.max(2, keepdims=True) > upper_w)
-    return np.asarray(is_outside.any((1, 2)))
+    return np.asarray(((power_w < lower_w) | (power_w > upper_w)).any((1, 2)))
 
 
 def clip_values(values: Int64Array, limit: int) -> Int64Array:

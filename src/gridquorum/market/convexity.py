@@ -13,7 +13,7 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import Mask, split_sites, sum_products
+from gridquorum.market.arrays import Mask, reduce_by_site, split_sites, sum_products
 from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits, expand_steps
 from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int32Array, Int64Array
 
@@ -69,10 +69,8 @@ def derive_answers(
         block -= power_w[sites].astype(np.int64)
         block <<= shifts[sites].astype(np.int64)
         block >>= MAX_STEP_BITS - 1 - PRICE_BITS
-        block -= prices
-        block[is_fixed[sites]] = 0
-        gradient[sites] = block
-        max_gradient[sites] = np.abs(block, out=block).max((1, 2))
+        np.subtract(block, prices, out=gradient[sites])[is_fixed[sites]] = 0
+        max_gradient[sites] = reduce_by_site(np.maximum, np.abs(gradient[sites], out=block))
     return Answers(power_w, gradient, step_bits, max_gradient)
 
 
@@ -111,7 +109,7 @@ def _compute_lenient_products(answers: Answers, slots: Sequence[Answers]) -> Int
             power_change_w -= power_w
             block = sum_products(gradient_change, power_change_w)
             if block.min() < 0:
-                block += 4 * np.abs(gradient_change, out=gradient_change).sum((1, 2))
+                block += 4 * reduce_by_site(np.add, np.abs(gradient_change, out=gradient_change))
             products[age, sites] = block
     return products
 

@@ -13,6 +13,7 @@ FANOUT: Final = 8
 MAX_DEPTH: Final = 8
 _GROUP_SIZE: Final = FANOUT * DIGEST_SIZE
 SALT_SIZE: Final = 16
+_LEAF_CONTEXT: Final = sha256(b"\x00")
 
 # Empty while the leaf's site has signed nothing.
 Salt = Annotated[bytes, Meta(max_length=SALT_SIZE)]
@@ -43,7 +44,10 @@ class Inclusion(Record, frozen=True):
 
 
 def hash_leaf(leaf: bytes) -> Digest:
-    return sha256(b"\x00" + leaf).digest()
+    # Copying a context is a tenth faster than creating one for a leaf of 1 KB.
+    context = _LEAF_CONTEXT.copy()
+    context.update(leaf)
+    return context.digest()
 
 
 def derive_salt(secret: bytes) -> bytes:
