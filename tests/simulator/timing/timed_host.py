@@ -12,14 +12,17 @@ from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
 from gridquorum.validator.messages import BatchMessage, PeerMessage, Proposal, SyncResponse
 from tests.simulator.host import Host
 
-# Measured with 400 sites on one machine. A message to or from a site stands for those of several.
-EXECUTION_MS = 10.0
-SYNC_MS = 2.0
-SEND_MS = 0.03
-CLIENT_MESSAGE_MS = 0.4
-RECEIVE_MS = 0.05
-RECEIVE_MS_BY_TYPE = {Vote: 0.12, BatchMessage: 0.25, Certificate: 1.5, SyncResponse: 5.0}
-NOISE_SIGMA = 0.25
+# Fitted to 400 sites on one saturated machine. A message to or from a site stands for those of several.
+EXECUTION_MS = 16.0
+SYNC_MS = 4.0
+SEND_MS = 0.05
+CLIENT_MESSAGE_MS = 0.6
+RECEIVE_MS = 0.08
+RECEIVE_MS_BY_TYPE = {Vote: 0.18, BatchMessage: 0.4, Certificate: 0.3, SyncResponse: 8.0}
+NOISE_SIGMA = 0.4
+# The chance that a host is preempted before it reads its input, and the mean duration.
+PREEMPTION_PROBABILITY = 0.05
+PREEMPTION_MS = 5.0
 
 
 class SteadyWithholder(Withholder):
@@ -94,6 +97,8 @@ class TimedHost(Host):
         self._inbox.append(call)
 
     def _drain_inbox(self):
+        if self.cluster.random.random() < PREEMPTION_PROBABILITY:
+            self._spend(self.cluster.random.expovariate(1 / PREEMPTION_MS))
         while self._inbox and not self.is_paused:
             function, *arguments = self._inbox.popleft()
             function(*arguments)

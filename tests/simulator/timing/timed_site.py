@@ -14,8 +14,8 @@ from tests.simulator.scheduler import VirtualClock
 from tests.simulator.sites import Session, solve_local_step
 from tests.simulator.timing.timed_host import NOISE_SIGMA
 
-MIN_STEP_MS = 3.0
-MAX_STEP_MS = 14.0
+MIN_STEP_MS = 4.0
+MAX_STEP_MS = 20.0
 REDIAL_INTERVAL_MS = 50.0
 
 
