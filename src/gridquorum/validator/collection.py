@@ -10,10 +10,11 @@ from typing import Final
 from gridquorum import market
 from gridquorum.validator.pool import PooledBatch, RoundId
 
-# Once this share of the awaited sites is in, the rest get this multiple of the time taken so far.
-_SHARES_AND_FACTORS: Final = ((0.5, 1.5), (0.85, 0.75))
 # Covers a relay's batching delay, and scheduling noise in a fast round.
 SLACK_MS: Final = 20.0
+# Once this share of the awaited sites is in, the rest get this multiple of the time so far, and the slack.
+# Faulty relays can hold more than half of the bids, but a quick minority must not set the pace of the rest.
+_WINDOW_RULES: Final = ((0.25, 1.5, 500.0), (0.5, 1.5, SLACK_MS), (0.85, 0.75, SLACK_MS))
 # Applies when most sites are silent.
 MAX_WINDOW_MS: Final = 2000.0
 
@@ -36,9 +37,9 @@ class Collection:
             return
         self.missing_sites -= pooled.bidders[self.round_id]
         heard_count = len(self.awaited_sites) - len(self.missing_sites)
-        for share, factor in _SHARES_AND_FACTORS:
+        for share, factor, slack_ms in _WINDOW_RULES:
             if heard_count >= share * len(self.awaited_sites):
-                window_end_ms = now_ms + factor * (now_ms - self.opened_ms) + SLACK_MS
+                window_end_ms = now_ms + factor * (now_ms - self.opened_ms) + slack_ms
                 self.window_end_ms = min(self.window_end_ms, window_end_ms)
 
     def count_missing(self, batches: Iterable[PooledBatch]) -> int:
