@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+import threading
 from types import SimpleNamespace
 
 import numpy as np
@@ -17,7 +18,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site import specification as spec
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
-from gridquorum.site.agent_store import FileSolveStore, MemorySolveStore
+from gridquorum.site.agent_store import FileSolveStore, MemorySolveStore, SolveRecorder
 from gridquorum.site.live.agent import ConfirmingAgent
 from gridquorum.site.problem import LocalProblem
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
@@ -202,6 +203,30 @@ async def test_agent_bids_reports_its_row_and_then_adopts_it(tmp_path):
     payloads = [entry.payload for finalized in ledger.blocks.values() for entry in finalized.block.entries]
     assert list(map(type, payloads)) == [SolveRequest, Fallback, Bid, Bid]
     assert FileSolveStore(tmp_path / "solve").read_solve() == 1
+
+
+@run_in_loop
+async def test_agents_that_share_a_store_all_wait_for_its_one_sync():
+    is_disk_ready, written = threading.Event(), []
+
+    class SlowStore(MemorySolveStore):
+        def write_solve(self, solve):
+            is_disk_ready.wait(10)
+            written.append(solve)
+            super().write_solve(solve)
+
+    cluster, store, bids = await FakeCluster.start(), SlowStore(), []
+    cluster.ledger.open_round()
+    recorder, verifier = SolveRecorder(store), Verifier(cluster.genesis)
+    agents = [SiteAgent(create_core(cluster.ledger, store), verifier, recorder=recorder) for _ in range(2)]
+    for agent in agents:
+        agent.submit_bid = bids.append
+    await wait_until(lambda: all(agent.client.request for agent in agents))
+    await asyncio.sleep(0.02)
+    assert bids == []
+    is_disk_ready.set()
+    await wait_until(lambda: len(bids) == 2)
+    assert written == [1]
 
 
 @run_in_loop

@@ -1,3 +1,5 @@
+import dataclasses
+
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
@@ -43,6 +45,35 @@ def test_problem_is_frozen_against_later_changes():
     planner.set_outage("pv", START, True)
     assert_array_equal(answer_prices(problem, 0.1).power_w[0], -30_000)
     assert_array_equal(answer_prices(planner.create_problem(START), 0.1).power_w[0], 0)
+
+
+INPUT_CHANGES = {
+    "state": lambda planner: planner.record_state(0, START + 1, 5.0),
+    "plan": lambda planner: adopt_answer(planner, START, -RISING_PRICES),
+    "outage": lambda planner: planner.set_outage("storage", START + 1, True),
+    "forecast": lambda planner: setattr(
+        planner, "forecast", dataclasses.replace(planner.forecast, columns={"load": np.full(97, 2.0)})
+    ),
+    "limits": lambda planner: np.array([[0, 110_000], [0, 0]]),
+}
+
+
+@pytest.mark.parametrize("change", INPUT_CHANGES)
+def test_prepared_problem_is_used_only_while_its_inputs_hold(change):
+    answers = []
+    for is_prepared in (False, True):
+        planner = create_planner(STORE, spec.FixedLoad("electricity", "load", 100), load=np.ones(97))
+        adopt_answer(planner, START, RISING_PRICES)
+        if is_prepared:
+            planner.prepare_problem(START + 1)
+            planner.prepare_problem(START + 2)  # The forecast does not cover this one.
+            unchanged = planner.create_problem(START + 1)
+            assert planner.create_problem(START + 1) is unchanged
+        result = INPUT_CHANGES[change](planner)
+        problem = planner.create_problem(START + 1, trading_limits_w=result if change == "limits" else None)
+        answers.append(answer_prices(problem, RISING_PRICES).power_w)
+    assert_allclose(*answers, atol=1)
+    assert np.abs(answer_prices(unchanged, RISING_PRICES).power_w - answers[0]).max() > 1000
 
 
 def test_generator_ramps_up_from_zero_after_an_outage(caplog):

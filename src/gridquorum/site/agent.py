@@ -9,9 +9,10 @@ from typing import Final
 from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRow, Verifier
 from gridquorum.protocol.entries import Entry
 from gridquorum.site.agent_core import AgentCore
+from gridquorum.site.agent_store import SolveRecorder
 
-# A fallback costs a problem and a solve. The delay lets other agents of the process receive their rows first.
-FALLBACK_DELAY_S: Final = 0.05
+# The delay lets other agents of the process receive their rows before this one builds problems.
+PREPARATION_DELAY_S: Final = 0.05
 
 RowCallback = Callable[[VerifiedRow], None]
 
@@ -31,14 +32,16 @@ class SiteAgent:
         verifier: Verifier,
         on_row: RowCallback | None = None,
         on_adoption: RowCallback | None = None,
+        recorder: SolveRecorder | None = None,
     ) -> None:
         self.core = core
         self.client = SiteClient(verifier, core.key, core.site, self._handle_change)
         self._on_row, self._on_adoption = on_row, on_adoption
+        self._recorder = recorder or SolveRecorder(core.store)
         self._loop = asyncio.get_running_loop()
         self._reported_row: VerifiedRow | None = None
         self._is_recording = self._is_closed = False
-        self._loop.call_soon(self._update_fallback)
+        self._loop.call_soon(self._prepare_next_solve)
 
     def request_solve(self) -> None:
         """Call after changing the planner's inputs, such as on an outage."""
@@ -72,35 +75,38 @@ class SiteAgent:
         self.core.adopt_row(*row)
         if self._on_adoption is not None:
             self._on_adoption(row)
-        self._loop.call_later(FALLBACK_DELAY_S, self._update_fallback)
+        self._loop.call_later(PREPARATION_DELAY_S, self._prepare_next_solve)
         self._answer_request()
 
     def _answer_request(self) -> None:
         if (request := self.client.request) is None or self._is_recording or self._is_closed:
             return
-        if (solve := self.core.get_unrecorded_solve(request.header)) is None:
-            for entry in self.core.answer_request(*request):
-                self.submit_bid(entry)
+        solve = request.header.outcome.open_solve
+        if solve is not None and not self.core.is_solve_recorded(solve.solve):
+            # The sync overlaps the first local step.
+            self._is_recording = True
+            self._recorder.record_solve(solve.solve).add_done_callback(self._finish_record)
+            self.core.plan_answer(*request)
             return
-        # The sync overlaps the first local step, and the syncs of the process's other agents.
-        self._is_recording = True
-        self._loop.run_in_executor(None, self.core.record_solve, solve).add_done_callback(self._finish_record)
-        self.core.plan_answer(*request)
+        for entry in self.core.answer_request(*request):
+            self.submit_bid(entry)
 
     def _finish_record(self, recording: asyncio.Future[None]) -> None:
         recording.result()  # After an error `_is_recording` stays set, so no further bid is signed.
         self._is_recording = False
         self._answer_request()
 
-    def _update_fallback(self) -> None:
-        if not self._is_closed and (entry := self.core.update_fallback()) is not None:
+    def _prepare_next_solve(self) -> None:
+        if self._is_closed:
+            return
+        if (entry := self.core.update_fallback()) is not None:
             self.submit_entry(entry)
+        self.core.prepare_roll()
 
-    def handle_result(self, entry: Entry, result: asyncio.Future[SubmitResult]) -> None:
-        if not result.cancelled() and not result.result().is_saved:
+    def handle_result(self, entry: Entry, future: asyncio.Future[SubmitResult]) -> None:
+        result = None if future.cancelled() else future.result()
+        if result is not None and result.rejection is not None and not result.is_saved:
+            name, reason = type(entry.payload).__name__, result.rejection.name.lower()
             _logger.warning(
-                "site %d: a %s was rejected: %s",
-                self.core.site,
-                type(entry.payload).__name__,
-                result.result(),
+                "site %d: height %d rejected a %s: %s", self.core.site, result.height, name, reason
             )

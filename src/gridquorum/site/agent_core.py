@@ -50,11 +50,10 @@ class AgentCore:
         planner.account_unit_value = genesis.parameters.account_unit.value
         # The latest adopted row.
         self.row: ScheduleRow | None = None
-        self._start_interval, self._store, self._clock = start_interval, store, clock
+        self._start_interval, self.store, self._clock = start_interval, store, clock
         stored_solve = store.read_solve()
-        self._recorded_solve = -1 if stored_solve is None else stored_solve
         # What was signed in the stored solve is unknown, so the rest of it goes unanswered.
-        self._min_round_id = (self._recorded_solve + 1, 0)
+        self._min_round_id = (0 if stored_solve is None else stored_solve + 1, 0)
         self._schedule_solve = -1
         self._history: SolveHistory | None = None
         self._unsigned_plan: tuple[tuple[int, int], StepInput, LocalPlan] | None = None
@@ -74,8 +73,8 @@ class AgentCore:
         if not self._history.try_add(solve.round, request.last_heard_round, step, plan):
             _logger.warning("site %d: round %d's vector fails the convexity check", self.site, solve.round)
             return []
-        if solve.solve > self._recorded_solve:
-            self.record_solve(solve.solve)
+        if not self.is_solve_recorded(solve.solve):
+            self.store.write_solve(solve.solve)
         return self.sign_bid(solve, plan.power_w)
 
     def plan_answer(self, header: Header, request: Request) -> tuple[StepInput, LocalPlan] | None:
@@ -99,14 +98,10 @@ class AgentCore:
             self._unsigned_plan = (round_id, step, self._history.problem.solve_step(*step))
         return self._unsigned_plan[1:]
 
-    def get_unrecorded_solve(self, header: Header) -> int | None:
-        solve = header.outcome.open_solve
-        return solve.solve if solve is not None and solve.solve > self._recorded_solve else None
-
-    def record_solve(self, solve: int) -> None:
-        """Sync ahead of `answer_request`. It may run on another thread, concurrently with `plan_answer`."""
-        self._store.write_solve(solve)
-        self._recorded_solve = solve
+    def is_solve_recorded(self, solve: int) -> bool:
+        """Unless it is, `answer_request` blocks on a sync."""
+        stored_solve = self.store.read_solve()
+        return stored_solve is not None and solve <= stored_solve
 
     def sign_bid(self, solve: OpenSolve, power_w: Int32Array) -> list[Entry]:
         """The notice is part of the bid, so it cannot come too late."""
@@ -158,6 +153,11 @@ class AgentCore:
                 return None
         self._fallback = Fallback(self.site, self.take_sequence(), first_interval, encode_vector32(power_w))
         return self.sign_payload(self._fallback)
+
+    def prepare_roll(self) -> None:
+        """Build the problem of the next roll, to shorten its first round."""
+        if self.row is not None and self._history is None:
+            self.planner.prepare_problem(max(self.row.first_interval + 1, self._start_interval))
 
     def sign_solve_request(self) -> Entry:
         """The changed inputs apply from the next solve, and to the next fallback."""

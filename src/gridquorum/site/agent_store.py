@@ -1,7 +1,9 @@
 """The agent's only durable state: the latest solve in which it may have signed a bid."""
 
+import asyncio
 import os
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, Protocol
 
@@ -13,10 +15,28 @@ _SLOT_SIZE: Final = 4096
 
 
 class SolveStore(Protocol):
-    def read_solve(self) -> int | None: ...
+    def read_solve(self) -> int | None:
+        """Return the latest durable solve, without I/O."""
 
     def write_solve(self, solve: int) -> None:
         """Return once `solve` is durable. May be called on another thread."""
+
+
+class SolveRecorder:
+    """Writes to a store on a thread. Agents that share a store must share its recorder."""
+
+    def __init__(self, store: SolveStore) -> None:
+        self._store = store
+        # One thread keeps the writes in order.
+        self._executor = ThreadPoolExecutor(1)
+        self._latest: tuple[int, asyncio.Future[None]] | None = None
+
+    def record_solve(self, solve: int) -> asyncio.Future[None]:
+        """Return a future that is done when `solve`, or a later one, is durable."""
+        if self._latest is None or self._latest[0] < solve:
+            loop = asyncio.get_running_loop()
+            self._latest = (solve, loop.run_in_executor(self._executor, self._store.write_solve, solve))
+        return self._latest[1]
 
 
 class MemorySolveStore:

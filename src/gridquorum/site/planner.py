@@ -1,5 +1,6 @@
 """A site's private planner: it builds each solve's problem and carries device state between plans."""
 
+import contextlib
 from typing import NamedTuple
 
 import numpy as np
@@ -8,9 +9,9 @@ from numpy.typing import NDArray
 from gridquorum.protocol.units import HORIZON
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
-from gridquorum.site.forecast import Forecast
+from gridquorum.site.forecast import Forecast, ForecastError
 from gridquorum.site.problem import DeviceInput, IntegerArray, LocalPlan, LocalProblem, Rescheduling
-from gridquorum.site.specification import SiteSpecification
+from gridquorum.site.specification import Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline, SetPoint
 
 __all__ = ["LocalPlan", "LocalProblem", "SetPoint", "SitePlanner"]
@@ -23,6 +24,16 @@ class _PricedRow(NamedTuple):
     first_interval: int
     power_w: IntegerArray
     prices: IntegerArray
+
+
+class _ProblemInputs(NamedTuple):
+    """Everything that can change, and that a problem without a rescheduling cost depends on."""
+
+    forecast: Forecast
+    demand_cost_factor: float
+    account_unit_value: float
+    devices: list[DeviceInput]
+    trading_limits_w: list[list[int]] | None
 
 
 class SitePlanner:
@@ -51,6 +62,10 @@ class SitePlanner:
         self._first_interval = self._end_interval = start_interval  # The range that has set-points.
         self._last_plan: LocalPlan | None = None
         self._last_priced_row: _PricedRow | None = None
+        self._has_grid = any(isinstance(device, Grid) for device in specification.devices)
+        self._trading_limits_w: IntegerArray | None = None
+        # By first interval.
+        self._problems: dict[int, tuple[_ProblemInputs, LocalProblem]] = {}
 
     def create_problem(
         self,
@@ -65,18 +80,16 @@ class SitePlanner:
         which the schedule in force covers. `scheduled_w` is the site's row in that schedule. Both begin at
         `first_interval`, and only a grid connection uses them.
         """
-        devices = [
-            DeviceInput(timeline.model, state, timeline.is_in_service)
-            for timeline, state in zip(self._timelines, self.project_states(first_interval), strict=True)
-        ]
-        rescheduling = None
-        if shifted_mask is not None and scheduled_w is not None:
+        self._trading_limits_w = trading_limits_w
+        if self._has_grid and shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
-        context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
-        problem = LocalProblem(self.specification, context, devices, rescheduling, trading_limits_w)
-        if self._last_plan is not None:
-            problem.start_from(self._last_plan)
-        return problem
+            return self._build_problem(first_interval, rescheduling, trading_limits_w)
+        return self._reuse_problem(first_interval)
+
+    def prepare_problem(self, first_interval: int) -> None:
+        """Build a problem ahead of `create_problem`, which returns it if no input has changed by then."""
+        with contextlib.suppress(ForecastError):
+            self._reuse_problem(first_interval)
 
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
         """Put the set-points of `plan` in force from `first_interval` on."""
@@ -98,7 +111,7 @@ class SitePlanner:
         self, first_interval: int, power_w: IntegerArray, prices: IntegerArray | None = None
     ) -> LocalPlan:
         """Adopt and return the feasible plan nearest to a published row. `prices` improve later fallbacks."""
-        plan = self.create_problem(first_interval).find_nearest_plan(power_w)
+        plan = self._build_problem(first_interval).find_nearest_plan(power_w)
         self.adopt_plan(first_interval, plan)
         if prices is not None:
             self._last_priced_row = _PricedRow(first_interval, plan.power_w, prices.copy())
@@ -139,9 +152,46 @@ class SitePlanner:
     def set_service(self, device_index: int, interval: int, is_in_service: bool) -> None:
         self._timelines[device_index].set_service(interval, is_in_service)
 
+    def _reuse_problem(self, first_interval: int) -> LocalProblem:
+        limits_w = self._trading_limits_w
+        inputs = _ProblemInputs(
+            self.forecast,
+            self.demand_cost_factor,
+            self.account_unit_value,
+            self._list_devices(first_interval),
+            None if limits_w is None else limits_w.tolist(),
+        )
+        # A roll's problem is prepared while that of the interval before it may still serve a drift solve.
+        problems = self._problems
+        if first_interval not in problems or problems[first_interval][0] != inputs:
+            self._problems = problems = {
+                key: item for key, item in problems.items() if key == first_interval - 1
+            }
+            problems[first_interval] = (inputs, self._build_problem(first_interval, None, limits_w))
+        return problems[first_interval][1]
+
+    def _build_problem(
+        self,
+        first_interval: int,
+        rescheduling: Rescheduling | None = None,
+        trading_limits_w: IntegerArray | None = None,
+    ) -> LocalProblem:
+        context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
+        devices = self._list_devices(first_interval)
+        problem = LocalProblem(self.specification, context, devices, rescheduling, trading_limits_w)
+        if self._last_plan is not None:
+            problem.start_from(self._last_plan)
+        return problem
+
+    def _list_devices(self, interval: int) -> list[DeviceInput]:
+        return [
+            DeviceInput(timeline.model, state, timeline.is_in_service)
+            for timeline, state in zip(self._timelines, self.project_states(interval), strict=True)
+        ]
+
     def _plan_fallback(self, first_interval: int) -> LocalPlan:
         """Answer the last published prices by time of day, near the last row; without them, self-schedule."""
-        problem = self.create_problem(first_interval)
+        problem = self._build_problem(first_interval)
         row = self._last_priced_row
         if row is None:
             return problem.find_self_schedule()

@@ -17,6 +17,7 @@ from gridquorum.simulation.history import BidSigned, History
 from gridquorum.simulation.worker.site_faults import Forward, SiteFault, create_site_fault
 from gridquorum.site.agent import RowCallback, SiteAgent
 from gridquorum.site.agent_core import AgentCore
+from gridquorum.site.agent_store import SolveRecorder
 from gridquorum.site.devices.model import State
 from gridquorum.site.devices.shiftable_load import ShiftableLoadModel
 from gridquorum.site.planner import LocalProblem
@@ -83,6 +84,7 @@ class SimulatedSite(SiteAgent):
         self,
         core: RecordingCore,
         verifier: Verifier,
+        recorder: SolveRecorder,
         on_row: RowCallback,
         on_adoption: RowCallback,
         events: dict[int, Event],
@@ -90,7 +92,7 @@ class SimulatedSite(SiteAgent):
         history: History,
     ) -> None:
         """`events` are those that name this site, by their index in the scenario."""
-        super().__init__(core, verifier, on_row, on_adoption)
+        super().__init__(core, verifier, on_row, on_adoption, recorder)
         self.recording_core = core
         self._unstarted_events = dict(events)
         self._outages: dict[int, DeviceOutage] = {}
@@ -127,10 +129,10 @@ class SimulatedSite(SiteAgent):
     def submit_entry(self, entry: Entry) -> None:
         self._apply_faults(entry)
 
-    def handle_result(self, entry: Entry, result: asyncio.Future[SubmitResult]) -> None:
-        super().handle_result(entry, result)
-        if not result.cancelled():
-            self._history.add_receipt(entry, result.result())
+    def handle_result(self, entry: Entry, future: asyncio.Future[SubmitResult]) -> None:
+        super().handle_result(entry, future)
+        if not future.cancelled():
+            self._history.add_receipt(entry, future.result())
 
     def _start_round_faults(self, bid: Bid) -> None:
         """The launcher's request could arrive after the site has answered the event's round."""

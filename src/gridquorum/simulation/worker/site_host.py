@@ -1,8 +1,12 @@
-"""A process that runs many sites' agents, each with its own key and connections."""
+"""A process that runs many sites' agents, each with its own key and connections.
+
+They share the certificate checks and the sync of a solve's number: a real site has its own CPU and disk.
+"""
 
 import asyncio
-import gc
+import fcntl
 from collections import defaultdict
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -19,16 +23,37 @@ from gridquorum.simulation.site_setup import SiteHostSetup
 from gridquorum.simulation.worker.controlled import ControlledProcess, measure_usage
 from gridquorum.simulation.worker.replica_hash import hash_replica
 from gridquorum.simulation.worker.simulated_site import RecordingCore, SimulatedSite
-from gridquorum.site.agent import FALLBACK_DELAY_S
-from gridquorum.site.agent_store import FileSolveStore
+from gridquorum.site.agent import PREPARATION_DELAY_S
+from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
+from gridquorum.validator.runtime import tune_runtime
 
 AUDIT_READ_TIMEOUT_S: Final = 30.0
 TIMER_MARGIN_S: Final = 0.005
 HISTORY_DELAY_S: Final = 0.5
+# More handshakes at once delay each other past their timeouts, and are then repeated.
+MAX_CONNECTING_SITE_COUNT: Final = 4
+CONNECTION_POLL_S: Final = 0.01
+CONNECTION_POLL_COUNT: Final = 100
 
 
 def run_process(launcher: Address, start: control.StartSiteHost, directory: Path) -> None:
     SiteHost(start, directory).run(launcher)
+
+
+def _open_solve_store(directory: Path, host: int) -> FileSolveStore:
+    """A resumed run may divide the sites differently, so each host starts from the latest solve of any."""
+    directory.mkdir(exist_ok=True)
+    with (directory / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        solves = []
+        for path in directory.glob("*.solve"):
+            with closing(FileSolveStore(path)) as store:
+                solves.append(store.read_solve() or 0)
+        path = directory / f"site-host-{host:02}.solve"
+        store = FileSolveStore(path) if path.exists() else FileSolveStore.create(path)
+        if any(solves):
+            store.write_solve(max(solves))
+    return store
 
 
 class SiteHost(ControlledProcess):
@@ -42,7 +67,7 @@ class SiteHost(ControlledProcess):
         self._history = History()
         self._history_chunks: list[bytes] = []
         forecast = setup.create_forecast()
-        directory.mkdir(exist_ok=True)
+        self._store = _open_solve_store(directory, start.index)
         self._cores = [
             RecordingCore(
                 setup.genesis,
@@ -50,9 +75,7 @@ class SiteHost(ControlledProcess):
                 SigningKey(site.bidding_seed),
                 setup.create_planner(site, forecast),
                 setup.start_interval,
-                (FileSolveStore.create if site.states is None else FileSolveStore)(
-                    directory / f"site-{site.index:04}.solve"
-                ),
+                self._store,
                 self.clock,
             )
             for site in setup.sites
@@ -63,12 +86,16 @@ class SiteHost(ControlledProcess):
         for index, event in enumerate(self._setup.events):
             for site_id in () if isinstance(event, ValidatorFault) else event.sites:
                 events_by_site_id[site_id][index] = event
+        recorder = SolveRecorder(self._store)
         for core in self._cores:
+            await self._wait_for_connections()
             events = events_by_site_id[core.planner.specification.id]
             callbacks = partial(self._record_row, core.site), self._record_adoption
-            site = SimulatedSite(core, self._verifier, *callbacks, events, self._setup.seed, self._history)
+            site = SimulatedSite(
+                core, self._verifier, recorder, *callbacks, events, self._setup.seed, self._history
+            )
             self._sites.append(site)
-        gc.freeze()
+        tune_runtime()
 
     async def handle_request(self, request: control.ProcessRequest) -> control.Result:
         interval = self.clock.get_time_ms() // INTERVAL_MS
@@ -82,10 +109,9 @@ class SiteHost(ControlledProcess):
             case control.GetStatus():
                 # Agents queue a new fallback shortly after they start or adopt a row.
                 await asyncio.sleep(self._fallback_time_s - asyncio.get_running_loop().time())
-                clients = [site.client for site in self._sites]
                 return control.SiteHostStatus(
-                    sum(len(client.links.connections) < client.links.width for client in clients),
-                    sum(client.outbox.queued_count for client in clients),
+                    len(self._cores) - len(self._sites) + self._count_connecting_sites(),
+                    sum(site.client.outbox.queued_count for site in self._sites),
                 )
             case control.GetUsage():
                 return measure_usage()
@@ -109,6 +135,16 @@ class SiteHost(ControlledProcess):
                     reader.close()
         return None
 
+    def _count_connecting_sites(self) -> int:
+        return sum(len(site.client.links.connections) < site.client.links.width for site in self._sites)
+
+    async def _wait_for_connections(self) -> None:
+        """The wait is bounded, since a validator may be down."""
+        for _ in range(CONNECTION_POLL_COUNT):
+            if self._count_connecting_sites() < MAX_CONNECTING_SITE_COUNT:
+                return
+            await asyncio.sleep(CONNECTION_POLL_S)
+
     def _buffer_history(self, data: bytes) -> None:
         if not self._history_chunks:
             asyncio.get_running_loop().call_later(HISTORY_DELAY_S, self._send_history)
@@ -128,7 +164,7 @@ class SiteHost(ControlledProcess):
             self._held_rows[schedule.solve][site] = self.clock.get_monotonic_ms()
 
     def _record_adoption(self, row: VerifiedRow) -> None:
-        self._fallback_time_s = asyncio.get_running_loop().time() + FALLBACK_DELAY_S + TIMER_MARGIN_S
+        self._fallback_time_s = asyncio.get_running_loop().time() + PREPARATION_DELAY_S + TIMER_MARGIN_S
 
     def _report_rows(self) -> None:
         for solve, times_ms in self._held_rows.items():

@@ -13,7 +13,7 @@ MAX_ROW_ERROR = 1e-5  # 0.01 W
 
 
 def solve_with_piqp(program: Program) -> Solution:
-    """Return PIQP's last iterate, which `is_feasible` rejects if the program is infeasible.
+    """Return PIQP's result. It is meaningless for an infeasible program, which `is_feasible` detects.
 
     The variables are shifted by a guess of the solution. Otherwise a large curvature makes
     the objective so large that relative tolerances lose the last watts.
