@@ -1,8 +1,8 @@
 """Plays attacks through real validator processes, one mode per interval, and checks every solve.
 
 Run it from the repository's root: python -m benchmarks.process_attacks [--attackers 40] [--modes MODE ...]
-It exits with 1 if a solve took over 60 s, a failure named no attacker, an honest site was flagged or lacks its
-row, or the replicas differ. Limits and cases of one mode last into the next ones of its run.
+It exits with 1 if a solve took over 60 s, a failure named no attacker, an honest site was flagged or lacks
+its row, or the replicas differ. Limits and cases of one mode last into the next ones of its run.
 """
 
 import argparse
