@@ -69,3 +69,23 @@ as -999.
 
 The first timeout was 1 s, and a leader may hold an entry for 2 s between solves. The simulator skips idle time, so
 it never showed. The timeouts are now derived from that interval.
+
+## The systemd units
+
+They had passed `systemd-analyze verify`. Run under systemd 252, following the guides, they showed that:
+
+- the guides had no steps at all, and the site guide's own config put the state where the unit cannot write;
+- a wheel did not contain the units, so the package now installs them;
+- both units had one user, so a site's optimizer could read the signing key of the validator beside it;
+- `validator status` failed under `runuser` from root's home: it changed directory to shorten the socket's path,
+  and could not change back. It now connects through `/proc/self/fd`.
+
+A successor's `init` needs the owner key, which the service's user must not read. So the guides run `init` as root,
+and then change the owner of the files.
+
+## Files that people write
+
+299 re-saved variants of the configs, the charter, a device file, profiles, a card, a password file, a measurement
+and an override had one silent misread: a space after a password became part of it. Reading the code found a
+second: a client's config ignored unknown keys, so that a site's could serve as one, and a misspelt `fingerprint`
+switched the check off.

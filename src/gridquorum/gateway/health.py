@@ -8,11 +8,10 @@ from typing import Final, NamedTuple
 from gridquorum.client import Reader, ReadError
 from gridquorum.protocol.client_messages import StatusReport
 from gridquorum.protocol.votes import Committee
+from gridquorum.validator.health import MAX_HEALTHY_LAG_BLOCK_COUNT
 
 POLL_INTERVAL_S: Final = 1.0
 STATUS_TIMEOUT_S: Final = 2.0
-# A solve finalizes dozens of blocks a second, so a validator is often a few behind.
-MAX_HEALTHY_LAG_BLOCK_COUNT: Final = 32
 
 
 class Condition(StrEnum):

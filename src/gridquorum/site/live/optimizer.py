@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.protocol.errors import InputError, ServiceError
-from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import FloatArray, Forecast
 from gridquorum.site.live.config import SiteSetup
@@ -45,14 +45,14 @@ class Optimizer(Protocol):
 
 
 def load_optimizer(setup: SiteSetup, name: str) -> Optimizer:
-    """`name` is "module:function". The module may be beside the config file."""
+    """`name` is "module:name" of a class or a function. The module may be beside the config file."""
     sys.path.append(str(setup.config_path.parent.resolve()))
     try:
         create_optimizer = pkgutil.resolve_name(name)
     except (ImportError, AttributeError, ValueError) as error:
         raise InputError(f"{setup.config_path}, `optimizer`: cannot load {name!r}: {error}") from error
     if not callable(create_optimizer):
-        raise InputError(f"{setup.config_path}, `optimizer`: {name!r} is not of the form module:function")
+        raise InputError(f"{setup.config_path}, `optimizer`: {name!r} is not of the form module:name")
     optimizer: Optimizer = create_optimizer()
     return optimizer
 
@@ -121,6 +121,11 @@ def _convert_to_w(limits_w: IntegerArray, power_kw: FloatArray) -> NDArray[np.in
     if power_w.shape != VECTOR_SHAPE:
         raise ServiceError(f"the optimizer returned the shape {power_w.shape}; expected {VECTOR_SHAPE}")
     bounded_w: FloatArray = power_w.clip(limits_w[:, :1], limits_w[:, 1:])
-    if not (np.abs(bounded_w - power_w) <= 1).all():
-        raise ServiceError("the optimizer returned NaN or a power outside the site's limits")
+    if (violations := np.argwhere(~(np.abs(bounded_w - power_w) <= 1))).size:
+        market, column = violations[0]
+        lower_kw, upper_kw = limits_w[market] / W_PER_KW
+        raise ServiceError(
+            f"the optimizer returned {power_w[market, column] / W_PER_KW:g} kW of {MARKETS[market]} in column "
+            f"{column}, outside the site's limits of {lower_kw:g} to {upper_kw:g} kW"
+        )
     return bounded_w.astype(np.int32)
