@@ -52,7 +52,7 @@ A PyNaCl that is built against the system's libsodium is outside this pin.
 | Assumption | Source | Result |
 | --- | --- | --- |
 | With `CERT_NONE`, the server still proves that it holds its certificate's key | OpenSSL's `tls_process_cert_verify` does not consult the verify mode | Holds (read) |
-| 1.3 s is enough to connect | `create_connection` includes the lookup, and uvloop tries addresses in turn | Wrong. With a slow name server, or a first address that drops packets, no attempt ever succeeded. DIALER |
+| 1.3 s is enough to connect | `create_connection` includes the lookup, and uvloop tries addresses in turn | Wrong. With a slow name server, or a first address that drops packets, no attempt ever succeeded. The lookup is now outside the timeout, and each address has its own. |
 | `listen_host = "::"` also accepts IPv4 | uvloop sets `IPV6_V6ONLY` | Wrong, and the default was IPv4 alone. The default is now both. |
 | A connection closes after 4 s without an answer | `tcp_keepalive_timer` compares the user timeout with the whole idle time | A listener's idle connection closes after one lost probe. It costs a redial, so it stays (read). |
 
