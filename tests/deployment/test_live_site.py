@@ -340,5 +340,5 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     assert optimizer.upper_kw == [900, 0]
     problem = planner.create_problem(START + 1, trading_limits_w=np.array([[0, 60_000], [0, 5000]]))
     assert optimizer.upper_kw == [60, 0]
-    with pytest.raises(ServiceError, match="61 kW of electricity in column 0, outside .* 0 to 60 kW"):
+    with pytest.raises(ServiceError, match=r"61 kW of electricity in column 0, outside .* 0 to 60 kW"):
         problem.solve_step(61_000 * electricity, electricity, 0 * electricity)

@@ -23,7 +23,8 @@ export function formatNumber(value, digitCount = 0) {
 export function formatPower(powerKw, suffix = "") {
   const isLarge = Math.abs(powerKw) >= 1000;
   const number = (isLarge ? powerKw / 1000 : powerKw) || 0;
-  return `${number.toLocaleString([], { maximumFractionDigits: isLarge ? 2 : 1 })} ${isLarge ? "M" : "k"}W${suffix}`;
+  const options = { maximumFractionDigits: isLarge ? 2 : 1, signDisplay: "negative" };
+  return `${number.toLocaleString([], options)} ${isLarge ? "M" : "k"}W${suffix}`;
 }
 
 export const formatEnergy = (energyKwh) => formatPower(energyKwh, "h");

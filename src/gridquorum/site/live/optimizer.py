@@ -125,7 +125,7 @@ def _convert_to_w(limits_w: IntegerArray, power_kw: FloatArray) -> NDArray[np.in
         market, column = violations[0]
         lower_kw, upper_kw = limits_w[market] / W_PER_KW
         raise ServiceError(
-            f"the optimizer returned {power_w[market, column] / W_PER_KW:g} kW of {MARKETS[market]} in column "
-            f"{column}, outside the site's limits of {lower_kw:g} to {upper_kw:g} kW"
+            f"the optimizer returned {power_w[market, column] / W_PER_KW:g} kW of {MARKETS[market]} in "
+            f"column {column}, outside the site's limits of {lower_kw:g} to {upper_kw:g} kW"
         )
     return bounded_w.astype(np.int32)
