@@ -6,7 +6,9 @@ from itertools import count
 import pytest
 
 from gridquorum.protocol.votes import Vote, VoteKind
-from gridquorum.storage.store import StorageError
+from gridquorum.storage.archive import get_segment_name
+from gridquorum.storage.frames import list_segments
+from gridquorum.storage.store import MAX_PINNED_SEGMENT_COUNT, StorageError
 from tests.storage.builders import (
     assert_complete,
     create_store,
@@ -148,6 +150,51 @@ def test_crash_while_installing_a_snapshot_and_backfilling():
         store = catch_up(disk)
         run_rounds(store, 17)
         assert_complete(store, 17)
+
+
+def start_long_backfill():
+    """The tip's range, 201 to 204, is unfinished and pins the log."""
+    disk, store = create_store()
+    store.install_snapshot([make_finalized(201), make_finalized(202)], make_state(201))
+    return disk, store
+
+
+def test_a_long_backfill_does_not_grow_the_log():
+    disk, store = start_long_backfill()
+    while gap := store.get_gap():
+        store.fill_gap([make_finalized(gap[-1])])
+        run_maintenance(store)
+        assert len(list_segments(disk)) <= 3 * MAX_PINNED_SEGMENT_COUNT
+    # Without the manifest, the height comes from the segment that was sealed unfinished.
+    disk.remove("manifest")
+    store = open_store(disk)
+    assert store.height == 202
+    fill_gaps(store)
+    run_rounds(store, 210)
+    assert_complete(store, 210)
+
+
+def test_crash_while_sealing_an_unfinished_range():
+    disk, store = start_long_backfill()
+    while not disk.get_size(get_segment_name(range(201, 205))):
+        store.sync()
+        initial_disk, height = disk.copy(), store.get_gap()[-1]
+        store.fill_gap([make_finalized(height)])
+        run_maintenance(store)
+
+    def seal_tip(disk):
+        store = open_store(disk)
+        store.fill_gap([make_finalized(height - 1), make_finalized(height)])
+        run_maintenance(store)
+        assert disk.get_size(get_segment_name(range(201, 205)))
+
+    for disk in crash_at_each_operation(initial_disk, seal_tip):
+        disk.crash()
+        store = open_store(disk)
+        assert (store.height, store.voting_floor, store.read_snapshot()[0]) == (202, 0, 201)
+        run_rounds(store, 206)
+        heights = range(height + 1, 207)
+        assert [store.read_block(item) for item in heights] == [make_finalized(item) for item in heights]
 
 
 @pytest.mark.parametrize("is_wiped", [True, False])

@@ -138,6 +138,13 @@ class ArchiveReader:
     def read_batches(self, height: int) -> tuple[Batch, ...]:
         return self._read_item(height, "bodies", tuple[Batch, ...])
 
+    def read_last_height(self, heights: range) -> int:
+        """A segment can be sealed before it is finished. Of an unreadable one, only the start is certain."""
+        with suppress(DamageError):
+            chunks = self._read_index(get_segment_name(heights))
+            return max((chunk.heights[-1] for chunk in chunks), default=heights.start)
+        return heights.start
+
     def check_segment(self, heights: range) -> None:
         """Raises DamageError unless the file is intact and holds every height."""
         name = get_segment_name(heights)

@@ -1,8 +1,10 @@
 """The slow work that runs beside the store: writing a snapshot, and sealing an archive segment."""
 
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Final
 
+from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
 from gridquorum.storage.archive import get_segment_heights, get_segment_name, write_segment
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
@@ -20,18 +22,19 @@ class Sealing:
     def __init__(self, disk: Disk, fingerprint: Digest, history: History, heights: range) -> None:
         self._disk = disk
         self._fingerprint = fingerprint
-        self._heights = heights
+        self._name = get_segment_name(heights)
+        self._heights = range(heights.start, min(heights.stop, history.height + 1))
         self._source = history.copy_for_heights(heights)
         self._logged = dict(self._source.logged)
         self._sealed_heights: set[int] = set()
 
-    def write(self) -> None:
-        blocks = filter(None, map(self._source.read_block, self._heights))
+    def write(self, wait_until_idle: Callable[[], None]) -> None:
+        blocks = self._read_blocks(wait_until_idle)
         self._sealed_heights = set(write_segment(self._disk, _SEALING_NAME, self._fingerprint, blocks))
 
     def publish(self, history: History) -> None:
         """On the store's thread, so that no read sees one file's index and another's chunks."""
-        self._disk.rename(_SEALING_NAME, get_segment_name(self._heights))
+        self._disk.rename(_SEALING_NAME, self._name)
         self._disk.sync_directory(ARCHIVE_DIRECTORY)
         for height in self._heights:
             if height in self._sealed_heights:
@@ -40,6 +43,12 @@ class Sealing:
             # A block that was logged while the job ran waits for the next one.
             elif history.logged.get(height) == self._logged.get(height):
                 history.mark_missing(height)
+
+    def _read_blocks(self, wait_until_idle: Callable[[], None]) -> Iterator[FinalizedBlock]:
+        for height in self._heights:
+            wait_until_idle()
+            if finalized := self._source.read_block(height):
+                yield finalized
 
 
 @dataclass
@@ -51,29 +60,41 @@ class Job:
     sealing: Sealing | None
     is_complete: bool = False
 
-    def run(self) -> None:
-        """May run on any thread while the store is in use. Raises StorageError."""
+    def run(self, wait_until_idle: Callable[[], None] = lambda: None) -> None:
+        """May run on any thread while the store is in use. Raises StorageError.
+
+        `wait_until_idle` is called between blocks, and may block while the interpreter is needed elsewhere.
+        """
         if self.snapshot:
             if is_first_of_span(self.disk, self.snapshot[0], self.archive_block_count):
                 write_snapshot(self.disk, self.fingerprint, *self.snapshot, ARCHIVE_DIRECTORY)
             write_snapshot(self.disk, self.fingerprint, *self.snapshot)
         if self.sealing:
-            self.sealing.write()
+            self.sealing.write(wait_until_idle)
         self.is_complete = True
 
 
-def select_heights_to_seal(history: History, overdue_position: int) -> range | None:
+def select_heights_to_seal(history: History, log_position: int, max_pinned_bytes: int) -> range | None:
     """The finished range that pins the oldest part of the log.
 
-    The range that is being backfilled waits until it is complete, or until it pins the log before
-    overdue_position, so that it is not rewritten for every few blocks.
+    The range that is being backfilled waits until it is complete, or until it pins `max_pinned_bytes`, so
+    that it is not rewritten for every few blocks. The tip's range waits until it is finished, or until it
+    pins twice that much of blocks that are sealed already, which a backfill writes far faster than the tip.
     """
     block_count, gap = history.archive.block_count, history.gaps.get_highest_run()
     # The dictionary is in commit order.
     for height, logged in history.logged.items():
-        heights = get_segment_heights(height, block_count)
+        heights, pinned_bytes = (
+            get_segment_heights(height, block_count),
+            log_position - logged.batches.position,
+        )
         is_finished = heights[-1] + int(block_count * _RECENT_FRACTION) <= history.height
-        is_filling = gap is not None and gap[-1] in heights and logged.batches.position >= overdue_position
+        is_filling = gap is not None and gap[-1] in heights and pinned_bytes <= max_pinned_bytes
         if is_finished and not is_filling:
             return heights
+    if history.logged:
+        height, oldest = next(iter(history.logged.items()))
+        unsealed_bytes = sum(part.size for logged in history.logged.values() for part in logged if part)
+        if log_position - oldest.batches.position - unsealed_bytes > 2 * max_pinned_bytes:
+            return get_segment_heights(height, block_count)
     return None

@@ -8,7 +8,7 @@ from itertools import zip_longest
 
 from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.votes import Certificate, Vote
-from gridquorum.storage.archive import list_archive_segments
+from gridquorum.storage.archive import ArchiveReader, list_archive_segments
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.envelope import read_file, unwrap_payload
 from gridquorum.storage.frames import Frame, FrameKind, Location, Segment, list_segments, scan_frames
@@ -56,9 +56,8 @@ class Replay:
         for heights in sealed:
             unsealed.discard(heights.start, heights.stop)
         boundaries = tuple(unsealed.boundaries)
-        return Manifest(
-            len(sealed[0]), log_start=log_start, height=sealed[-1][-1], unsealed_heights=boundaries
-        )
+        height = ArchiveReader(self._disk, self._fingerprint, len(sealed[0])).read_last_height(sealed[-1])
+        return Manifest(len(sealed[0]), log_start=log_start, height=height, unsealed_heights=boundaries)
 
     def _replay_segment(self, segment: Segment, successor: Segment | None) -> None:
         frames = list(scan_frames(segment, read_file(self._disk, segment.name)))

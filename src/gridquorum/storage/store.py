@@ -175,12 +175,16 @@ class Store:
 
     # Maintenance.
 
+    @property
+    def is_sealing(self) -> bool:
+        return self._job is not None and self._job.sealing is not None
+
     def take_maintenance_job(self) -> Job | None:
         """None if there is nothing to do, or if the previous job has not been finished."""
         if self._job is not None:
             return None
-        overdue_position = self._log.position - MAX_PINNED_SEGMENT_COUNT * self._limits.log_segment_bytes
-        heights = select_heights_to_seal(self._history, overdue_position)
+        max_pinned_bytes = MAX_PINNED_SEGMENT_COUNT * self._limits.log_segment_bytes
+        heights = select_heights_to_seal(self._history, self._log.position, max_pinned_bytes)
         if heights is None and self._pending_snapshot is None:
             return None
         # Neither a snapshot nor the archive may be ahead of the durable log.

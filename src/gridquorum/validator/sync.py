@@ -228,7 +228,8 @@ class Backfill:
         self._asked_peers: set[int] = set()
 
     def step(self, timer: Timer) -> None:
-        gap = self._store.get_gap()
+        # Fetching is faster than sealing, so the log would otherwise grow with the gap.
+        gap = None if self._store.is_sealing else self._store.get_gap()
         if gap and timer.has_passed(self._deadline_ms) and (candidates := self._peers.list_connected()):
             # One peer would serve a long history only at the rate of its budgets for this validator.
             peer = self._rotation.select(candidates, keep_current=False)
