@@ -1,5 +1,7 @@
 """What a validator tells its peers on connecting and periodically: its status, and its unsettled votes."""
 
+from typing import Final
+
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
@@ -9,6 +11,9 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.messages import Greeting, PeerTransport, Status
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
+
+# During a solve each peer gets one periodic status in this many. They would be a tenth of all messages.
+ROUND_STATUS_SPACING: Final = 4
 
 
 class Heartbeat:
@@ -33,6 +38,7 @@ class Heartbeat:
         self._transport = transport
         self._complaint_term: int | None = None
         self._deadline_ms = 0.0
+        self._period_count = self._previous_height = 0
         self._previous_votes: list[Vote] = []
 
     def greet(self, peer: int, now_ms: float) -> None:
@@ -48,7 +54,8 @@ class Heartbeat:
         is_changed = complaint_term != self._complaint_term and self._simplex.term in terms
         self._complaint_term = complaint_term
         if is_periodic or is_changed:
-            for peer in self._peers.list_connected():
+            peers = self._peers.list_connected()
+            for peer in peers if is_changed else self._select_receivers(peers):
                 self._send_status(peer, timer.now_ms)
         if is_periodic:
             self._deadline_ms = timer.now_ms + STATUS_INTERVAL_MS
@@ -59,6 +66,16 @@ class Heartbeat:
                 if vote in self._previous_votes:
                     self._transport.broadcast(vote)
             self._previous_votes = votes
+
+    def _select_receivers(self, peers: list[int]) -> list[int]:
+        """While it closes rounds, a validator's batches and votes show that it is up."""
+        tip = self._chain.tip
+        is_advancing = self._previous_height < tip.context.height and tip.state.solve is not None
+        self._previous_height = tip.context.height
+        self._period_count += 1
+        if is_advancing and self._simplex.is_voting and self._complaint_term is None:
+            return peers[(self._period_count + self._index) % ROUND_STATUS_SPACING :: ROUND_STATUS_SPACING]
+        return peers
 
     def _list_unsettled_votes(self) -> list[Vote]:
         """Own votes that may still be needed. They come from the tally, which holds only synced ones."""

@@ -5,7 +5,7 @@ again at the time that it returns. The process and the deterministic simulator d
 """
 
 from collections.abc import Callable
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 from gridquorum import market
 from gridquorum.consensus.pacemaker import Pacemaker
@@ -25,23 +25,19 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import Client, ClientService
 from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.heartbeat import Heartbeat
-from gridquorum.validator.limits import TICK_MS, Budget, Limits
+from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.messages import PeerMessage, PeerTransport
 from gridquorum.validator.oversight import Oversight
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.proposals import Proposer, Voter
 from gridquorum.validator.recovery import Recovery, select_records
 from gridquorum.validator.relay import Relay
+from gridquorum.validator.serving import PeerService
 from gridquorum.validator.speculation import Speculator, TimeAnnouncer
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.sync import Backfill, CatchUp
-from gridquorum.validator.sync_server import answer_history_request, answer_sync_request, estimate_size
 from gridquorum.validator.timer import Timer
-
-# What one peer may fetch. Catching up needs more than a block per tick.
-SERVED_BLOCKS_PER_TICK: Final = 0.5
-SERVED_BLOCK_BURST: Final = 4
-MIN_REQUEST_COST_BYTES: Final = 16 * 1024
+from gridquorum.validator.vote_inbox import VoteInbox
 
 
 class NodeStatus(NamedTuple):
@@ -90,15 +86,13 @@ class Node:
         self._heartbeat = Heartbeat(index, simplex, chain, store, peers, pacemaker, clock, transport)
         self._time_announcer = TimeAnnouncer()
         self._speculator = Speculator(simplex, chain, dissemination)
+        self._vote_inbox = VoteInbox(simplex)
+        self._peer_service = PeerService(simplex, chain, store, dissemination, limits, transport)
         self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, transport, self._commit)
         self._backfill = Backfill(nonce, committee, chain, store, peers, transport)
         self._key = key
         self._clock = clock
         self._transport = transport
-        rate, burst = (
-            count * limits.max_block_bytes for count in (SERVED_BLOCKS_PER_TICK, SERVED_BLOCK_BURST)
-        )
-        self._serving_budgets = [Budget(rate, burst) for _ in range(committee.size)]
         self._commit_count = 0
         self._term = self.durable_term = simplex.term
         self._accused_validators: set[int] = set()
@@ -134,7 +128,7 @@ class Node:
         match message:
             case Vote():
                 if message.signer == peer:
-                    self.simplex.add_vote(message)
+                    self._vote_inbox.add(message)
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
             case messages.BatchMessage():
@@ -162,7 +156,9 @@ class Node:
             case messages.HistoryResponse():
                 self._backfill.receive(peer, message)
             case _:
-                self._serve(peer, message, now_ms)
+                is_served = self._peer_service.serve(peer, message, self._get_tick(now_ms))
+                if is_served and isinstance(message, messages.SyncRequest):
+                    self.peers.by_index[peer].fetched_ms = now_ms
 
     def receive_from_client(self, client: Client, message: ClientMessage) -> None:
         """The caller admits clients only while get_status().is_serving holds."""
@@ -184,10 +180,12 @@ class Node:
         with self.stage_times.measure_work(Work.EXECUTION):
             has_executed = self.voter.execute_next(timer) or self._speculator.execute_prediction()
         if has_executed:
+            # The caller reads its sockets before the vote: by now the block may be finalized without it.
             self.stage_times.mark(Stage.EXECUTION)
-        self.voter.vote(timer)
+        else:
+            self.voter.vote(timer)
         self._report_status(timer)
-        if self._send_votes() or has_executed:
+        if self._send_votes() or has_executed or self._vote_inbox.count_votes():
             return timer.now_ms
         self._catch_up.step(self.voter.is_lacking_ancestry, timer)
         if self.dissemination.collection is None:
@@ -207,6 +205,8 @@ class Node:
                 simplex.certify(block)
 
     def _commit(self, finalization: Certificate) -> None:
+        # Freeing the previous block and its state takes a millisecond, which can wait for the announcement.
+        _previous_tip = self.chain.tip
         blocks = self.chain.commit(finalization)
         now_ms = self._clock.get_monotonic_ms()
         self._follow_roster()
@@ -305,29 +305,6 @@ class Node:
         complaint_term = self.simplex.term if has_complaint else None
         self.simplex.set_complaint(self.index, complaint_term)
         self._heartbeat.step(complaint_term, timer)
-
-    def _serve(
-        self,
-        peer: int,
-        request: messages.BatchRequest | messages.SyncRequest | messages.HistoryRequest,
-        now_ms: float,
-    ) -> None:
-        budget = self._serving_budgets[peer]
-        if not budget.try_spend(MIN_REQUEST_COST_BYTES, self._get_tick(now_ms)):
-            return
-        response: messages.SyncResponse | messages.HistoryResponse
-        if isinstance(request, messages.BatchRequest):
-            budget.charge(self.dissemination.serve(peer, request))
-            return
-        if isinstance(request, messages.SyncRequest):
-            self.peers.by_index[peer].fetched_ms = now_ms
-            snapshot_lag = self.genesis.parameters.checkpoint_block_count
-            response = answer_sync_request(request, self.simplex, self.chain, self.store, snapshot_lag)
-            budget.charge(len(response.snapshot or b"") + estimate_size(response.blocks))
-        else:
-            response = answer_history_request(request, self.store)
-        budget.charge(estimate_size(finalized.block for finalized in response.finalized_blocks))
-        self._transport.send(peer, response)
 
     def _get_tick(self, now_ms: float) -> float:
         return self._commit_count + now_ms / TICK_MS
