@@ -12,7 +12,7 @@ from gridquorum.validator.messages import Greeting, PeerTransport, Status
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
 
-# During a solve each peer gets one periodic status in this many. They would be a tenth of all messages.
+# During a solve a peer gets one periodic status in this many; all of them would be a tenth of the messages.
 ROUND_STATUS_SPACING: Final = 4
 
 
@@ -68,14 +68,19 @@ class Heartbeat:
             self._previous_votes = votes
 
     def _select_receivers(self, peers: list[int]) -> list[int]:
-        """While it closes rounds, a validator's batches and votes show that it is up."""
+        """Leave out most peers that keep pace with the rounds: they need no status to know that."""
         tip = self._chain.tip
         is_advancing = self._previous_height < tip.context.height and tip.state.solve is not None
         self._previous_height = tip.context.height
         self._period_count += 1
-        if is_advancing and self._simplex.is_voting and self._complaint_term is None:
-            return peers[(self._period_count + self._index) % ROUND_STATUS_SPACING :: ROUND_STATUS_SPACING]
-        return peers
+        if not (is_advancing and self._simplex.is_voting and self._complaint_term is None):
+            return peers
+        return [
+            peer
+            for peer in peers
+            if self._peers.by_index[peer].voted_view < tip.context.view
+            or (self._period_count + self._index + peer) % ROUND_STATUS_SPACING == 0
+        ]
 
     def _list_unsettled_votes(self) -> list[Vote]:
         """Own votes that may still be needed. They come from the tally, which holds only synced ones."""

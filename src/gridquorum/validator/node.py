@@ -128,6 +128,7 @@ class Node:
         match message:
             case Vote():
                 if message.signer == peer:
+                    self.peers.by_index[peer].voted_view = message.statement.view
                     self._vote_inbox.add(message)
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
@@ -177,12 +178,8 @@ class Node:
             self.dissemination.acknowledge(self.simplex.leader, timer)
         if self.simplex.leader == self.index:
             self._lead(timer)
-        with self.stage_times.measure_work(Work.EXECUTION):
-            has_executed = self.voter.execute_next(timer) or self._speculator.execute_prediction()
-        if has_executed:
-            # The caller reads its sockets before the vote: by now the block may be finalized without it.
-            self.stage_times.mark(Stage.EXECUTION)
-        else:
+        # After an execution the caller reads its sockets first: the block may be finalized without this vote.
+        if not (has_executed := self._execute(timer)):
             self.voter.vote(timer)
         self._report_status(timer)
         if self._send_votes() or has_executed or self._vote_inbox.count_votes():
@@ -263,6 +260,19 @@ class Node:
             self.stage_times.mark(Stage.PROPOSAL)
             self.voter.receive(self.index, proposal, timer.now_ms)
 
+    def _execute(self, timer: Timer) -> bool:
+        stage_times, start_ms = self.stage_times, self._clock.get_monotonic_ms()
+        if (collection := self.dissemination.collection) and not collection.missing_sites:
+            stage_times.mark(Stage.COLLECTION)
+        if self.voter.execute_next(timer):
+            stage_times.mark(Stage.EXECUTION)
+        elif self._speculator.execute_prediction():
+            stage_times.mark(Stage.PREDICTION)
+        else:
+            return False
+        stage_times.record_work(Work.EXECUTION, start_ms)
+        return True
+
     def _send_votes(self) -> bool:
         """The one place where new votes leave: append, sync, and only then send and count them."""
         output = self.simplex.take_output()
@@ -275,8 +285,9 @@ class Node:
                     self._transport.send(peer, certificate)
         # A power loss must not put a rejoined validator back into a term in which it cannot vote.
         if output.votes or self.durable_term != self.simplex.term:
-            with self.stage_times.measure_work(Work.SYNC):
-                self.store.sync()
+            start_ms = self._clock.get_monotonic_ms()
+            self.store.sync()
+            self.stage_times.record_work(Work.SYNC, start_ms)
             self.durable_term = self.simplex.term
         for vote in output.votes:
             self._transport.broadcast(vote)

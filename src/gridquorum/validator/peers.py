@@ -21,6 +21,8 @@ class Peer:
     is_connected: bool = False
     heard_ms: float = float("-inf")
     fetched_ms: float = float("-inf")
+    # Of its latest vote, which nothing has checked.
+    voted_view: int = 0
     status: Status | None = None
     status_ms: float = 0.0
     round_trip_ms: float = 0.0

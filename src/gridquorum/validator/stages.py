@@ -1,7 +1,5 @@
 """Where a round's time goes, as one validator sees it."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from enum import Enum, StrEnum, auto
 
 from gridquorum.network.clock import Clock
@@ -11,6 +9,8 @@ class Stage(StrEnum):
     """Events of a round, in order. A stage's time is that since the previous event."""
 
     BATCH = "bids_relayed"
+    COLLECTION = "bids_collected"
+    PREDICTION = "executed_ahead"
     PROPOSAL = "proposal_received"
     EXECUTION = "executed"
     NOTARIZE_VOTE = "notarize_sent"
@@ -34,13 +34,12 @@ class StageTimes:
         self._work_ms = dict.fromkeys(Work, 0.0)
 
     def mark(self, stage: Stage) -> None:
-        if stage != Stage.BATCH or Stage.PROPOSAL not in self._marks_ms:
+        """Ignore a late batch, and a collection that has been marked."""
+        is_collecting = Stage.COLLECTION not in self._marks_ms and Stage.PROPOSAL not in self._marks_ms
+        if is_collecting or stage not in (Stage.BATCH, Stage.COLLECTION):
             self._marks_ms[stage] = self._clock.get_monotonic_ms()
 
-    @contextmanager
-    def measure_work(self, kind: Work) -> Iterator[None]:
-        start_ms = self._clock.get_monotonic_ms()
-        yield
+    def record_work(self, kind: Work, start_ms: float) -> None:
         self._work_ms[kind] = max(self._work_ms[kind], self._clock.get_monotonic_ms() - start_ms)
 
     def finish_block(self, closes_round: bool) -> float:
