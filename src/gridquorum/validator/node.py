@@ -178,9 +178,8 @@ class Node:
             self.dissemination.acknowledge(self.simplex.leader, timer)
         if self.simplex.leader == self.index:
             self._lead(timer)
-        # After an execution the caller reads its sockets first: the block may be finalized without this vote.
-        if not (has_executed := self._execute(timer)):
-            self.voter.vote(timer)
+        has_executed = self._execute(timer)
+        self.voter.vote(timer)
         self._report_status(timer)
         if self._send_votes() or has_executed or self._vote_inbox.count_votes():
             return timer.now_ms
