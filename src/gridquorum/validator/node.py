@@ -37,7 +37,6 @@ from gridquorum.validator.speculation import Speculator, TimeAnnouncer
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.sync import Backfill, CatchUp
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.vote_inbox import VoteInbox
 
 
 class NodeStatus(NamedTuple):
@@ -86,7 +85,6 @@ class Node:
         self._heartbeat = Heartbeat(index, simplex, chain, store, peers, pacemaker, clock, transport)
         self._time_announcer = TimeAnnouncer()
         self._speculator = Speculator(simplex, chain, dissemination)
-        self._vote_inbox = VoteInbox(simplex)
         self._peer_service = PeerService(simplex, chain, store, dissemination, limits, transport)
         self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, transport, self._commit)
         self._backfill = Backfill(nonce, committee, chain, store, peers, transport)
@@ -129,7 +127,7 @@ class Node:
             case Vote():
                 if message.signer == peer:
                     self.peers.by_index[peer].voted_view = message.statement.view
-                    self._vote_inbox.add(message)
+                    self.simplex.add_vote(message)
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
             case messages.BatchMessage():
@@ -181,7 +179,7 @@ class Node:
         has_executed = self._execute(timer)
         self.voter.vote(timer)
         self._report_status(timer)
-        if self._send_votes() or has_executed or self._vote_inbox.count_votes():
+        if self._send_votes() or has_executed:
             return timer.now_ms
         self._catch_up.step(self.voter.is_lacking_ancestry, timer)
         if self.dissemination.collection is None:
