@@ -134,7 +134,7 @@ def test_own_vote_does_not_count_before_it_is_synced(node):
     node.receive_votes("notarize 1 a", 0, 1)
     node.simplex.notarize(parse_block("1 a"), GENESIS)
     assert node.simplex.take_output().certificates == []
-    assert node.simplex.tally.count(parse_statement("notarize 1 a")) == 2
+    assert len(node.simplex.tally.get_signers(parse_statement("notarize 1 a"))) == 2
 
 
 def test_no_vote_is_cast_below_the_voting_floor(node):
@@ -190,5 +190,6 @@ def test_flood_of_valid_votes_evicts_only_the_flooders_own(node):
     lines = [f"notarize {view} x" for view in range(2, 200)]
     for line in lines:
         node.receive_votes(line, 1)
-    assert sum(node.simplex.tally.count(parse_statement(line)) for line in lines) == MAX_VOTES_PER_SIGNER
+    signer_sets = [node.simplex.tally.get_signers(parse_statement(line)) for line in lines]
+    assert sum(map(len, signer_sets)) == MAX_VOTES_PER_SIGNER
     assert node.notarize_block("1 a", parent="0 g") == ["notarize 1 a", "notarization 1 a"]

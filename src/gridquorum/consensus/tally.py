@@ -1,5 +1,6 @@
 """Verified votes, counted by statement, within a bound per signer."""
 
+from collections.abc import Set
 from typing import Final
 
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
@@ -19,8 +20,8 @@ class Tally:
     def contains(self, vote: Vote) -> bool:
         return vote.signer in self._signatures.get(vote.statement, ())
 
-    def count(self, statement: Statement) -> int:
-        return len(self._signatures.get(statement, ()))
+    def get_signers(self, statement: Statement) -> Set[int]:
+        return self._signatures.get(statement, {}).keys()
 
     def find_conflict(self, vote: Vote) -> Vote | None:
         votes, view = self._votes[vote.signer], vote.statement.view

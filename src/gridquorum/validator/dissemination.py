@@ -8,7 +8,7 @@ frame a leader this way, because it takes honest reports that the leader also re
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from operator import attrgetter
 from typing import Final
 
@@ -68,6 +68,7 @@ class Dissemination:
         self._proposed_batches: dict[Digest, PooledBatch] = {}
         self._unacknowledged: list[Digest] = []
         self._acknowledgement_deadline_ms = 0.0
+        self._vouched_view = 0
         self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
         self._fetch_counts: BoundedMap[Digest, int] = BoundedMap(
             committee.size * MAX_WITNESSED_DIGESTS_PER_VALIDATOR
@@ -108,9 +109,26 @@ class Dissemination:
             is_authentic = was_authentic or self._authenticator.is_authentic(batch, message.tags)
             if is_authentic and is_pushed:
                 self._authentic_digests[sender].put(batch.digest, None)
-            if is_authentic or is_requested:
-                pooled = self._add(batch, None if is_requested else sender, is_authentic, state, now_ms)
-                pooled.tags = message.tags if is_authentic and not was_authentic else None
+            # A batch that fails is kept as well, since others may vouch for it and a fetch takes time.
+            pooled = self._add(batch, None if is_requested else sender, is_authentic, state, now_ms)
+            pooled.tags = message.tags if is_authentic and not was_authentic else None
+            pooled.has_valid_signatures = None if is_authentic else False
+
+    def is_vouched_for(self, batches: Sequence[PooledBatch], view: int, voters: Set[int]) -> bool:
+        """Whether an honest validator has authenticated each batch of a proposal. `voters` vouch for all.
+
+        A validator that cannot tell by itself says which of them it has authenticated, since each batch may
+        have convinced other validators, and then too few could vote first.
+        """
+        doubted_digests = [pooled.batch.digest for pooled in batches if not pooled.is_authentic]
+        acknowledgements, max_faulty = self.pool.acknowledgements, self._committee.max_faulty
+        if all(len(acknowledgements.get_validators(key) | voters) > max_faulty for key in doubted_digests):
+            return True
+        if self._vouched_view < view:
+            self._vouched_view = view
+            digests = tuple(pooled.batch.digest for pooled in batches if pooled.is_authentic)
+            self._transport.broadcast(Acknowledgement(digests))
+        return False
 
     def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> bool:
         """Return whether any of the digests was due to be requested."""

@@ -69,7 +69,7 @@ class BatchRequest(Record, frozen=True, tag=13):
 
 
 class Acknowledgement(Record, frozen=True, tag=14):
-    """Tells the leader that the sender holds these batches and has authenticated their entries."""
+    """Tells the leader, or everyone, that the sender holds these batches and has authenticated them."""
 
     digests: BatchDigests
 

@@ -314,10 +314,10 @@ class Voter:
         return None
 
     def _is_authentic(self, batches: list[PooledBatch], context: Context, digest: Digest) -> bool:
-        if all(pooled.is_authentic for pooled in batches):
-            return True
         statement = Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest)
-        return self._simplex.tally.count(statement) > self._simplex.committee.max_faulty
+        return self._dissemination.is_vouched_for(
+            batches, context.view, self._simplex.tally.get_signers(statement)
+        )
 
     def _may_close_round(self, batches: list[PooledBatch], timer: Timer) -> bool:
         collection = self._dissemination.collection
