@@ -64,6 +64,47 @@ Seeds 7-9 then gave the figures in `docs/market.md`.
 Honest runs with the step test raised no flag: `benchmarks.honest_runs` for 30 days across both clock changes, four
 times with 20 sites and twice with 12.
 
+## Suspects, and no honest site named
+The table above left one honest site named in 8,848 trials. With five times the trials on seeds 7-9 there were 12: 1
+for a large liar, 6 for a smaller one and 5 for a check meter. In each, an honest outage or load step of the lie's size
+began in the same interval. Two kinds of trial that the study lacked were worse: a lie since the founding named an
+honest site 59 times in 36,000, and a thief that bids as it meters 4 times in 18,000. The cause was the same: a
+shortfall was taken as proof, although an honest site can have one.
+
+| Change, each on top of the last | Honest sites named | Large liars named / held as suspects / neither, of 44,500 |
+| --- | --- | --- |
+| None | 12, and unmeasured ones | 43,707 / 0 / 828 |
+| Name only with the shape and without a rival; hold the other matches' money without a flag | 0 of the old kinds | 43,555 / 912 / 69 |
+| Also suspect a site whose shortfall shrank; add the two new kinds of trial | 63 | 43,450 / 1,061 / 11 |
+| Demand the shape and a margin of 8 without a step too | 12 | 43,392 / 1,096 / 34 |
+| A fall in metered energy is a rival; no step while outside the band; no gain below a third | 0 | 42,537 / 1,979 / 6 |
+
+New districts (seeds 21 and 22) then named 15 honest sites, all for lies since the founding. The regression had spread the
+older lie over all meters, so any large change of load made a step with an honest site's shape. A step's shape alone now
+names nobody. That gave 0 in 168,000 trials on all five seeds; `docs/market.md` has three further districts.
+
+| Rejected | Why |
+| --- | --- |
+| Name by the meters' shapes only, which no honest deviation can imitate | It names 5% of large liars within two hours, and none whose load is flat |
+| Hold the gap from all of a feeder's sites, by energy | A thief with a tenth of the feeder has a tenth of its gain held, and every lying check meter holds honest money |
+| Without a matching shortfall, suspect every site with the shape | It held 31% of the thieves that bid as they meter, and up to 18 honest sites each time. A fall in metered energy holds 82%. |
+| Show part of each deposit as held | The deposit is already frozen, so it would only change a label |
+
+The price is that honest sites are sometimes suspects, though only on a feeder that has a false meter.
+
+## A false alarm from noise
+The honest run of seed 22 opened `feeder_gap` after 10 days, on the energy centre's feeder. The other seeds' highest scores
+were 26 to 30 against an alarm at 36, always just before the regression's restart after 14 days. Each meter's noise is in
+its regressor and in the residual, which biases its estimate by up to 0.005 standard deviations per sample, and where one site
+dominates its feeder nothing else in the data corrects that. Subtracting each meter's share of the innovation from its
+regressor lowered the highest score of the five runs from 36 to 15, as chi-squared predicts. Raising the threshold would
+only have hidden it.
+
+## The district's balance
+Nothing checked the grid connection's meter, a site without a feeder, or a thief that scales its check meter too. All three
+leave a gap between the grid's meter and the check meters, so the same tests now run once more on those. A false check
+meter shows in both places; the district's finding is dropped while a feeder's explains it.
+
 ## Glitch or rollback
 A value that falls and is then continued is a rollback even if the next reading is above the base again;
 otherwise a thief could remove a little less than one reading's energy each time. Zero is exempt, because

@@ -15,7 +15,7 @@ from gridquorum.market.accounts import Accounts
 from gridquorum.market.arithmetic import QWH_PER_WH
 from gridquorum.market.cases import RULE_DISTRICT_GAP, Cases
 from gridquorum.market.delivery import Delivery
-from gridquorum.market.reconciliation import NET, SCHEDULED, Finding, Monitor, is_undecided, reconcile
+from gridquorum.market.reconciliation import NET, SCHEDULED, Finding, Monitor, has_unconfirmed_gap, reconcile
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.units import ELECTRICITY, Int64Array
@@ -92,7 +92,7 @@ def _is_district_gap_explained(accounts: Accounts) -> bool:
     flags = [flag for flag in case_rules.list_flags(accounts.cases) if flag.feeder is not None]
     flagged_feeders = {flag.feeder for flag in flags}
     return any(flag.site is None for flag in flags) or any(
-        is_undecided(pair[ELECTRICITY]) and feeder not in flagged_feeders
+        has_unconfirmed_gap(pair[ELECTRICITY]) and feeder not in flagged_feeders
         for feeder, pair in enumerate(accounts.monitors)
     )
 

@@ -81,9 +81,13 @@ def compute_expected_loss_wh(throughput_wh: int, parameters: MeteringParameters)
     return throughput_wh * parameters.feeder_loss_ppm // PPM
 
 
+def has_unconfirmed_gap(monitor: Monitor) -> bool:
+    return bool(monitor.excess_ppm or monitor.step)
+
+
 def is_undecided(monitor: Monitor) -> bool:
     """Whether recent unexplained energy may still be corrected by late readings, or lead to a finding."""
-    return bool(monitor.packed_pending or monitor.excess_ppm or monitor.step)
+    return bool(monitor.packed_pending) or has_unconfirmed_gap(monitor)
 
 
 def reconcile(
