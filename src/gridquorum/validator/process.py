@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, cast
@@ -166,5 +167,10 @@ class ValidatorProcess:
         # Between solves only: compression would compete with a round for the disk and the interpreter.
         store = self.node.store
         if self.node.dissemination.collection is None and (job := store.take_maintenance_job()):
-            await asyncio.to_thread(job.run)
+            await asyncio.to_thread(job.run, self._wait_for_solve_end)
             store.finish_maintenance_job(job)
+
+    def _wait_for_solve_end(self) -> None:
+        """On the maintenance thread."""
+        while self.node.dissemination.collection is not None and self._stepper.is_running:
+            time.sleep(MAINTENANCE_POLL_SECONDS / 5)
