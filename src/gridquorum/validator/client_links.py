@@ -9,16 +9,19 @@ from gridquorum import network
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ServerMessage, Update
 from gridquorum.protocol.encoding import PublicKey, encode
+from gridquorum.validator.limits import Budget
 from gridquorum.validator.node import Node
 from gridquorum.validator.reads import may_read_blocks
 from gridquorum.validator.stepper import Stepper
-from gridquorum.validator.throttle import CLIENT_CPU_SHARE, Throttle
+from gridquorum.validator.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttle
 
 CLIENT_LIMITS: Final = network.Limits(
     MAX_CLIENT_MESSAGE_SIZE, bytes_per_second=2 << 20, frames_per_second=4000, max_send_buffer_size=16 << 20
 )
-# Between solves an auditor may take this many times a client's share, to read the whole ledger.
-AUDITOR_SHARE_FACTOR: Final = 20
+# Between solves a client may take this many times its share, to read the ledger or a month's statement.
+IDLE_SHARE_FACTOR: Final = 20
+# For all clients but the auditors together, that is limited to this share of a core.
+IDLE_CPU_SHARE: Final = 0.5
 
 
 class ClientLinks:
@@ -36,6 +39,7 @@ class ClientLinks:
         self._receive = receive
         self._compressor = network.Compressor()
         self._throttles = defaultdict[PublicKey, Throttle](lambda: Throttle(CLIENT_CPU_SHARE))
+        self._idle_budget = Budget(IDLE_CPU_SHARE, CPU_BURST_S)
 
     def authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
         return (CLIENT_LIMITS, self) if self._node.recovery.has_seat and self._is_member(key) else None
@@ -67,8 +71,11 @@ class ClientLinks:
             self._stepper.queue_step()
             node, key, start_cpu_s = self._node, connection.remote_key, time.thread_time()
             self._receive(connection, frame)
-            is_auditing = node.dissemination.collection is None and may_read_blocks(key, node.roster.members)
-            weight = 1 / AUDITOR_SHARE_FACTOR if is_auditing else 1
+            is_discounted = node.dissemination.collection is None and (
+                may_read_blocks(key, node.roster.members)
+                or self._idle_budget.try_spend(time.thread_time() - start_cpu_s, time.monotonic())
+            )
+            weight = 1 / IDLE_SHARE_FACTOR if is_discounted else 1
             self._throttles[key].charge(connection, frame, start_cpu_s, weight)
 
     def handle_disconnect(self, connection: Connection) -> None:
