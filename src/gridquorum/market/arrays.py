@@ -11,8 +11,8 @@ from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int32
 
 Mask = NDArray[np.bool_]
 
-# An array of this many sites takes 75 KB, so that a formula's temporaries fit a core's own cache.
-BLOCK_SITE_COUNT: Final = 50
+# An array of this many sites takes 150 KB, so that a formula's temporaries fit a core's own cache.
+BLOCK_SITE_COUNT: Final = 100
 
 
 def split_sites(site_count: int) -> list[slice]:
