@@ -167,6 +167,8 @@ class Dissemination:
             self._repeat_acknowledgements()
 
     def start_term(self) -> None:
+        # A request that the previous leader has ignored must not delay the one to its successor.
+        self._request_times_ms.clear()
         self._fetch_counts.clear()
         # Every successor has received the same reports, so one block shows whether it censors too.
         self._obligations = {

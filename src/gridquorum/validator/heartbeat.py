@@ -78,7 +78,7 @@ class Heartbeat:
         return [
             peer
             for peer in peers
-            if self._peers.by_index[peer].voted_view < tip.context.view
+            if self._peers.by_index[peer].voting_view < tip.context.view
             or (self._period_count + self._index + peer) % ROUND_STATUS_SPACING == 0
         ]
 

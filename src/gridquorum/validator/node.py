@@ -126,7 +126,7 @@ class Node:
         match message:
             case Vote():
                 if message.signer == peer:
-                    self.peers.by_index[peer].voted_view = message.statement.view
+                    self.peers.record_vote(peer, message.statement)
                     self.simplex.add_vote(message)
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
@@ -181,7 +181,7 @@ class Node:
         self._report_status(timer)
         if self._send_votes() or has_executed:
             return timer.now_ms
-        self._catch_up.step(self.voter.is_lacking_ancestry, timer)
+        self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
             self._backfill.step(timer)
         self.clients.step(timer)

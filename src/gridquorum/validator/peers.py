@@ -3,11 +3,11 @@
 from dataclasses import dataclass
 from typing import Final
 
-from gridquorum.protocol.votes import Committee
+from gridquorum.protocol.votes import Committee, Statement, VoteKind
 from gridquorum.validator.messages import Status
 
 STATUS_INTERVAL_MS: Final = 200.0
-FORWARDING_MS: Final = 3000.0
+FORWARDING_MS: Final = 20_000.0
 _ROUND_TRIP_WEIGHT: Final = 0.25
 
 
@@ -21,11 +21,11 @@ class Peer:
     is_connected: bool = False
     heard_ms: float = float("-inf")
     fetched_ms: float = float("-inf")
-    # Of its latest vote, which nothing has checked.
-    voted_view: int = 0
     status: Status | None = None
     status_ms: float = 0.0
     round_trip_ms: float = 0.0
+    # The view that it has entered according to its latest vote, which nothing has checked.
+    voting_view: int = 0
 
 
 class Peers:
@@ -48,6 +48,15 @@ class Peers:
             # A pause of either side yields one huge sample, which must not stretch the timeouts for long.
             sample_ms = min(sample_ms, 4 * peer.round_trip_ms + STATUS_INTERVAL_MS)
             peer.round_trip_ms += _ROUND_TRIP_WEIGHT * (sample_ms - peer.round_trip_ms)
+
+    def record_vote(self, index: int, statement: Statement) -> None:
+        self.by_index[index].voting_view = statement.view + (statement.kind == VoteKind.FINALIZE)
+
+    def list_latest_voters(self) -> list[int]:
+        """Return at least f + 1 of the connected peers, if there are as many, and so an honest one."""
+        views = {index: self.by_index[index].voting_view for index in self.list_connected()}
+        min_view = min(sorted(views.values())[-self._committee.max_faulty - 1 :], default=0)
+        return [index for index, view in views.items() if view >= min_view]
 
     def get_echo_us(self, index: int, now_ms: float) -> int | None:
         peer = self.by_index[index]
@@ -75,5 +84,6 @@ class Peers:
         return [
             index
             for index, peer in self.by_index.items()
-            if peer.status and (peer.status.height > height or peer.status.view > view)
+            if peer.voting_view > view
+            or (peer.status and (peer.status.height > height or peer.status.view > view))
         ]

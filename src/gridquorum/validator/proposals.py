@@ -175,6 +175,12 @@ class Voter:
         )
 
     @property
+    def has_proposal(self) -> bool:
+        """For a view after the tip's."""
+        tip_view = self._chain.tip.context.view
+        return any(view > tip_view for view in self._candidates[self._simplex.leader])
+
+    @property
     def is_lacking_ancestry(self) -> bool:
         """Whether this validator lacks certificates or blocks that it needs to vote or to propose."""
         simplex = self._simplex

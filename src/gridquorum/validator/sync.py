@@ -89,7 +89,7 @@ class CatchUp:
     def _is_behind(self) -> bool:
         return self._simplex.finalized != self._chain.tip_id
 
-    def step(self, is_lacking_ancestry: bool, timer: Timer) -> None:
+    def step(self, is_lacking_ancestry: bool, has_proposal: bool, timer: Timer) -> None:
         simplex, pacemaker = self._simplex, self._pacemaker
         ahead = self._peers.list_ahead(self._chain.height, simplex.view)
         # A laggard follows the votes into each new view, which must not postpone its request.
@@ -109,11 +109,17 @@ class CatchUp:
             self._lacking_since_ms = timer.now_ms
         # What is lacking is usually on its way; a single peer's claim may be a lie.
         delay_ms = pacemaker.allowance_ms if is_certain else pacemaker.timeout_ms
+        # Without a proposal, there are no batches under way that a fetched block would duplicate.
+        if is_certain and not has_proposal and not self._failure_count:
+            delay_ms /= 4
         candidates = [peer for peer in ahead if self._peers.by_index[peer].is_connected]
         if is_certain and len(candidates) <= simplex.committee.max_faulty:
             candidates = self._peers.list_connected()
         is_continuing = self._was_useful and is_certain
         if candidates and (is_continuing or timer.has_passed(self._lacking_since_ms + delay_ms)):
+            # Peers that withhold their votes would withhold the answer too.
+            if is_certain and not (self._failure_count or is_continuing):
+                candidates = self._peers.list_latest_voters()
             peer = self._rotation.select(candidates, keep_current=self._was_useful and self._was_page_full)
             # Slow links need longer for a snapshot, but f stalling peers in a row are no sign of that.
             factor = 1 + self._failure_count // (simplex.committee.max_faulty + 1)
