@@ -1,8 +1,16 @@
 """Faulty leaders must not bloat the ledger, and f of them in a row must not hold up a solve for long."""
 
+from collections import Counter
+
+from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MIN_TIMEOUT_MS
+from gridquorum.validator.messages import Status
 from gridquorum.validator.proposals import IDLE_BLOCK_BURST
+from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.idle_spammer import IdleSpammer
+from tests.simulator.adversaries.silent import Silent
 from tests.simulator.checkers.progress import wait_until
+from tests.simulator.scripting import FOREVER_MS, drop_messages, run_to_height
+from tests.simulator.timing.run import time_solves
 
 
 def test_leader_that_proposes_idle_blocks_too_fast_is_replaced(create_cluster):
@@ -22,3 +30,66 @@ def test_leader_that_has_forgotten_its_idle_blocks_stays_in_office(create_cluste
         if index == 200:
             cluster.hosts[0].node.proposer._spacing.next_time_ms = 0
     assert {host.node.simplex.term for host in cluster.hosts} == {0}
+
+
+def test_false_rejoins_stop_passing_the_lead_to_a_validator_that_keeps_failing(create_cluster):
+    cluster = create_cluster(adversaries={1: [Silent]})
+    stalls_ms = []
+    while len(stalls_ms) < 3:
+        run_to_height(cluster, cluster.ledger.height + 2 * HEALTHY_BLOCK_COUNT)
+        wait_until(cluster, "the solve ends", 4000, lambda: cluster.is_idle)
+        cluster.scheduler.run_for(100)
+        leader = cluster.get_leader()
+        for host in cluster.honest_hosts:
+            host.node.oversight._rejoin_term = leader.node.simplex.term
+            host.queue_step()
+        cluster.scheduler.run_for(100)
+        start_ms = cluster.scheduler.now_ms
+        run_to_height(cluster, cluster.ledger.height + 1)
+        if leader.index == 0:
+            stalls_ms.append(cluster.scheduler.now_ms - start_ms)
+    assert [stall_ms > MIN_TIMEOUT_MS for stall_ms in stalls_ms] == [True, True, False]
+
+
+def test_silent_successors_get_only_the_short_timeout_during_a_solve(create_cluster):
+    adversaries = {index: [Silent] for index in (1, 2, 3)}
+    cluster = create_cluster(validator_count=13, latency_ms=1.0, adversaries=adversaries)
+    run_to_height(cluster, 4)
+    assert not cluster.is_idle
+    cluster.hosts[0].crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    chain, first_view = cluster.hosts[4].node.chain, 4 * cluster.committee.term_length
+    wait_until(
+        cluster, "validator 4's block", 2 * MIN_TIMEOUT_MS, lambda: chain.tip.context.view >= first_view
+    )
+
+
+def test_censors_successors_get_one_round_each(create_cluster):
+    cluster = create_cluster(validator_count=13, adversaries={index: [Censor] for index in range(4)})
+    wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
+    contexts = [header.context for header in cluster.ledger.headers.values()]
+    round_counts = Counter(cluster.committee.get_term(item.view) for item in contexts if item.closes_round)
+    assert [round_counts[term] for term in (1, 2, 3)] == [1, 1, 1]
+    assert max(round_counts) == 4
+
+
+def test_validator_that_gets_no_proposals_and_too_few_votes_keeps_up(create_cluster):
+    cluster = create_cluster(validator_count=13, min_round_count=24)
+    run_to_height(cluster, 2)
+    victim, lags = cluster.hosts[-1], []
+    withholders = cluster.hosts[:5]
+    drop_messages(
+        cluster,
+        lambda sender, receiver, message: (
+            receiver is victim and sender in withholders and type(message) is not Status
+        ),
+    )
+    while not cluster.is_idle:
+        cluster.scheduler.run_for(5)
+        lags.append(cluster.ledger.height - victim.node.chain.height)
+    assert len(lags) > 100
+    assert max(lags) <= 2
+
+
+def test_timing_model_gives_every_site_its_row_under_withholding_leaders():
+    (solve_time,) = time_solves("withhold", 0, validator_count=7, solve_count=1)
+    assert (solve_time.held_site_count, solve_time.leader_change_count > 0) == (0, True)

@@ -3,7 +3,8 @@
 from collections import defaultdict
 from typing import Final
 
-from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, Pacemaker
+from gridquorum.consensus.reputation import Reputation
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.validator.chain import Chain
@@ -40,6 +41,9 @@ class Oversight:
             lambda: Budget(1 / REJOIN_INTERVAL_MS, REJOIN_BURST)
         )
         self._rejoin_term = -1
+        self._reputation = Reputation(simplex.committee.size, simplex.committee.max_faulty)
+        self._term, self._leader = simplex.term, simplex.leader
+        self._is_leader_failing = False
 
     def record_voting_floor(self, peer: int, view: int, now_ms: float) -> None:
         simplex = self._simplex
@@ -53,7 +57,9 @@ class Oversight:
 
     def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
         simplex, pacemaker = self._simplex, self._pacemaker
-        is_leader = simplex.leader == self._index
+        if simplex.term != self._term:
+            self._end_term()
+        is_leader, self._is_leader_failing = simplex.leader == self._index, False
         if voting_floor is None or voting_floor > simplex.view:
             return is_leader
         if simplex.finalized.view <= self._chain.tip.context.view:
@@ -63,12 +69,28 @@ class Oversight:
         if is_leader:
             return False
         deadline_ms = pacemaker.get_deadline_ms()
-        return (
+        self._is_leader_failing = (
             simplex.term == faulty_term
             or self._dissemination.is_leader_censoring
-            or self._peers.is_down(simplex.leader, pacemaker.timeout_ms, timer.now_ms)
             or (deadline_ms is not None and timer.has_passed(deadline_ms))
         )
+        return (
+            self._is_leader_failing
+            or self._peers.is_down(simplex.leader, pacemaker.timeout_ms, timer.now_ms)
+            or self._is_leader_skipped()
+        )
+
+    def _end_term(self) -> None:
+        self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
+        self._term, self._leader = self._simplex.term, self._simplex.leader
+
+    def _is_leader_skipped(self) -> bool:
+        """A complaint that few others share must not stand for a whole term."""
+        return self._reputation.is_skipped(self._leader, self._term) and not self._is_term_healthy()
+
+    def _is_term_healthy(self) -> bool:
+        first_view = self._term * self._simplex.committee.term_length
+        return self._chain.tip.context.view >= first_view + HEALTHY_BLOCK_COUNT
 
     def _watch_progress(self, timer: Timer) -> None:
         if self._dissemination.collection is None:

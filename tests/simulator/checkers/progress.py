@@ -74,7 +74,12 @@ def check_next_solve(cluster):
 
 
 def _hand_over_to_adversary(cluster):
-    """Honest leaders resign, as they do for a validator that has rejoined, until an adversary leads."""
+    """Honest leaders resign, as they do for a validator that has rejoined, until an adversary leads.
+
+    Its earlier failures are forgotten, so that it is not skipped.
+    """
+    for node in filter(None, (host.node for host in cluster.hosts)):
+        node.oversight._reputation._last_skipped_terms.clear()
     for _ in cluster.hosts if cluster.settings.adversaries else ():
         leader = cluster.get_leader()
         if not leader.is_honest:
