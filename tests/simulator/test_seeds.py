@@ -1,6 +1,7 @@
 """A share of the seeds, and the evidence that the checks can fail."""
 
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -73,9 +74,17 @@ def test_adversary_as_first_leader_is_survived(host_classes):
 @pytest.mark.parametrize("name", PLANTED_BUGS)
 def test_planted_bug_is_caught(name):
     pattern, arguments = EXPECTED_FAILURES[name]
-    with PLANTED_BUGS[name](), pytest.raises((CheckError, SafetyError, VerificationError), match=pattern):
+    other_failures = []
+    with PLANTED_BUGS[name]():
         for seed in range(MAX_SEARCHED_SEED_COUNT):
-            run_seed(seed, 4, **arguments)
+            try:
+                run_seed(seed, 4, **arguments)
+            except (CheckError, SafetyError, VerificationError) as error:
+                # A bug may break several rules, and the seed decides which of them is checked first.
+                if re.search(pattern, str(error)):
+                    return
+                other_failures.append(error)
+    pytest.fail(f"no seed failed with {pattern!r}; other failures: {other_failures[:3]}")
 
 
 def test_f_plus_one_byzantine_validators_fork_the_ledger():

@@ -1,5 +1,6 @@
 """Has an honest leader name batches that a needed voter lacks, then evicts them at the leader."""
 
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.protocol.votes import Vote
 from gridquorum.validator.messages import Acknowledgement, Proposal
 from gridquorum.validator.pool import MAX_BATCHES_PER_RELAY
@@ -12,6 +13,7 @@ class BatchSpammer(Adversary):
     def __init__(self, cluster, index):
         super().__init__(cluster, index)
         self._spam_digests = set()
+        self.latest_spam_digests = []
 
     def rewrite_message(self, peer, message):
         return [] if isinstance(message, Vote) else [message]
@@ -27,11 +29,14 @@ class BatchSpammer(Adversary):
         followers = [host.index for host in self.cluster.honest_hosts if host.index != leader]
         spam = self.send_spam([leader, *followers[: committee.quorum - committee.max_faulty - 1]])
         self._spam_digests = {message.batch.digest for message in spam}
-        # These come last, so that the leader names all of the batches in one block.
-        acknowledgement = Acknowledgement(tuple(message.batch.digest for message in spam))
-        for host in self.cluster.hosts:
-            if isinstance(host, BatchSpammer):
-                self.cluster.scheduler.call_later(100, host.inject_message, leader, acknowledgement)
+        self.latest_spam_digests = [message.batch.digest for message in spam]
+        self.cluster.scheduler.call_later(100, self._acknowledge_all_spam, leader)
+
+    def _acknowledge_all_spam(self, leader):
+        """It comes last and covers every spammer, so that the leader names all their batches in one block."""
+        spammers = [host for host in self.cluster.hosts if isinstance(host, BatchSpammer)]
+        digests = [digest for host in spammers for digest in host.latest_spam_digests]
+        self.inject_message(leader, Acknowledgement(tuple(digests[:MAX_BLOCK_BATCH_COUNT])))
 
     def handle_peer_message(self, peer, message):
         if isinstance(message, Proposal) and self._spam_digests.intersection(message.batch_digests):
