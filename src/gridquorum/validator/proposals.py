@@ -232,13 +232,14 @@ class Voter:
         if not (candidate and candidate.executed and simplex.can_vote(VoteKind.NOTARIZE)):
             return
         context, digest = candidate.proposal.context, candidate.executed.header.digest
-        parent = BlockId(context.parent_view, context.parent_digest)
+        parent, batches = BlockId(context.parent_view, context.parent_digest), candidate.batches or []
+        voters = simplex.tally.get_signers(Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest))
         if (
             simplex.can_extend(parent)
             and timer.has_time_passed(context.time_ms - MAX_CLOCK_SKEW_MS)
             and timer.time_ms <= context.time_ms + MAX_CLOCK_SKEW_MS
-            and self._is_authentic(candidate.batches or [], context, digest)
-            and (not context.closes_round or self._may_close_round(candidate.batches or [], timer))
+            and self._dissemination.is_vouched_for(batches, context.view, voters)
+            and (not context.closes_round or self._may_close_round(batches, len(voters), timer))
             and self._chain.resolve(digest)
         ):
             self._chain.append_to_log(digest)
@@ -319,16 +320,13 @@ class Voter:
             self._dissemination.request(missing_digests, [self._simplex.leader], retry_ms, timer)
         return None
 
-    def _is_authentic(self, batches: list[PooledBatch], context: Context, digest: Digest) -> bool:
-        statement = Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest)
-        return self._dissemination.is_vouched_for(
-            batches, context.view, self._simplex.tally.get_signers(statement)
-        )
-
-    def _may_close_round(self, batches: list[PooledBatch], timer: Timer) -> bool:
+    def _may_close_round(self, batches: list[PooledBatch], vote_count: int, timer: Timer) -> bool:
+        """With f + 1 votes an honest window has passed; relays can prolong this one by withholding bids."""
         collection = self._dissemination.collection
         return collection is not None and (
-            collection.count_missing(batches) == 0 or timer.has_passed(collection.window_end_ms)
+            vote_count > self._simplex.committee.max_faulty
+            or collection.count_missing(batches) == 0
+            or timer.has_passed(collection.window_end_ms)
         )
 
     def _reject(self, view: int) -> None:
