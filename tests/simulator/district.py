@@ -37,7 +37,7 @@ def _create_site_card(index):
 
 def create_genesis(settings):
     return Genesis(
-        name="simulator",
+        name=settings.district_name,
         first_interval=FIRST_INTERVAL,
         validators=tuple(map(_create_validator_card, range(settings.validator_count))),
         sites=tuple(map(_create_site_card, range(settings.site_count))),

@@ -4,6 +4,7 @@ from collections import Counter
 
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MIN_TIMEOUT_MS
 from gridquorum.validator.messages import Status
+from gridquorum.validator.oversight import is_term_drawn
 from gridquorum.validator.proposals import IDLE_BLOCK_BURST
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.idle_spammer import IdleSpammer
@@ -63,13 +64,27 @@ def test_silent_successors_get_only_the_short_timeout_during_a_solve(create_clus
     )
 
 
-def test_censors_successors_get_one_round_each(create_cluster):
-    cluster = create_cluster(validator_count=13, adversaries={index: [Censor] for index in range(4)})
+def count_rounds_by_term(cluster):
     wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
     contexts = [header.context for header in cluster.ledger.headers.values()]
-    round_counts = Counter(cluster.committee.get_term(item.view) for item in contexts if item.closes_round)
-    assert [round_counts[term] for term in (1, 2, 3)] == [1, 1, 1]
-    assert max(round_counts) == 4
+    return Counter(cluster.committee.get_term(item.view) for item in contexts if item.closes_round)
+
+
+def test_censors_successors_get_one_round_each(create_cluster):
+    cluster = create_cluster(validator_count=10, adversaries={index: [Censor] for index in range(3)})
+    round_counts = count_rounds_by_term(cluster)
+    assert [round_counts[1], round_counts[2], max(round_counts)] == [1, 1, 3]
+
+
+def test_only_drawn_leaders_are_tried_in_a_disrupted_solve(create_cluster):
+    """Without the draw, each of the three successors would lead one round in every district."""
+    adversaries, tried_terms = {index: [Censor] for index in range(4)}, []
+    for name in "abcd":
+        cluster = create_cluster(validator_count=13, adversaries=adversaries, district_name=name)
+        round_counts = count_rounds_by_term(cluster)
+        tried_terms.append([term for term in (1, 2, 3) if round_counts[term]])
+        assert tried_terms[-1] == [term for term in (1, 2, 3) if is_term_drawn(cluster.committee, 1, term)]
+    assert sum(map(len, tried_terms)) < 12
 
 
 def test_validator_that_gets_no_proposals_and_too_few_votes_keeps_up(create_cluster):

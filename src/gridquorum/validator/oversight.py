@@ -1,12 +1,14 @@
 """Decides whether this validator wants the current leader replaced."""
 
 from collections import defaultdict
+from math import isqrt
 from typing import Final
 
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, Pacemaker
 from gridquorum.consensus.reputation import Reputation
 from gridquorum.consensus.simplex import Simplex
-from gridquorum.protocol.votes import VoteKind
+from gridquorum.protocol.encoding import hash_record
+from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.limits import Budget
@@ -17,6 +19,15 @@ from gridquorum.validator.timer import Timer
 # A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
 REJOIN_INTERVAL_MS: Final = 600_000
 REJOIN_BURST: Final = 4
+
+
+def is_term_drawn(committee: Committee, solve: int, term: int) -> bool:
+    """Whether a term is among the one in sqrt(f) that are tried once a solve has been disrupted.
+
+    Skipping a term costs a fraction of a timeout, and no fixed set of f leaders is then tried in full.
+    """
+    digest = hash_record(b"term", (committee.district, solve, term))
+    return int.from_bytes(digest, "big") % max(isqrt(committee.max_faulty), 1) == 0
 
 
 class Oversight:
@@ -44,6 +55,9 @@ class Oversight:
         self._reputation = Reputation(simplex.committee.size, simplex.committee.max_faulty)
         self._term, self._leader = simplex.term, simplex.leader
         self._is_leader_failing = False
+        # The solve in which a leader that was up has been removed.
+        self._disrupted_solve: int | None = None
+        self._is_term_drawn = True
 
     def record_voting_floor(self, peer: int, view: int, now_ms: float) -> None:
         simplex = self._simplex
@@ -58,13 +72,13 @@ class Oversight:
     def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
         simplex, pacemaker = self._simplex, self._pacemaker
         if simplex.term != self._term:
-            self._end_term()
+            self._end_term(timer)
         is_leader, self._is_leader_failing = simplex.leader == self._index, False
         if voting_floor is None or voting_floor > simplex.view:
             return is_leader
         if simplex.finalized.view <= self._chain.tip.context.view:
             self._watch_progress(timer)
-        if simplex.term == self._rejoin_term or self._is_rotation_due():
+        if simplex.term == self._rejoin_term or self._is_rotation_due() or self._is_leader_skipped():
             return True
         if is_leader:
             return False
@@ -74,19 +88,31 @@ class Oversight:
             or self._dissemination.is_leader_censoring
             or (deadline_ms is not None and timer.has_passed(deadline_ms))
         )
-        return (
-            self._is_leader_failing
-            or self._peers.is_down(simplex.leader, pacemaker.timeout_ms, timer.now_ms)
-            or self._is_leader_skipped()
+        return self._is_leader_failing or self._is_leader_down(timer)
+
+    def _end_term(self, timer: Timer) -> None:
+        simplex, collection = self._simplex, self._dissemination.collection
+        self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
+        solve = collection.round_id[0] if collection else None
+        was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
+        if was_removed and not self._is_leader_down(timer):
+            self._disrupted_solve = solve
+        self._term, self._leader = simplex.term, simplex.leader
+        self._is_term_drawn = (
+            solve is None
+            or solve != self._disrupted_solve
+            or is_term_drawn(simplex.committee, solve, self._term)
         )
 
-    def _end_term(self) -> None:
-        self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
-        self._term, self._leader = self._simplex.term, self._simplex.leader
+    def _is_leader_down(self, timer: Timer) -> bool:
+        return self._leader != self._index and self._peers.is_down(
+            self._leader, self._pacemaker.timeout_ms, timer.now_ms
+        )
 
     def _is_leader_skipped(self) -> bool:
         """A complaint that few others share must not stand for a whole term."""
-        return self._reputation.is_skipped(self._leader, self._term) and not self._is_term_healthy()
+        is_skipped = not self._is_term_drawn or self._reputation.is_skipped(self._leader, self._term)
+        return is_skipped and not self._is_term_healthy()
 
     def _is_term_healthy(self) -> bool:
         first_view = self._term * self._simplex.committee.term_length

@@ -99,6 +99,7 @@ def time_solves(mode, seed, validator_count=31, round_count=12, solve_count=2, l
         latency_ms=latency_ms,
         step_delay_ms=0.2,
         min_round_count=round_count,
+        district_name=f"timing {seed}",
         host_class=TimedHost,
         site_class=TimedSite,
     )
