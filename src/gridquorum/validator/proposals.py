@@ -13,7 +13,6 @@ from gridquorum import market
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import BlockId, Simplex
 from gridquorum.protocol.blocks import Context
-from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.chain import Chain
