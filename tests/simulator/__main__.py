@@ -11,6 +11,7 @@ from contextlib import nullcontext
 from functools import partial
 from multiprocessing import Pool
 
+from tests.simulator.handover import run_handover_seed
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.run import run_seed
 
@@ -22,7 +23,7 @@ def raise_timeout(*_):
     raise TimeoutError("the seed exceeded its CPU limit, as an endless loop does")
 
 
-def try_seed(validator_count, planted_bug, seed):
+def try_seed(run, validator_count, planted_bug, seed):
     """Return the seed, its coverage counts, and its traceback if it failed."""
     logging.disable()
     start_seconds = time.process_time()
@@ -30,7 +31,7 @@ def try_seed(validator_count, planted_bug, seed):
     signal.setitimer(signal.ITIMER_VIRTUAL, CPU_LIMIT_SECONDS * max(validator_count, 4) ** 2)
     try:
         with PLANTED_BUGS[planted_bug]() if planted_bug else nullcontext():
-            coverage, failure = run_seed(seed, validator_count).count_coverage(), None
+            coverage, failure = run(seed, validator_count).count_coverage(), None
     except Exception:
         coverage, failure = Counter(), traceback.format_exc(limit=-6)
     signal.setitimer(signal.ITIMER_VIRTUAL, 0)
@@ -48,17 +49,20 @@ def main():
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--seeds", type=parse_seeds, default="0:100", help="A, or A:B without B")
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--handover", action="store_true", help="replace validators during each seed")
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, help="shows how many seeds catch this bug")
     arguments = parser.parse_args()
+    run = run_handover_seed if arguments.handover else run_seed
     totals, failed_seeds = Counter(), []
     with Pool(arguments.jobs) as pool:
         for seed, coverage, failure in pool.imap_unordered(
-            partial(try_seed, arguments.validators, arguments.planted_bug), arguments.seeds
+            partial(try_seed, run, arguments.validators, arguments.planted_bug), arguments.seeds
         ):
             totals.update(coverage)
             if failure:
                 failed_seeds.append(seed)
                 command = f"{parser.prog} --validators {arguments.validators} --seeds {seed}"
+                command += " --handover" if arguments.handover else ""
                 command += f" --planted-bug {arguments.planted_bug}" if arguments.planted_bug else ""
                 print(f"FAILED seed {seed}: {command}\n{failure}", flush=True)
     for name, count in sorted(totals.items()):

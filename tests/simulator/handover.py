@@ -1,11 +1,5 @@
-"""One seed in which validator seats are replaced under faults and adversaries.
+"""One seed in which validator seats are replaced under faults and adversaries."""
 
-`python -m tests.simulator.handover FIRST_SEED SEED_COUNT VALIDATOR_COUNT` runs a range of them.
-"""
-
-import logging
-import sys
-from collections import Counter
 from dataclasses import replace
 from random import Random
 
@@ -120,17 +114,3 @@ def run_handover_seed(seed, validator_count):
             is_repeated = proof.certificate.statement.view > proof.header.context.view
             cluster.coverage.update(handovers=1, repeated_handovers=int(is_repeated))
     return cluster
-
-
-if __name__ == "__main__":
-    first_seed, seed_count, validator_count = map(int, sys.argv[1:])
-    coverage = Counter()
-    logging.disable(logging.WARNING)
-    for seed in range(first_seed, first_seed + seed_count):
-        try:
-            coverage += run_handover_seed(seed, validator_count).coverage
-        except Exception as error:
-            coverage["failed_seeds"] += 1
-            print(f"seed {seed}: {error!r}", flush=True)
-    print(dict(coverage))
-    sys.exit(coverage["failed_seeds"] > 0)
