@@ -141,6 +141,9 @@ def test_members_change_while_solves_go_on(tmp_path):
         bakery.config.write_text(founders.SITE_CONFIG.replace("bidding", "new").replace('"state"', '"new"'))
         founders.write_private_file(root / "bakery/devices.toml", BAKERY_DEVICES.replace("70", "90"))
         run_command("site", "init", bakery.config)
+        bakery.start()
+        assert set(wait_for_bakery(root, lambda row: row.round)[0]) == {90_000}
+        assert bakery.stop() == 0
         asyncio.run(revoke_connected_auditor(root))
 
         card, now = founders.create_meter(root, "M-new"), format_time(time.time())

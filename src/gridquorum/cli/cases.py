@@ -21,7 +21,7 @@ MAX_PENALTY: Final = 10**12
 _CAUSE_BY_REASON: Final = {
     "UNKNOWN_CASE": "no open case has this number",
     "WRONG_KEY": "a dispute needs the flagged party's owner key, and a ruling a validator's owner key",
-    "REPLAY": "the case already has a dispute, or a later ruling of this key",
+    "REPLAY": "the case already has a dispute or a later ruling of this key",
     "OUT_OF_BOUNDS": "--liable-site is neither the flagged site nor on the flagged feeder",
 }
 
@@ -36,7 +36,7 @@ def run_dispute(
     statement: Annotated[str, typer.Option(help="The objection, in up to 1,000 characters.")],
     fingerprint: Fingerprint = None,
 ) -> None:
-    """File a flagged site's or feeder's signed objection. A case takes one."""
+    """File the signed objection of a flagged site or feeder, or of a suspect. Each may file one."""
     from gridquorum.protocol.cases import Dispute
 
     credentials = load_credentials(district_path, fingerprint, key_path)
@@ -49,8 +49,8 @@ def run_ruling(
     key_path: OwnerKeyPath,
     case: CaseNumber,
     verdict: Annotated[Literal["dismissed", "site-liable", "check-meter-false"], typer.Option()],
-    liable_site_id: Annotated[str | None, typer.Option("--liable-site", help="With site-liable.")] = None,
-    penalty: Annotated[str, typer.Option(help="With site-liable: an amount in the currency.")] = "0",
+    liable_site_id: Annotated[str | None, typer.Option("--liable-site", help="The site at fault.")] = None,
+    penalty: Annotated[str, typer.Option(help="With --liable-site: an amount in the currency.")] = "0",
     fingerprint: Fingerprint = None,
 ) -> None:
     """Sign a validator owner's vote on a case. A quorum of equal votes closes it."""
@@ -58,10 +58,12 @@ def run_ruling(
 
     credentials = load_credentials(district_path, fingerprint, key_path)
     penalty_micros = _parse_penalty_micros(penalty, credentials.genesis.parameters.account_unit.digit_count)
-    if (verdict == "site-liable") != (liable_site_id is not None):
-        raise InputError("--verdict site-liable and --liable-site must be given together")
+    if verdict == "site-liable" and liable_site_id is None:
+        raise InputError("--verdict site-liable needs --liable-site")
+    if verdict == "dismissed" and liable_site_id is not None:
+        raise InputError("--verdict dismissed excludes --liable-site")
     if penalty_micros and liable_site_id is None:
-        raise InputError("--penalty needs --verdict site-liable")
+        raise InputError("--penalty needs --liable-site")
     site = None
     if liable_site_id is not None:
         site = find_site(read_members(district_path, credentials).sites, liable_site_id)

@@ -183,7 +183,7 @@ export function renderValidators({ validators, quorum, tolerable_failure_count: 
 
 function createFinding(flag) {
   const isActive = flag.closed_height === null;
-  const party = flag.site_id ?? flag.validator ?? `Feeder ${flag.feeder}`;
+  const party = flag.site_id ?? flag.validator ?? (flag.feeder ? `Feeder ${flag.feeder}` : "The district");
   const [first, last] = flag.evidence_heights.map((height) => formatNumber(height));
   const status = isActive
     ? `clears by ${flag.clears_by.replaceAll("_", " ")}`

@@ -194,7 +194,9 @@ class LiveSite:
         client, times_ms = self._agent.client if self._agent else None, self._hearing_request_times_ms
         if client is None or client.links.relay is None or not client.height or client.request is not None:
             return
-        is_heard = client.row is not None and client.row.row.round > 0
+        # With a new state directory, the row came from other inputs, or from a thief of the old key.
+        has_bid = self._solve_store.read_solve() is not None
+        is_heard = has_bid and client.row is not None and client.row.row.round > 0
         is_due = not times_ms or time_ms >= times_ms[-1] + HEARING_REQUEST_SPACING_MS
         if not is_heard and is_due and len(times_ms) < MAX_HEARING_REQUEST_COUNT_PER_INTERVAL:
             times_ms.append(time_ms)
