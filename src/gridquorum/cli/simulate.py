@@ -99,9 +99,6 @@ def run_worker(
     ] = 7400,
 ) -> None:
     """Run this machine's part of a simulation. Restart it with the same options to rejoin the run."""
-    from gridquorum.config.process_settings import prepare_environment
-
-    prepare_environment()
     from gridquorum.simulation.control import Role
     from gridquorum.simulation.errors import SimulationError
     from gridquorum.simulation.worker.supervisor import Worker
