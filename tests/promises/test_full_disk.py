@@ -34,6 +34,16 @@ def test_validator_stops_when_its_files_cannot_grow(tmp_path):
         assert "cannot write" in last_record["message"]
         assert "File too large" in last_record["message"]
 
+        # A boot starts its log segment in this file. /dev/null accepts writes, and fails fdatasync.
+        spare_path = next(log_path.parent.rglob("manifest")).with_name("spare-0")
+        for device, message in (("/dev/full", "the disk is full; free space"), ("/dev/null", "cannot sync")):
+            spare_path.unlink(missing_ok=True)
+            spare_path.symlink_to(device)
+            victim.start()
+            assert victim.process.wait(TIMEOUT_S) == 1
+            assert message in victim.read_log()[-1]["message"]
+        spare_path.unlink()
+
         victim.start()
         run_command("validator", "status", victim.config, "--wait", TIMEOUT_S)
         assert not any("rejoin" in record["message"] for record in victim.read_log())
