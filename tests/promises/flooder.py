@@ -2,7 +2,7 @@
 
 Its input is a line with the district and the keys, and then a line per kind; an empty one stops the traffic.
 Once the new kind has effect, it answers with the numbers of messages sent and of connections lost under the
-previous kind.
+previous kind. The line RESET_COMMAND sets the number of lost connections to 0, and has no answer.
 """
 
 import asyncio
@@ -35,6 +35,7 @@ IDLE_CONNECTION_COUNT = 500
 BURST_SIZE = 100
 RECONNECT_DELAY_S = 0.01
 EFFECT_TIMEOUT_S = 5
+RESET_COMMAND = "reset"
 # A validator has to close the connection on each of these.
 REFUSED_KINDS = (
     "stranger_garbage",
@@ -213,6 +214,11 @@ async def main():
     setup = msgspec.json.decode(sys.stdin.readline(), type=Setup)
     flood = Flood(setup, "")
     while line := await asyncio.to_thread(sys.stdin.readline):
+        if line.strip() == RESET_COMMAND:
+            flood.lost_count = 0
+            continue
+        # A launcher that lags sends the reset and the next kind together.
+        await flood.wait_for_effect()
         await flood.stop()
         previous, flood = flood, Flood(setup, line.strip())
         await flood.wait_for_effect()

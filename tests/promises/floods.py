@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from gridquorum.simulation.progress import PrintingListener
-from tests.promises.flooder import Setup, has_effect
+from tests.promises.flooder import RESET_COMMAND, Setup, has_effect
 
 
 class FloodingListener(PrintingListener):
@@ -16,6 +16,7 @@ class FloodingListener(PrintingListener):
         self.counts = {}
         self._kinds_by_solve, self._flooding_validators = kinds_by_solve, flooding_validators
         self._kind, self._process = "", None
+        self._last_opened_solve = None
 
     def handle_district(self, district):
         if not self._kinds_by_solve:
@@ -35,8 +36,12 @@ class FloodingListener(PrintingListener):
         """Each kind lasts from the end of the previous solve until the end of its own.
 
         A solve can be shorter than a flood's start-up, so the launcher blocks until the flood has effect.
+        Only connections lost after the solve opens are counted.
         """
-        end = header.outcome.solve_end
+        opened, end = header.outcome.open_solve, header.outcome.solve_end
+        if self._kind and opened and opened.solve != self._last_opened_solve:
+            self._last_opened_solve = opened.solve
+            print(RESET_COMMAND, file=self._process.stdin, flush=True)
         kind = self._kinds_by_solve.get(end.solve + 1, "") if end else self._kind
         if kind != self._kind:
             print(kind, file=self._process.stdin, flush=True)
