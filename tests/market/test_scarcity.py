@@ -8,8 +8,10 @@ from tests.scenario.builders import BATTERY, GENERATOR, build_document, build_lo
 
 
 @pytest.mark.parametrize("cost", [5, 100, 500])
-@pytest.mark.parametrize("import_kw", [350, 400])
-def test_cost_is_within_the_target_when_curtailment_sets_the_price(tmp_path, import_kw, cost):
+@pytest.mark.parametrize(
+    ("import_kw", "fault"), [(350, "none"), (400, "none"), (350, "missing"), (400, "late")]
+)
+def test_cost_is_within_the_target_when_curtailment_sets_the_price(tmp_path, import_kw, fault, cost):
     """The battery spreads a small shortage over many intervals, and most of the power is not curtailed."""
     rows = build_rows(row_count=2 * 96)
     for index, row in enumerate(rows[1:]):
@@ -23,8 +25,10 @@ def test_cost_is_within_the_target_when_curtailment_sets_the_price(tmp_path, imp
             plant | {"id": name, "devices": [build_load(60, profile="base_load"), device]}
         )
     scenario = build_scenario(tmp_path, document, rows)
-    driver = Driver(scenario, scenario.start_interval)
+    driver = Driver(scenario, scenario.start_interval, fault)
+    # Late answers come from the battery's and the generator's sites.
+    driver.is_faulty[:] = False, False, True, True, False
     for step in "cr":
         assert driver.run_step(step).is_published
         assert driver.state.schedule.plan.prices.max() / 2**24 == pytest.approx(cost, rel=0.1)
-        assert abs(measure_schedule(driver)[0]) < 0.001
+        assert abs(measure_schedule(driver)[0]) < (0.001 if fault == "none" else 0.005)

@@ -52,7 +52,12 @@ class Exchange(Struct, frozen=True):
     # By market and interval.
     total_step_w: Int64Array
     min_weights: Logarithms
-    previous_imbalance_w: Int64Array
+    accepted_imbalance_w: Int64Array
+
+    @property
+    def has_shortage(self) -> bool:
+        is_lowered = self.min_weights < weight_rules.MIN_WEIGHT - weight_rules.OCTAVE
+        return bool((is_lowered | (np.abs(self.requests.prices) > weight_rules.SCARCITY_PRICE)).any())
 
 
 class Observation(Struct, frozen=True):
@@ -69,6 +74,8 @@ class Observation(Struct, frozen=True):
     imbalance_w: Int64Array
     # The price change that would remove the imbalance if every site moved by its whole step.
     imbalance_price: Int64Array
+    # That of `answers`, which an assumption about a missing site cannot hide.
+    accepted_imbalance_w: Int64Array
 
 
 def get_starting_prices(parameters: MarketParameters) -> Int64Array:
@@ -122,7 +129,15 @@ def observe_round(
     free_step_w = _subtract_held_steps(exchange.total_step_w, requests.step_bits, is_held)
     imbalance_price = _divide_by_steps(imbalance_w, free_step_w, requests.prices)
     return Observation(
-        answers, previous, is_accepted, has_previous, is_held, assumed_w, imbalance_w, imbalance_price
+        answers,
+        previous,
+        is_accepted,
+        has_previous,
+        is_held,
+        assumed_w,
+        imbalance_w,
+        imbalance_price,
+        answers.total_w - target_w,
     )
 
 
@@ -134,11 +149,17 @@ def update_exchange(
     The new price is the mean of the sites' marginal costs, weighted by their new steps. With unchanged steps
     that is ADMM's multiplier update; with changed ones, it keeps the change itself from causing imbalance.
     """
-    prices, imbalance_w = exchange.requests.prices, observation.imbalance_w
+    prices, accepted_imbalance_w = exchange.requests.prices, observation.accepted_imbalance_w
     weights, min_weights = exchange.weights, exchange.min_weights
     # A falling level accelerates the prices already.
     if level >= exchange.level:
-        min_weights = weight_rules.adapt_min_weights(min_weights, imbalance_w, exchange.previous_imbalance_w)
+        min_weights = weight_rules.adapt_min_weights(
+            min_weights,
+            accepted_imbalance_w,
+            exchange.accepted_imbalance_w,
+            prices,
+            observation.imbalance_price,
+        )
     if adapts_weights:
         weights = _adapt_weights(exchange, observation, min_weights)
     step_bits = weight_rules.compute_steps(exchange.width_w, weights, level, prices)
@@ -146,12 +167,14 @@ def update_exchange(
     free_step_w = _subtract_held_steps(total_step_w, step_bits, observation.is_held)
     price_change = _divide_by_steps(-total_pull_w, free_step_w, prices)
     # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
-    correction = _divide_by_steps(imbalance_w, free_step_w, prices) * 5 // 4
+    correction = _divide_by_steps(observation.imbalance_w, free_step_w, prices) * 5 // 4
     if is_relaxed:
         correction += price_change >> 1
     reference_w = _compute_references(observation, step_bits, correction, pull_w if is_relaxed else None)
     requests = Requests(clip_values(prices + price_change, MAX_PRICE), reference_w, step_bits)
-    return Exchange(requests, exchange.width_w, weights, level, total_step_w, min_weights, imbalance_w)
+    return Exchange(
+        requests, exchange.width_w, weights, level, total_step_w, min_weights, accepted_imbalance_w
+    )
 
 
 def _adapt_weights(exchange: Exchange, observation: Observation, min_weights: Logarithms) -> Logarithms:

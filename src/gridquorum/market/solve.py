@@ -35,6 +35,8 @@ MIN_COLD_CLOSING_ROUND: Final = 16
 # Applies while a site has not answered, so that one which returns from silence can still join.
 MIN_WARM_CLOSING_ROUND: Final = 8
 FORCED_CLOSING_ROUND: Final = 60
+# Closing while a shortage is still raising prices would fix a plan far from the optimum.
+FORCED_SCARCITY_CLOSING_ROUND: Final = 160
 MAX_CLOSING_ROUND_COUNT: Final = 64
 # From this round of closing on, any imbalance within the tolerance ends the solve.
 MAX_REFINING_ROUND_COUNT: Final = 20
@@ -300,8 +302,9 @@ def _may_begin_closing(solve: Solve, observation: Observation, parameters: Marke
     min_submission_count = parameters.min_round_count * int(solve.find_responsive_sites().sum())
     if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return False
+    forced_round = FORCED_SCARCITY_CLOSING_ROUND if solve.exchange.has_shortage else FORCED_CLOSING_ROUND
     if (
-        solve.round - solve.grace_round_count >= FORCED_CLOSING_ROUND
+        solve.round - solve.grace_round_count >= forced_round
         or solve.time_ms >= _get_forced_closing_time_ms(parameters, solve.task)
         or _is_price_exhausted(solve, parameters)
     ):

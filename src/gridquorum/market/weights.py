@@ -27,6 +27,9 @@ WARM_WEIGHT_RANGE: Final = (-15 * OCTAVE // 4, 2 * OCTAVE)
 # The minimum weight of an interval in which an imbalance above MIN_PERSISTENT_IMBALANCE_W persists.
 LOWEST_MIN_WEIGHT: Final = -15 * OCTAVE
 MIN_PERSISTENT_IMBALANCE_W: Final = 100
+# A price moves too fast if a round changes it by 1 / _SPEED_DIVISOR of itself, and of _MIN_SPEED_PRICE.
+_SPEED_DIVISOR: Final = 4
+_MIN_SPEED_PRICE: Final = PRICE_SCALE // 4
 # Movements of a few W are rounding, and leave a weight unchanged.
 WEIGHT_DAMPING_W: Final = 8
 # Above this price, steps shrink as the price grows, so that a shortage raises it geometrically.
@@ -69,15 +72,25 @@ def compute_steps(width_w: Int64Array, weights: Logarithms, level: int, prices: 
     return step_bits
 
 
-def adapt_min_weights(min_weights: Logarithms, imbalance_w: Int64Array, previous_w: Int64Array) -> Logarithms:
-    """Lower the minimum where an imbalance keeps its sign and half of its size. Raise it after a reversal.
+def adapt_min_weights(
+    min_weights: Logarithms,
+    imbalance_w: Int64Array,
+    previous_imbalance_w: Int64Array,
+    prices: Int64Array,
+    imbalance_price: Int64Array,
+) -> Logarithms:
+    """Halve the minimum where an imbalance keeps its sign and half of its size; double it after a reversal.
 
     A price moves by the imbalance over the sum of the steps. With a fixed minimum, a small shortage would
-    take hundreds of rounds to reach a costly device.
+    take hundreds of rounds to reach a costly device. A price that moves too fast doubles the minimum too,
+    since it would overshoot that device's cost.
     """
-    has_same_sign = np.sign(imbalance_w) * np.sign(previous_w) > 0
-    is_persistent = np.abs(imbalance_w) > np.maximum(np.abs(previous_w) >> 1, MIN_PERSISTENT_IMBALANCE_W)
-    change = np.where(has_same_sign, is_persistent * (-OCTAVE // 2), OCTAVE)
+    has_same_sign = np.sign(imbalance_w) * np.sign(previous_imbalance_w) > 0
+    is_slow = np.abs(imbalance_price) < np.maximum(np.abs(prices), _MIN_SPEED_PRICE) // _SPEED_DIVISOR
+    is_persistent = np.abs(imbalance_w) > np.maximum(
+        np.abs(previous_imbalance_w) >> 1, MIN_PERSISTENT_IMBALANCE_W
+    )
+    change = np.where(has_same_sign & is_slow, is_persistent * -OCTAVE, OCTAVE)
     return (min_weights + change).clip(LOWEST_MIN_WEIGHT, MIN_WEIGHT).astype(np.int16)
 
 
