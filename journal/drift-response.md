@@ -23,10 +23,36 @@ Intervals of 96 in which honest noise (3% forecast error, 1.5% gain error) passe
 | 12 | 83 | 10 |
 | 400 | 40 | 7 |
 
-A fixed share fails because the noise depends on the largest sites, not on the total. The adaptive
-threshold is in use; it ended at 128 kWh for 400 sites, which a 2 MW step passes in 4 minutes. Its samples
-are clipped at the threshold, so that a real step hardly raises it. Only drift since the last solve
-triggers; otherwise drift that the 5% cap carries would trigger for ever.
+A fixed share fails because the noise depends on the largest sites, not on the total. Only drift since the
+last solve triggers; otherwise drift that the 5% cap carries would trigger for ever.
+
+**The adaptive threshold learned the disturbances.** Its samples were clipped at the threshold, which I took to
+mean that a real step hardly raises it. But a clipped sample is four times the mean, so a step in every interval
+raises it by 3/8 per interval. The re-solve benchmark showed it: 13 of its 300 solves were drift solves. A lying
+meter could do the same. And even the unraised threshold, 128 kWh at 400 sites, takes a 2 MW step 4 minutes.
+
+| Change | Reason |
+| --- | --- |
+| The adaptive part is at most 10% of the root sum of squares of the sites' draws | That is how independent errors add. A cap of 5% of the total, like the shift's, would be 3 MW. Using it as the threshold, with no adaptation, would make a quiet district as deaf as a noisy one. |
+| The threshold also applies to power: the sum of each meter's deviation between its last two readings | Energy needs minutes. The power must also have changed since the last solve, or a lasting step would trigger twice per spacing. |
+| ... but only once there are 5 kWh to spread | An earlier solve would have no shift, and would use up the rate limit. |
+| A step may come one spacing early | Otherwise a solve for noise delays a real step by up to 300 s. The long-run rate is unchanged. |
+| Simulated meters read at a step of 20 kW, and 10 and 50 s later | One reading after 5 s averaged the step with up to 60 s of the old power, and showed a fifth of it. |
+| A follow-up solve 65 s before the interval ends | Found by a test: with solves at minutes 1, 6 and 11 of a 12-minute step, the next interval repaid 74% of its share, since a roll cannot shift the interval that has begun. The old trigger had passed by luck of timing. |
+
+One process, generated winter district with seed 7, 3% forecast error. The step is 2 MW at 400 sites and 400 kW at
+12, for 4 minutes of every interval. 540 s is the next roll.
+
+| | Before | Power trigger and cap | With the follow-up |
+| --- | --- | --- | --- |
+| 400 sites: step to solve, median / maximum of 24 | 540 / 540 s | 10 / 50 s | 10 / 50 s |
+| 12 sites: the same, of 48 | 540 / 540 s | 50 / 180 s | 50 / 180 s |
+| 400 sites, noise only: drift solves in intervals 1-16 / 17-32 | 5 / 0 | 7 / 0 | 10 / 0 |
+| 12 sites, noise only: in intervals 1-48 / 49-96 | 5 / 0 | 6 / 1 | 7 / 2 |
+
+The slow cases at 12 sites are those in which noise of the other sign keeps the net drift under 5 kWh; that run
+looked only once a minute after the first. A step's readings can reach the ledger in two blocks, and the second
+part then counts as another step: at 4,000 sites one step caused solves at 6.1 and 7.1 minutes.
 
 ## Spreading
 Spreading the whole balance again at every solve would repay 1/8 of the remainder per interval and never

@@ -97,5 +97,26 @@ Two iterations for a cold store need about 80 us of these calls, and its step to
 Most of that is call overhead, not arithmetic. Removing it needs compiled code or one solve for many sites,
 which real sites cannot share. The slowest process now takes under 10% of a 40 ms round on a roll.
 
+## Around the step
+In a sampled profile of site hosts with 400 sites, the local step was 32% of the busy time, the site's own
+convexity check 19%, sending with its MACs 14%, receiving with the certificate 13%, and signing 12%. The figures
+below are CPU us per site and round, the least of three replays of 83 sites' recorded requests on a busy machine.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The own convexity check is screened in floating point, with part of the allowances (e657ac6): check and signature | 150 | 93 |
+| The roll's problem is built while idle, and a drift solve reuses the last one (41224e0): round 1's step | 750 | 360 |
+
+- The exact check had run for a quarter of all pairs, whose product was negative by rounding. With the allowance of
+  3 W per gradient, no pair of the replay reaches it. Skipping the check for answers whose optimality was verified
+  would save another 30 us, but it is the site's only protection against its own solver.
+- At 4,000 sites, a tenth of a host's samples were the threads that sync each site's solve number, all in round 1.
+  Sites in one process now share that sync. Syncing the next number in advance would take it off the path
+  altogether, but a site that restarts while idle would then sit out a solve.
+- Replacing scipy's sparse product saves less than its share of the profile suggests. For a cold store's matrix and
+  the energy centre's it takes 3.1 and 4.2 us; `numpy.bincount` takes 2.9 and 6.2, padded rows 1.9 and 3.4, and
+  scipy's private kernel 1.3 and 2.3. That is at most a tenth of a step, so it stays.
+- The energy centre's step takes 0.6 ms in a warm round and 1.7 ms in round 1; no change was found for it.
+
 Pauses of 50-80 ms in single steps were full garbage collections, not the solver: they occurred with PIQP
 too, and vanished with the collector off. A process that hosts sites should call `gc.freeze()` after setup.
