@@ -32,6 +32,7 @@ class State(Record, frozen=True):
     conduct: Conduct
     time_ms: int = 0
     checkpoint_height: int = 0
+    flag_height: int = 0
     solve_count: int = 0
     solve_start_ms: int = 0
     is_solve_requested: bool = False

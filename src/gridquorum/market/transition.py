@@ -152,6 +152,8 @@ def _sort_entries(
 
 def _seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:
     outcome = _build_outcome(state, findings, parent_cases, block.height)
+    if outcome.flags or outcome.closed_cases:
+        state = structs.replace(state, flag_height=block.height)
     # Not in a solve's last block, where encoding the state would delay the schedule.
     is_checkpoint = (
         state.solve is None
@@ -198,4 +200,5 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         kinds,
         roster,
         findings.handover,
+        state.flag_height,
     )

@@ -155,6 +155,8 @@ class Outcome(Record, frozen=True):
     roster: RosterReference | None = None
     # Set in the last block of an epoch.
     handover: SeatReplacement | None = None
+    # The latest earlier block with flags or closed cases, so that a reader need not scan for them; or 0.
+    previous_flag_height: Counter = 0
 
 
 class SiteLimits(Record, frozen=True):

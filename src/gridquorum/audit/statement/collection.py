@@ -1,6 +1,6 @@
 """Reads what a site's statement needs: its bills, its rows, its readings and the headers' flags."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -11,6 +11,7 @@ from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.changes import MeterExchange
+from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.payloads import Reading
@@ -79,9 +80,7 @@ class Collector:
             if isinstance(change := applied.change, MeterExchange)
             and members.get_meter_index(change.meter) == site
         ]
-        # The time of each block from self._first_height on.
         self._first_height = 1
-        self._times_ms: list[int] = []
 
     async def collect_records(self, period: range) -> Records:
         """`period` holds interval numbers. Flags are those from its start until its last bill or the tip."""
@@ -97,7 +96,7 @@ class Collector:
         if not records.intervals or records.intervals[0].summary.previous_height:
             start_ms -= MAX_CLOCK_SKEW_MS
             self._first_height = await self._find_height(tip, lambda item: item.context.time_ms >= start_ms)
-        records.flags = await self._scan_headers(last_height)
+        records.flags = await self._read_flags(last_height)
         await self._read_readings(records.intervals)
         return records
 
@@ -142,15 +141,14 @@ class Collector:
             height = reference.height - 1
         return trades[::-1]
 
-    async def _scan_headers(self, last_height: int) -> list[RaisedFlag]:
+    async def _read_flags(self, height: int) -> list[RaisedFlag]:
+        headers = []
+        while height >= self._first_height:
+            headers.append((await self._reader.read_header(height)).value)
+            height = headers[-1].outcome.previous_flag_height
         flags: list[RaisedFlag] = []
-        block_count = last_height - self._first_height + 1
-        while (missing_count := block_count - len(self._times_ms)) > 0:
-            page = await self._reader.read_headers(self._first_height + len(self._times_ms))
-            for header in page.value[:missing_count]:
-                self._times_ms.append(header.context.time_ms)
-                self._record_flags(header, flags)
-            self._on_progress(len(self._times_ms) / block_count / 2)
+        for header in reversed(headers):
+            self._record_flags(header, flags)
         return flags
 
     def _record_flags(self, header: Header, flags: list[RaisedFlag]) -> None:
@@ -172,14 +170,23 @@ class Collector:
             # A service may end one series of readings and begin another at the same time.
             is_exact &= self._count_services(height - 1) == self._count_services(interval.height)
             if is_exact:
-                offset = bisect_left(self._times_ms, end_ms - MAX_CLOCK_SKEW_MS)
-                height = max(height, self._first_height + offset)
+                height = await self._skip_blocks(height, interval.height, end_ms - MAX_CLOCK_SKEW_MS)
             while height <= interval.height and not (is_exact and last_time_ms >= end_ms):
                 for reading in await self._read_accepted_readings(height):
                     interval.readings.append(AcceptedReading(self._count_services(height), reading))
                     last_time_ms = reading.time_ms
                 height += 1
-            self._on_progress((1 + (index + 1) / len(intervals)) / 2)
+            self._on_progress((index + 1) / len(intervals))
+
+    async def _skip_blocks(self, first_height: int, last_height: int, time_ms: int) -> int:
+        """Return a height from `first_height` on that skips only blocks before `time_ms`."""
+        # A bill follows its interval's end by a few blocks, unless another site's reading was late.
+        while last_height > first_height:
+            last_height = max(last_height - HEADER_PAGE_SIZE, first_height)
+            page = (await self._reader.read_headers(last_height)).value
+            if early_count := sum(header.context.time_ms < time_ms for header in page):
+                return last_height + early_count
+        return first_height
 
     def _count_services(self, height: int) -> int:
         return bisect_right(self._service_heights, height)
