@@ -94,7 +94,7 @@ The price is that honest sites are sometimes suspects, though only on a feeder t
 
 ## A false alarm from noise
 The honest run of seed 22 opened `feeder_gap` after 10 days, on the energy centre's feeder. The other seeds' highest scores
-were 26 to 30 against an alarm at 36, always just before the regression's restart after 14 days. Each meter's noise is in
+were 23 to 30 against an alarm at 36, always just before the regression's restart after 14 days. Each meter's noise is in
 its regressor and in the residual, which biases its estimate by up to 0.005 standard deviations per sample, and where one site
 dominates its feeder nothing else in the data corrects that. Subtracting each meter's share of the innovation from its
 regressor lowered the highest score of the five runs from 36 to 15, as chi-squared predicts. Raising the threshold would

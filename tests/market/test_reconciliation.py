@@ -165,13 +165,30 @@ def test_suspect_has_at_most_its_deposit_held():
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_large_site_that_reads_low_from_its_first_reading_is_named_within_two_hours(seed):
+def test_large_site_that_reads_low_from_its_first_reading_is_held_and_named_once_its_load_varies(seed):
     district = MeteredDistrict(create_scenario(LOADS_KW, seed=seed, **NOISE))
     district.publish()
     attack(district, "meter_scale", 0.75)
     district.run(8)
-    assert list_findings(district)[-1] == ("false_meter", 0)
     assert list_held_sites(district) == [0]
+    assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.3)
+    power_w = np.zeros((len(LOADS_KW) + 1, 2, 96))
+    power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None]
+    power_w[0] /= 2
+    district.publish(power_w)
+    district.run(4)
+    assert list_findings(district) == [("feeder_gap", None), ("false_meter", 0)]
+
+
+def test_deviation_that_matches_a_check_meters_lie_since_the_founding_names_no_site():
+    district = MeteredDistrict(create_scenario(LOADS_KW, meter_noise_fraction=0.003))
+    district.publish()
+    district.physics.start_event(
+        LoadStep(sites=("site-1",), market="electricity", delta_kw=-450, at_minute=0)
+    )
+    district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.1))
+    district.run(40)
+    assert list_findings(district) == [("feeder_gap", None)]
 
 
 def test_site_without_a_feeder_is_checked_against_the_grid_connection():

@@ -9,7 +9,8 @@ The residual is the check meter's energy less the sites' and the expected losses
 Three tests locate. They name a site only without a rival, and otherwise find suspects. See locations.py.
 
 - Step: it has the shape of one site's load, whose shortfall against its schedule changed with it.
-- Shortfall: a residual that came without a step has the shape of one site's load, and equals its shortfall.
+- Shortfall: a residual that came without a step has a site's shape and not the check meter's, and equals
+  its shortfall.
 - Regression: the residual has the shape of one site's load. It also finds a site that bids as it meters.
 """
 
@@ -218,7 +219,9 @@ def _locate_shortfall(monitor: Monitor, gross_wh: list[int], residual_wh: int) -
     ):
         scores = regression.compute_scores(shapes)
         excesses = (max(scores) - np.array(scores)).tolist()
-        site = locations.find_sole_explanation(suspects, misfits.tolist(), excesses, gross_wh)
+        # Without a step, nothing shows that the shortfall began with the residual.
+        if excesses[-1] >= locations.CLOSE_SHAPE_MARGIN:
+            site = locations.find_sole_explanation(suspects, misfits.tolist(), excesses, gross_wh)
     if site is not None and 0 < locations.MAX_GAP_PER_METERED * gross_wh[site] < abs(residual_wh):
         site = None
     return Location(site, frozenset(suspects))
