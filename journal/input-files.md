@@ -33,6 +33,12 @@ a row of units, and TOML that its specification forbids. 30,000 randomly damaged
 - Checking every device in every interval would be 490 million values. Column extremes are cached, and a
   site is evaluated per interval only if they leave a violation possible. All site checks take 0.3 s under
   the profiler.
+- Every command that imported numpy started 32 OpenBLAS threads, which spun for 2 to 3 s of CPU time in a command
+  of 0.6 s. They are now limited to one.
+- A year with 850 columns (198 MB, 30 million cells) took 13 s of CPU time and 550 MB on a busy machine, so the time
+  stays linear in the cells. A third of it is `float`.
+- `scenario generate` took 1.9, 2.9, 2.7 and 4.7 s for 400 and 4,000 sites with 3 days, and with 366. That machine had
+  no bytecode cache, which cost 0.9 s. `tomli_w` and the formatting of numbers are the largest parts.
 - The rest is `csv` and `float`. This is not on the path of a solve, so we stopped there.
 
 ## Generated districts
