@@ -62,7 +62,9 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, levels, bi
         answers = answer_requests(state.requests, power_w)
         assert_array_equal(answers.gradient, exact_exchange.compute_gradient(power_w, state.requests))
         observation = exchange.observe_round(state, target_w, answers, previous, *masks)
-        updated = exchange.update_exchange(state, observation, level, is_relaxed=True, adapts_weights=True)
+        updated = exchange.update_exchange(
+            state, observation, level, is_closing=False, is_relaxed=True, adapts_weights=True
+        )
         prices, reference_w, step_w, expected_weights = exact_exchange.compute_next_round(
             state, power_w, previous, target_w, masks, level, updated.min_weights
         )
@@ -143,7 +145,7 @@ def test_with_unchanged_steps_the_price_update_is_admms():
     answers = answer_requests(requests, power_w)
     observation = exchange.observe_round(state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted)
     updated = exchange.update_exchange(
-        state, observation, state.level, is_relaxed=False, adapts_weights=False
+        state, observation, state.level, is_closing=False, is_relaxed=False, adapts_weights=False
     )
     expected = requests.prices + power_w.sum(0) * PRICE_SCALE / state.total_step_w
     np.testing.assert_allclose(updated.requests.prices, expected, atol=8)

@@ -142,7 +142,12 @@ def observe_round(
 
 
 def update_exchange(
-    exchange: Exchange, observation: Observation, level: int, is_relaxed: bool, adapts_weights: bool
+    exchange: Exchange,
+    observation: Observation,
+    level: int,
+    is_closing: bool,
+    is_relaxed: bool,
+    adapts_weights: bool,
 ) -> Exchange:
     """Return the next round's exchange.
 
@@ -151,8 +156,8 @@ def update_exchange(
     """
     prices, accepted_imbalance_w = exchange.requests.prices, observation.accepted_imbalance_w
     weights, min_weights = exchange.weights, exchange.min_weights
-    # A falling level accelerates the prices already.
-    if level >= exchange.level:
+    # Closing accelerates the prices already, and pauses so that they wait for a missing site.
+    if not is_closing:
         min_weights = weight_rules.adapt_min_weights(
             min_weights,
             accepted_imbalance_w,

@@ -244,6 +244,7 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
         solve.exchange,
         observation,
         level,
+        is_closing=solve.is_closing,
         is_relaxed=solve.round > 1 and not solve.is_closing,
         adapts_weights=solve.round > 1 or not solve.is_cold,
     )
