@@ -109,7 +109,7 @@ export function renderSolve(solves, toleranceKw) {
   const { failure } = latest;
   return [
     createHeading(title, createBadge(`Solve ${latest.solve}: ${status}`, TONE_BY_OUTCOME[latest.outcome])),
-    createNote("The largest imbalance after each round. Earlier solves are grey."),
+    createNote("Largest imbalance by round; earlier solves in grey."),
     createChart({
       title: "The largest imbalance after each round",
       height: 150,
@@ -139,7 +139,7 @@ function createSeat(validator, index) {
 export function renderValidators({ validators, quorum, tolerable_failure_count: spareCount }, isLive) {
   const title = "Validators";
   if (!isLive) {
-    const note = `The run has ended. At least ${quorum} of these ${validators.length} signed every value shown.`;
+    const note = `The run has ended. Each result has ${quorum} signatures.`;
     const rows = validators.map(({ name }) => [name, "Stopped"]);
     return [
       createHeading(title),
