@@ -99,7 +99,64 @@ Each was compared with the design of its time, on 56 solves.
 The prototype found that averaging prices does not help. That holds for decay 7/8 only. Anderson acceleration
 was not tried again: it failed in the prototype with missing sites, and a 9-round solve leaves it no history.
 
+## Shortages
+The known fault was a gap of 0.38% where curtailment at 500 to 1,000 per kWh sets the price, and I expected a
+stopping rule to fix it. Districts in which only a small share of the load is curtailed were far worse: **the
+published cost was up to 91% above the optimum**. A shortage of 20 kW against steps of 500 kW per unit raises a
+price by 4% a round. So closing was forced in round 60 at a price of 2 instead of 100, and closing's small steps then
+froze the batteries where they were.
+
+The sets below replay cached problems against an optimum of the planners' own programs, which matched the independent
+oracle on the cold solves compared. On one district of 30 sites that optimum was wrong, by 0.18%, and it was dropped.
+
+| Set | Before: solves over 0.1%, worst gap | After | Cold rounds, mean: before, after |
+| --- | --- | --- | --- |
+| 20 districts of 2 to 6 sites, curtailment at 5 to 1,000 (tuned on) | 42 of 60, 91% | 0, 0.026% | 61, 37 |
+| ... with 20% of the bids lost | 40 of 60, 91% | 0, 0.019% | 70, 43 |
+| ... with late sites | 52 of 60, 91% | 1, 0.135% | 83, 80 |
+| 11 generated districts of 14 to 30 sites, with a reduced grid limit | 8 of 33, 24% | 0, 0.023% | 46, 36 |
+| 60 random districts of 3 to 9 sites (used to choose among four designs) | 47 of 180, 57% | 0, 0.034% | 52, 32 |
+| ... warm, when the shortage begins or ends | Not run | 0 of 120, 0.038% | |
+| 8 more generated districts of 16 to 60 sites, by the oracle (not tuned on) | Not run | 0 of 32, 0.029% | |
+| 8 ordinary districts of 40 sites | 0 of 48, 0.021% | 0, 0.024% | 34, 32 |
+
+The options, on the first set and in the order tried. The first five are from a floating-point model.
+
+| Option | Solves over 0.1%, worst gap |
+| --- | --- |
+| Halve an interval's minimum weight while its imbalance is constant to 1/16 | 20, 11%, and 2 failed. A battery moves the shortage between intervals, so it is never constant. |
+| ... and discount scarcity prices in the traded value, and refine for 24 rounds | 7, 11% |
+| ... and lower the minimum whenever the imbalance keeps its sign and half of its size | 0, 0.023% |
+| ... but lower the interval's level instead of its minimum weight | 1, 7%, probably because the marginal device's step shrinks too |
+| ... or without the steps that shrink as a price grows | 11, 0.76% |
+| The third row in integers (097728f) | 0, 0.038%. With lost bids 6 solves failed, as prices overshot to `infeasible_price`. With late ones 8 failed, and the gap reached 16%. |
+| ... limiting a price's speed to 1/16 to 1/8 a round, or to half of that | 1, 0.37%; 7, 30%. Round 60 comes first. |
+| ... limiting it to 1/4, on the accepted vectors' imbalance, with closing forced in round 160 (e18b00c) | 0, 0.026%, and no failure with lost or late bids |
+
+- The later forced closing alone took the late sites' worst gap from 16% to 0.115%. Its cost: an attacker that keeps a
+  shortage open without converging can hold a solve for 160 rounds instead of 60.
+- Lowering the minimum during a pause of closing let a missing grid connection drive a price from 0.11 to -2.9, and the lost
+  opportunity to 2.3%. e60f3b7 freezes it. The worst case is now 0.54%, against 0.18% before this work. Also freezing it
+  during such an absence before closing only moved the outliers to other solves.
+
+## Fewer rounds, second attempt
+Six unseen districts of 400 sites took a warm median of 11 rounds and at most 24 before these changes, and the four of
+`docs/exchange.md` take 10 and at most 16 after them (9 and 17 before). The aim was 15 and 40, so no accuracy was traded for
+rounds. Means on the 8 ordinary districts, in the floating-point model; differences under one round are noise.
+
+| Option | Cold | Roll | Drift | Outage | Worst gap |
+| --- | --- | --- | --- | --- | --- |
+| The design of [exchange-execution.md](exchange-execution.md), with the former weight formula | 32.6 | 10.4 | 11.4 | 25.5 | 0.026% |
+| Rows that have never moved take no share of the imbalance | 31.5 | 9.8 | 11.8 | 25.9 | 0.027% |
+| Half the warm level | 32.6 | 9.8 | 11.5 | 26.6 | 0.040% |
+| Twice the warm level | 32.6 | 11.5 | 12.5 | 27.0 | 0.020% |
+| Shares that sum to 3/2 | 33.4 | 10.6 | 13.5 | 27.0 | 0.025% |
+| Over-relaxation by 3/4 | 33.0 | 11.0 | 11.8 | 27.5 | 0.034% |
+| Closing decay 1/2, which doubled the price error above | 30.9 | 9.3 | 9.8 | 25.0 | 0.027% |
+
 ## CPU per round
+This section describes cab7450. [exchange-execution.md](exchange-execution.md) continues it.
+
 `benchmarks/execute_block.py`, fastest repeat on a shared machine, both versions in one run: 11.0 ms before and
 5.4 ms after for 400 sites, and 187 and 52 ms for 4,000. The target of 3 ms is missed.
 

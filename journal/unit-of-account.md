@@ -24,3 +24,4 @@ tariff above gives 0.007%.
 The oracle prices a row's rounding at 1,000 per kWh, so it cannot judge a district whose prices are above that.
 Where curtailment at 500 or 1,000 sets the price in a district of 700 kW, the schedule uses up to 9 of the 10 kW of
 tolerance, and costs 0.38% less than the exactly balanced optimum. A larger unit costs accuracy: 0.057% on 21 sites.
+That gap was the mildest case of a larger fault, which [exchange-algorithm.md](exchange-algorithm.md#shortages) fixes.
