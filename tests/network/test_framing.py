@@ -1,6 +1,7 @@
 """Compressed frames: every receiver gets what was sent, and a hostile sender gets a DecodeError."""
 
 import os
+import random
 import struct
 from contextlib import suppress
 
@@ -28,7 +29,7 @@ def wrap_chunk(chunk):
 
 @given(st.lists(st.tuples(st.integers(0, 2), st.integers(0, 2), st.integers(0, len(CONTENTS) - 1))))
 def test_frame_arrives_whatever_its_receiver_has_missed(sends):
-    compressors = [None, Compressor(), Compressor()]
+    compressors = [None, Compressor(16_000), Compressor(MAX_FRAME_SIZE)]
     links = [(FrameEncoder(), FrameDecoder()) for _ in range(3)]
     for receiver, compressor_index, content_index in sends:
         (encoder, decoder), content = links[receiver], CONTENTS[content_index]
@@ -37,15 +38,18 @@ def test_frame_arrives_whatever_its_receiver_has_missed(sends):
         assert decode_frame(decoder, data) == frame
 
 
-def test_repeated_content_is_sent_once_to_each_receiver_and_the_suffix_always():
-    compressor, encoders = Compressor(), [FrameEncoder() for _ in range(3)]
-    content, suffix = os.urandom(10_000), bytes(500)
+@pytest.mark.parametrize("part_count", [13, 256])
+def test_repeated_content_is_sent_once_to_each_receiver_and_the_suffix_always(part_count):
+    parts, suffix = [os.urandom(800) for _ in range(part_count)], bytes(500)
+    compressor = Compressor(4 * 800 * part_count)
+    links = [(FrameEncoder(), FrameDecoder()) for _ in range(3)]
     for number in range(3):
-        frame = bytes([number]) + content + suffix
-        for encoder in encoders:
-            data = encoder.encode(frame, compressor, 1 + len(content))
-            assert data.endswith(suffix)
-            assert (len(data) < 600) == (number > 0)
+        random.shuffle(parts)
+        frame = b"".join(parts) + suffix
+        for encoder, decoder in links:
+            data = encoder.encode(frame, compressor, len(frame) - len(suffix))
+            assert data.endswith(suffix) and decode_frame(decoder, data) == frame
+            assert (len(data) < len(frame) / 2) == (number > 0)
 
 
 @pytest.mark.parametrize(
@@ -67,7 +71,7 @@ def test_invalid_compressed_frame_is_refused(data, options, expected_message):
 
 @given(st.data())
 def test_damaged_chunk_raises_only_decode_error(data):
-    encoded = bytearray(FrameEncoder().encode(CONTENTS[1] * 3, Compressor(), 3000))
+    encoded = bytearray(FrameEncoder().encode(CONTENTS[1] * 3, Compressor(16_000), 3000))
     encoded[data.draw(st.integers(0, 30) | st.integers(0, len(encoded) - 1))] = data.draw(st.integers(0, 255))
     with suppress(DecodeError):
         decode_frame(FrameDecoder(), encoded)

@@ -10,10 +10,9 @@ import zstandard
 
 from gridquorum.protocol.errors import DecodeError
 
-_WINDOW_LOG: Final = 17
-# Of a chunk's content. It fits one zstd block, which the decompressor's output buffer holds at once.
-MAX_CONTENT_SIZE: Final = 120 * 1024
-_PARAMETERS: Final = zstandard.ZstdCompressionParameters.from_level(-1, window_log=_WINDOW_LOG)
+# Of a chunk's content; enough for a full batch of bids.
+MAX_CONTENT_SIZE: Final = 256 * 1024
+_MAX_WINDOW_LOG: Final = 19
 
 
 class Chunk(NamedTuple):
@@ -24,8 +23,14 @@ class Chunk(NamedTuple):
 
 
 class Compressor:
-    def __init__(self) -> None:
-        self._context = zstandard.ZstdCompressor(compression_params=_PARAMETERS)
+    def __init__(self, history_size: int) -> None:
+        """Each receiver keeps `history_size` bytes, up to a limit. They should hold two frames."""
+        window_log = min(history_size.bit_length(), _MAX_WINDOW_LOG)
+        # With zstd's default hash table, a large frame evicts the entries of the one before it.
+        parameters = zstandard.ZstdCompressionParameters.from_level(
+            1, window_log=window_log, hash_log=window_log - 3
+        )
+        self._context = zstandard.ZstdCompressor(compression_params=parameters)
         self._stream = self._context.compressobj()
         self._content = b""
         self._chunk = Chunk(0, True, b"")
@@ -51,13 +56,14 @@ class _BoundedOutput(bytearray):
 
 class Decompressor:
     def __init__(self) -> None:
-        self._context = zstandard.ZstdDecompressor(max_window_size=1 << _WINDOW_LOG)
+        self._context = zstandard.ZstdDecompressor(max_window_size=1 << _MAX_WINDOW_LOG)
         self._output = _BoundedOutput()
         self.restart_stream()
 
     def restart_stream(self) -> None:
         # Of the library's streaming interfaces, only a writer can stop a chunk that expands too far.
-        self._stream = self._context.stream_writer(self._output)  # type: ignore[arg-type]
+        # It holds back output beyond `write_size` until its next input.
+        self._stream = self._context.stream_writer(self._output, write_size=MAX_CONTENT_SIZE)  # type: ignore[arg-type]
 
     def decompress(self, data: bytes) -> bytes:
         self._output.clear()

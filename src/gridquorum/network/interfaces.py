@@ -15,7 +15,7 @@ class Limits(NamedTuple):
     frames_per_second: int
     # A send that finds more unsent bytes than this closes the connection.
     max_send_buffer_size: int
-    # Decompressing takes about 0.5 MB per connection.
+    # Decompressing takes up to 1 MB per connection.
     accepts_compression: bool = False
 
 

@@ -18,6 +18,7 @@ from gridquorum.validator.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttl
 CLIENT_LIMITS: Final = network.Limits(
     MAX_CLIENT_MESSAGE_SIZE, bytes_per_second=2 << 20, frames_per_second=4000, max_send_buffer_size=16 << 20
 )
+PROOF_HISTORY_BYTES: Final = 16_000
 # Between solves a client may take this many times its share, to read the ledger or a month's statement.
 IDLE_SHARE_FACTOR: Final = 20
 # For all clients but the auditors together, that is limited to this share of a core.
@@ -37,7 +38,7 @@ class ClientLinks:
         self._stepper = stepper
         self._traffic = traffic
         self._receive = receive
-        self._compressor = network.Compressor()
+        self._compressor = network.Compressor(PROOF_HISTORY_BYTES)
         self._throttles = defaultdict[PublicKey, Throttle](lambda: Throttle(CLIENT_CPU_SHARE))
         self._idle_budget = Budget(IDLE_CPU_SHARE, CPU_BURST_S)
 

@@ -82,6 +82,7 @@ class Limits:
     def __init__(self, site_count: int, validator_count: int) -> None:
         # Four times an even share, for sites that fail over and for meters.
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
+        self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
         self.relay_entry_burst = site_count + 256
         self.max_block_bytes = 2 * _BID_BYTES * site_count + (2 << 20)
         # The full pools of f relays fit in one block beside a round's bids. Otherwise those relays could
@@ -100,7 +101,5 @@ class Limits:
     def create_relay_budget(self, burst_factor: int) -> RelayBudget:
         return RelayBudget(
             Budget(self.relay_entries_per_tick, burst_factor * self.relay_entry_burst),
-            Budget(
-                _BID_BYTES * self.relay_entries_per_tick, burst_factor * self.max_pool_bytes_per_relay / 2
-            ),
+            Budget(self.relay_bytes_per_tick, burst_factor * self.max_pool_bytes_per_relay / 2),
         )

@@ -51,7 +51,7 @@ class PeerLinks:
         self._traffic = traffic
         self._receive = receive
         self._dialers: dict[int, network.Dialer] = {}
-        self._compressor = network.Compressor()
+        self._compressor = network.Compressor(node.limits.relay_bytes_per_tick)
         self._owed_response_counts: Counter[int] = Counter()
         self._throttles = [Throttle(ALL_PEERS_CPU_SHARE / committee.size) for _ in committee.cards]
         self._limits = network.Limits(
