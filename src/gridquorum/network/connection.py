@@ -77,6 +77,7 @@ class TlsConnection(asyncio.Protocol):
         if transport.get_write_buffer_size() > self._rate_limiter.limits.max_send_buffer_size:
             self.close("the send buffer exceeds `max_send_buffer_size`")
             return
+        self.traffic.sent_frame_bytes += len(frame)
         data = self._encoder.encode(frame, compressor, prefix_size)
         if len(data) <= _SEND_CHUNK_SIZE:
             transport.write(self._encrypt(data))
@@ -182,6 +183,7 @@ class TlsConnection(asyncio.Protocol):
             frame = decoder.take_frame(self.max_frame_size, self._rate_limiter.limits.accepts_compression)
             if frame is None:
                 break
+            self.traffic.received_frame_bytes += len(frame)
             self._handler.handle_frame(self, frame)
             expansion_size = max(len(frame) + len(decoder.buffer) - buffered_size, 0)
             pause_s = max(self._rate_limiter.consume(expansion_size, 1), self._requested_pause_s)

@@ -25,6 +25,9 @@ class Traffic:
 
     sent_bytes: int = 0
     received_bytes: int = 0
+    # Of the frames before compression.
+    sent_frame_bytes: int = 0
+    received_frame_bytes: int = 0
 
 
 class Connection(Protocol):

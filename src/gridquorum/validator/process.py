@@ -137,6 +137,7 @@ class ValidatorProcess:
 
     def _create_status_report(self, request_id: int) -> StatusReport:
         status, disk_usage = self.get_status(), shutil.disk_usage(self._data_directory)
+        statistics = self.get_statistics()
         return StatusReport(
             request_id,
             status.height,
@@ -144,7 +145,11 @@ class ValidatorProcess:
             status.leader,
             status.is_voting,
             status.connected_peer_count,
-            **vars(self.get_statistics()),
+            statistics.round_count,
+            statistics.stage_totals_ms,
+            # Compressed sizes would show a member whether its own entry repeats another site's bid.
+            sent_bytes=self._traffic.sent_frame_bytes,
+            received_bytes=self._traffic.received_frame_bytes,
             disk_used_bytes=disk_usage.used,
             disk_free_bytes=disk_usage.free,
         )

@@ -1,0 +1,47 @@
+"""Any member may read a validator's byte counts, so they must not show how well a batch compresses."""
+
+from random import Random
+
+from gridquorum.network import SystemClock
+from gridquorum.protocol.blocks import Batch
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.payloads import Bid
+from gridquorum.validator.messages import BatchMessage
+from gridquorum.validator.process import ValidatorProcess, initialize_data_directory
+from tests.network.support import run_in_loop, wait_until
+from tests.network.test_connections import LIMITS, RecordingHandler, connect_member, start_server
+from tests.simulator.cluster import Settings
+from tests.simulator.district import create_genesis, get_key
+
+
+@run_in_loop
+async def test_reported_bytes_do_not_show_that_a_bid_repeats_another_sites(tmp_path):
+    genesis, peer = create_genesis(Settings()), RecordingHandler()
+    initialize_data_directory(genesis, tmp_path)
+    keys = get_key("validator", 0), get_key("tls", 0)
+    process = ValidatorProcess(genesis, 0, *keys, tmp_path, SystemClock(), "127.0.0.1")
+    listener, card = await start_server(peer, LIMITS._replace(accepts_compression=True))
+    connection = await connect_member(card)
+    process.peer_links.add_connection(1, connection)
+
+    def measure_bid(site, power_w):
+        """Return by how much the reported bytes and those on the wire grow."""
+        entry = sign_entry(Bid(site, 1, 1, power_w), get_key("site", site), genesis.fingerprint)
+        reported_bytes, wire_bytes = (
+            process._create_status_report(0).sent_bytes,
+            connection.traffic.sent_bytes,
+        )
+        process.send(1, BatchMessage(Batch(0, 0, (entry.data,))))
+        return (
+            process._create_status_report(0).sent_bytes - reported_bytes,
+            connection.traffic.sent_bytes - wire_bytes,
+        )
+
+    private_w, other_w = (Random(seed).randbytes(768) for seed in range(2))
+    measure_bid(1, private_w)
+    wrong_guess, right_guess = measure_bid(2, other_w), measure_bid(2, private_w)
+    await wait_until(lambda: len(peer.frames) == 3)
+    listener.close()
+    process._disk.close()
+    assert right_guess[1] < wrong_guess[1] / 2
+    assert right_guess[0] == wrong_guess[0] > 0
