@@ -13,14 +13,20 @@ A dishonest site and relay can therefore make a bid pass at some validators only
 from collections.abc import Iterable
 from contextlib import suppress
 from hmac import compare_digest
+from typing import Final
 
 from gridquorum.protocol.authenticators import TAG_SIZE, MacKey
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import Digest, PublicKey
+from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
+from gridquorum.validator.limits import BoundedMap
+
+# A reading and a bid, and as many again for check meters and entries that are slow to commit.
+VERIFIED_ENTRIES_PER_SITE: Final = 4
 
 
 class BatchAuthenticator:
@@ -36,12 +42,15 @@ class BatchAuthenticator:
             # Such a site cannot sign either, and must not keep the validator from starting.
             with suppress(VerificationError):
                 self._mac_keys[key] = previous.get(key) or MacKey(self._key, key, self._district)
+        # During a stall, a client resends each entry through f + 1 relays.
+        capacity = VERIFIED_ENTRIES_PER_SITE * len(self._mac_keys)
+        self._verified_digests: BoundedMap[Digest, None] = BoundedMap(capacity)
 
     def is_authentic(self, batch: Batch, tags: bytes = b"") -> bool:
         """Whether exactly the entries that the relay declared as forged fail. Without tags, by signature."""
         untagged_indexes = self._find_untagged(batch, tags)
         forged_indexes = tuple(
-            index for index in untagged_indexes if not batch.entries[index].is_signature_valid(self._district)
+            index for index in untagged_indexes if not self._is_signed(batch.entries[index])
         )
         return forged_indexes == batch.forged_indexes
 
@@ -49,10 +58,18 @@ class BatchAuthenticator:
         """Complete the signature checks of a batch that was authentic with these tags."""
         untagged_indexes = set(self._find_untagged(batch, tags))
         return all(
-            entry.is_signature_valid(self._district)
+            self._is_signed(entry)
             for index, entry in enumerate(batch.entries)
             if index not in untagged_indexes
         )
+
+    def _is_signed(self, entry: Entry) -> bool:
+        """The digest covers the key and the signature."""
+        if entry.digest not in self._verified_digests:
+            if not entry.is_signature_valid(self._district):
+                return False
+            self._verified_digests.put(entry.digest, None)
+        return True
 
     def _find_untagged(self, batch: Batch, tags: bytes) -> list[int]:
         """Return the indexes of the entries that do not pass by MAC. A short tag never matches."""

@@ -1,6 +1,7 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
 from bisect import bisect_right
+from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Sequence
 from itertools import accumulate
 from typing import Final, Generic, TypeVar
@@ -43,7 +44,7 @@ class Budget:
         self._level -= amount
 
 
-class BoundedMap(dict[KeyT, ValueT], Generic[KeyT, ValueT]):
+class BoundedMap(OrderedDict[KeyT, ValueT], Generic[KeyT, ValueT]):
     """A dict whose put evicts the oldest item beyond a capacity."""
 
     def __init__(self, capacity: int) -> None:
@@ -53,7 +54,7 @@ class BoundedMap(dict[KeyT, ValueT], Generic[KeyT, ValueT]):
     def put(self, key: KeyT, value: ValueT) -> None:
         self[key] = value
         if len(self) > self._capacity:
-            del self[next(iter(self))]
+            self.popitem(last=False)
 
 
 class RelayBudget:
