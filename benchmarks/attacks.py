@@ -15,8 +15,8 @@ import sys
 from pathlib import Path
 from typing import get_args
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.simulation.events import AttackMode
 from gridquorum.simulation.scenario import load_scenario
@@ -42,6 +42,19 @@ def select_attackers(scenario, group):
     if not group.isdigit():
         return [centre if group == "centre" else largest]
     return [centre, largest, *random.Random(scenario.seed).sample(others, int(group) - 2)]
+
+
+def remove_standby_plant(scenario):
+    """The district then cannot do without the energy centre, so that some attacks make solves fail."""
+    sites = [
+        site
+        if site.kind == "energy_centre"
+        else replace(
+            site, devices=tuple(device for device in site.devices if device.type_name != "generator")
+        )
+        for site in scenario.sites
+    ]
+    return replace(scenario, sites=tuple(sites))
 
 
 def play_honestly():
@@ -129,6 +142,7 @@ def parse_arguments():
     parser.add_argument("--attack-intervals", type=int, default=10)
     parser.add_argument("--modes", nargs="+", default=MODES, help="MODE or MODE:MAGNITUDE")
     parser.add_argument("--groups", nargs="+", default=GROUPS, help="centre, largest or a number of sites")
+    parser.add_argument("--without-standby", action="store_true", help="keeps only the centre's generators")
     parser.add_argument("--processes", type=int, default=8)
     parsed = parser.parse_args()
     parsed.start_minute = parsed.history_intervals * INTERVAL_MINUTES
@@ -140,8 +154,10 @@ def main():
     arguments = parse_arguments()
     logging.disable(logging.WARNING)
     scenario = load_scenario(arguments.scenario)
+    if arguments.without_standby:
+        scenario = remove_standby_plant(scenario)
     start = scenario.start + datetime.timedelta(hours=arguments.start_hour)
-    district = ObservedDistrict(msgspec.structs.replace(scenario, start=start))
+    district = ObservedDistrict(replace(scenario, start=start))
     district.run_until(arguments.start_minute - 1)
     with multiprocessing.get_context("fork").Pool(arguments.processes, maxtasksperchild=1) as pool:
         prices, wealth, honest_result = pool.apply(play_honestly)
