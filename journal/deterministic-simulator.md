@@ -68,8 +68,6 @@ liveness and bounds. A seed number holds only for the commit before its fix, sin
 - A leader whose clock is more than a timeout behind the others' is late for a roll and loses its term. Waiting for
   the 2 s of allowed skew instead would give a silent leader those 2 s as well.
 - A site can set the pace if it is more than half of the awaited sites.
-- By calculation, not by a run: ten relays that fill their pool quotas with the largest entries create more reported
-  batches than three blocks hold, which makes an honest leader look like a censor.
 - Execution, syncs and bandwidth take no virtual time, so the simulator says nothing about overload. Its sites change
   relay by a simple rule of their own, not by `RelayMonitor`, and do not collude except in `MacSplitter`.
 

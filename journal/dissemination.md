@@ -45,3 +45,29 @@ with each term. One period that covers ten censors in a row would have made ever
 A fixed window lets a site that answers just before it set the pace. The window is relative to the majority: once
 half, and again once 85%, of the awaited sites are in, the rest get a multiple of the time taken so far. A slow site
 or relay can stretch a round by that factor at most, and it stops being awaited when it misses the window.
+
+## A block's capacity
+
+Ten relays could each keep 1.3 MB and 128 batches in every pool, and a block holds 2.9 MB and 1,024. They could thus
+create more reported batches than three blocks hold, and make an honest leader look like a censor.
+
+| Option | Verdict |
+| --- | --- |
+| Charge a relay's budget by size | Limits the rate, but not the backlog between two idle blocks, nor the number of batches. |
+| Excuse a block that is full | A censor would pad its blocks. |
+| Report only a fair share of each relay's batches | Sites that collude with a censor could push a victim's batch out of that share. |
+| **Quotas so small that the pools of f relays fit in one block beside a round's bids, and a budget by size** | Chosen (49f3939). With 31 validators and 400 sites a relay has 250 kB and 96 batches. |
+
+Still open, by calculation only: relays that send other batches to each honest validator, and report them to the leader
+alone, can have more than a block's worth attested there.
+
+## Vouching
+
+The argument that a quorum of acknowledgements yields f + 1 honest votes held for one batch, not for a block. If two batches
+each convince other followers by MAC, only the leader can vote first, the block stalls, and the honest leader is replaced.
+The scripted test had passed by the luck of its seed. With seeds 0 to 13 it failed 4 times at 5626d03, for this or a
+related cause; I noticed when an unrelated change moved its random draws.
+
+Now a follower that cannot vote tells everyone which of the proposed batches it has authenticated, and f + 1 such statements
+or votes suffice for each batch (9579759). A batch that fails its check also stays in the pool, since fetching it again had added
+to the leader's lateness. One of the 14 seeds still failed, because a follower's window differed; since 7f1f23d all pass.

@@ -1,9 +1,10 @@
-# Round latency on one machine
+# Round latency
 
 ## Problem
 
 The target is 200 forced rounds in 10 s, or 50 ms a round, with 400 sites and 31 validators on 32 cores.
-**It is missed: they take 13.9 to 15.5 s.** Unless a figure says otherwise, it is from an otherwise idle 32-vCPU
+At a3e2164 they took 13.9 to 15.5 s; the sections from "Slow links" on have the later work, and
+`docs/performance.md` the current figures. Unless a figure says otherwise, it is from an otherwise idle 32-vCPU
 AMD EPYC virtual machine, with the versions alternating:
 
     python -m benchmarks.resolve --solves 0 --min-rounds 200 --seed 21
@@ -125,7 +126,6 @@ Short runs, in ms per round. The first series had a base of 84.5 / 73.1 / 69.8, 
 - 32-bit steps would make the requests a third smaller, and save under 1 ms. They change the wire format.
 - MACs for votes, with signatures checked only when a certificate is passed on, would save up to 2 ms in the
   notarize phase. They change what a tally holds. Sites need the finalize signatures in any case.
-- Executing before the proposal arrives moves work and removes none, so it can recover only part of the idle 18%.
 
 ## On separate machines
 
@@ -136,9 +136,52 @@ sites get their requests late, and the round awaits them. 200 rounds took 18.8 s
 At 20 Mbit/s and a 20 ms round trip, one set of machines needed 294 ms a round before the relay's batch delay was extended
 (d6c0ce1), and another 348 ms after it, which misses the solve's 60 s. On a third set, alternating runs of about 65 rounds
 gave 310 and 322 ms with that change, and 287 and 300 ms without. So it gains 3 to 5 ms on one machine and loses about 22 ms
-on a slow link, probably because an early partial batch keeps the link busy while the other bids arrive. It is still in
-place; choosing the delay by the link's speed is untried. The bytes alone take 123 ms there, and a third of them are updates
-to sites, which are not compressed.
+on a slow link, probably because an early partial batch keeps the link busy while the other bids arrive. The bytes alone
+took 123 ms there.
 
 One run of three re-solves with 4,000 sites on the LAN took 5.8 to 7.1 s each, and 22.3 s cold. Execution was 214 ms of a
 587 ms round, and a validator's memory peaked at 700 MB.
+
+## Slow links
+
+The kernel at hand has `tbf` but no `netem`, so it cannot add a delay. `benchmarks/link_model` holds each write at its
+receiver until a modelled arrival time instead, and limits each validator's outgoing rate. It models no incoming rate, no
+loss, no tunnel and no slower machine, and all processes share 32 cores. **Its figures compare designs; they do not predict
+separate machines.**
+
+Milliseconds per round at e18b00c, on an idle 32-vCPU AMD EPYC (family 25), with one change switched off at a time. Every
+schedule was checked.
+
+| Link, rounds | All changes | Switched off | Result |
+| --- | --- | --- | --- |
+| None, 100 | 72.7 / 71.3 / 65.7 | Executing ahead | 69.8 / 67.6 / 66.5 |
+| | | Fewer statuses | 74.9 / 63.4 / 64.7 |
+| | | The batch delay's restart | 70.8 / 67.4 / 69.9 |
+| 10 ms, 100 Mbit/s, 50 | 86.9 / 85.2 / 85.0 | Executing ahead | 95.7 / 99.1 / 98.3 |
+| 20 ms, 20 Mbit/s, 40 | 168.1 / 171.1 / 171.2 | The batch delay's restart | 175.9 / 176.0 / 174.8 |
+
+- **Executing ahead (2ddf0c7) gains 12 ms at a 10 ms round trip, and nothing on one machine**, where it may cost up to 3 ms:
+  no core is idle there. It hides the acknowledgement and the proposal behind the execution. The obstacle was the block's time,
+  which the leader now announces one proposal earlier. A preview from the leader would have hidden only one of those two
+  delays. The leader does not execute ahead, since its proposal would then wait for that.
+- **The batch delay's restart now gains 5 ms at 20 Mbit/s**, where it had lost 22 ms on separate machines. Batches have a third of their
+  former size (`wire-compression.md`), so an early partial batch has little left to overlap. No rule by link speed was needed.
+- **Fewer statuses (fe19eea) gain nothing measurable here.** They save about 13 of 220 sends and receives in a 60 ms round, and
+  are kept for machines where those cost more. Leaving out peers that lag, too, took a solve under `withhold` from 2.9 to 3.5 s in
+  `tests.simulator.timing`.
+- Not measured alone: readings wait for the next bids' batch, and the old state is freed after the announcement (0.7 ms).
+
+## What failed or was left out on slow links
+
+- **Postponed checks of notarize votes** (8b7e4c1, removed by f67d910). The last validator to execute often finds the finalization
+  waiting, and could skip 20 checks, a sync and 30 sends. In `tests.simulator.timing` that gained 1 to 2 ms a round. But under `withhold`
+  the honest validators need each other's every vote: an honest leader was replaced in 9 of 9 seeds instead of 1, and the
+  solve took 1.1 to 2.2 s instead of 0.75 s.
+- **Signature checks on a second thread** take 0.8 to 1.2 ms instead of 1.6 ms for 20 votes, if all 20 are there at once. That is about 2 ms
+  a round at best, and needs the postponement above. Not built.
+- **Sending a request ahead of its certificate** would move 1.8 kB per site, or 9 ms at 20 Mbit/s and 2 ms at 100 Mbit/s, for 13 more
+  sends. It would also serve a part of an unfinalized block. Not built.
+- **Coalescing writes** has little to merge: in a round each peer gets a batch and two votes, and each must leave at once.
+- After these changes a validator's 39 ms of CPU on a loaded machine are: execution 10, Ed25519 4.2, receiving batches 4.0, sending 3.4, receiving
+  and dispatching frames about 8, the rest of `step` 3.2. The LAN target of 50 ms leaves no room for that beside five message delays,
+  two syncs and the sites' own work, on machines that are half as fast.

@@ -1,0 +1,43 @@
+# Compression on the wire
+
+## Problem
+
+A validator sent 310 kB a round, which takes 123 ms at 20 Mbit/s, and 200 rounds missed their 60 s there. Each batch was
+compressed alone, with byte planes. Updates to sites, a third of the bytes, were not compressed.
+
+## Options
+
+Bytes per item on recorded rounds of a generated 400-site district: a cold solve and two re-solves, and rounds 41 to 73 of
+a forced solve. A bid has 810 bytes, and a batch has 13.
+
+| Option | Bid | Bid, forced | Outcome (1,614 B) | Request (2,338 B then) |
+| --- | --- | --- | --- | --- |
+| Byte planes, each batch alone, zstd -1 (until 8c16bc9) | 459 | 457 | 904 | 653 |
+| XOR with the previous frame, byte planes, zstd -1 | 150 | 110 | 708 | 445 |
+| One zstd stream, byte planes, zstd -1 | 137 | 103 | 683 | 410 |
+| One zstd stream, zstd -1 | 192 | 120 | 460 | 593 |
+| **One zstd stream, zstd 1** | 167 | 114 | 465 | 499 |
+
+Most of a bid repeats the site's previous one exactly, so a plain stream gets most of the gain. It needs no numpy, and
+no alignment: XOR fails as soon as one site is missing from a batch. Joining the planes had cost 0.85 ms a round, and the 30
+bytes per bid that they would save are 5 ms at 20 Mbit/s. Sorting a batch by site would save 7 bytes per bid.
+
+A stream per connection would compress each batch 30 times, at 20 to 30 us each. Instead one stream serves all peers, with
+one rule: it restarts when a receiver has missed a chunk. The receiver's MAC tags follow uncompressed. It lives in `network/`,
+so the node, the simulator and the adversaries see plain frames.
+
+Requests are not compressed, because their size would tell an eavesdropper how a site's plan moves. They shrank to 1.0 kB
+by themselves (`exchange-execution.md`). A site no longer gets an 800-byte receipt for a bid unless it asks (1d2149d).
+
+In runs of 100 to 150 rounds, the work between solves included, a validator sent 311 kB a round before (200 rounds), 169 kB with
+the streams alone, and 126 to 139 kB with the smaller requests and without the receipts. The later figures also count TLS.
+
+## What failed
+
+- **The first version was worse than byte planes at 4,000 sites.** With a window of 128 KiB and zstd's default hash table,
+  a batch of 130 bids took 734 bytes per bid. A window of 512 KiB alone gave 616, and with 2^16 hash entries 197; level 1
+  gives about 165. I had measured only batches of 13. Fixed by 925df02.
+- **Compressed byte counts were an oracle.** Any member could read a relay's sent bytes, so a site could submit a guess of
+  another's bid and see whether it compressed. A review by another model found that; status reports now count bytes before
+  compression (0a4a241). A member that can also observe the validator's link can still confirm a guess.
+- `decompressobj` cannot limit its output, and 4 bytes expand to 128 KiB. A `stream_writer` with a bounded sink can.
