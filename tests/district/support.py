@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -65,7 +66,12 @@ class District:
 
     def start(self, *options):
         return subprocess.Popen(
-            self.get_command(*options), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+            self.get_command(*options),
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            # A shell's background job ignores SIGINT, and its children would inherit that.
+            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
         )
 
     def simulate(self, *options):
