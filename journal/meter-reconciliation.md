@@ -81,7 +81,13 @@ shortfall was taken as proof, although an honest site can have one.
 
 New districts (seeds 21 and 22) then named 15 honest sites, all for lies since the founding. The regression had spread the
 older lie over all meters, so any large change of load made a step with an honest site's shape. A step's shape alone now
-names nobody. That gave 0 in 168,000 trials on all five seeds; `docs/market.md` has three further districts.
+names nobody. That gave 0 in 168,000 trials on all five seeds.
+
+Seeds 31-33 named one in 165,000, for a check meter that was false since the founding. Repeating only that kind of trial
+gave 12 in 30,000: without a step, any older deviation of the right size matches. That test now also has to rule out the
+check meter's shape, which gave 0 in the same trials. Sites with 20% of a feeder that lie from the founding are then named
+within two hours in 51% of the trials instead of 95%, and the rest are held. Seeds 41-43 were used for nothing but the
+figures in `docs/market.md`.
 
 | Rejected | Why |
 | --- | --- |
@@ -98,7 +104,7 @@ were 23 to 30 against an alarm at 36, always just before the regression's restar
 its regressor and in the residual, which biases its estimate by up to 0.005 standard deviations per sample, and where one site
 dominates its feeder nothing else in the data corrects that. Subtracting each meter's share of the innovation from its
 regressor lowered the highest score of the five runs from 36 to 15, as chi-squared predicts. Raising the threshold would
-only have hidden it.
+only have hidden it. A 400-site run on real validators raised the same false flag on day 13, and its samples raise none now.
 
 ## The district's balance
 Nothing checked the grid connection's meter, a site without a feeder, or a thief that scales its check meter too. All three

@@ -2,7 +2,7 @@
 
 python -m tests.market.gain_study SCENARIO [--days N] [--seed N] [--starts N]
 
-The honest run is that of `metering_study metering`, in which no reading changes a later schedule.
+In the honest run no reading changes a later schedule.
 """
 
 import argparse
@@ -20,7 +20,7 @@ from gridquorum.market.reconciliation import GROSS, NET, SCHEDULED, Monitor, rec
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 from gridquorum.simulation.scenario import load_scenario
 from tests.market.metered_district import NOISE
-from tests.market.metering_study import run_metering
+from tests.market.metered_month import run_metering
 
 SITE_GAIN, TWO_HOURS = 0.75, 8
 CHECK_METER, CHECK_METER_GAINS = -1, (0.9, 0.96, 0.98, 1.02, 1.04, 1.1)
@@ -39,7 +39,7 @@ class Lie(NamedTuple):
 def record_histories(scenario, day_count):
     """Return the monitor before each sample and that sample, by feeder and market, and the parameters."""
     with patch.object(gap_checks, "reconcile", wraps=reconcile) as spy:
-        run_metering(scenario, day_count, None, None)
+        run_metering(scenario, day_count)
     calls = [call.args for call in spy.call_args_list]
     # The last call of each interval is the district's.
     count = MARKET_COUNT * len({site.feeder for site in scenario.sites} - {None})
