@@ -17,10 +17,10 @@ def pacemaker():
     return Pacemaker(MAX_FAULTY)
 
 
-def finalize_blocks(pacemaker, block_count, delay_ms, work_ms=0.0):
+def finalize_blocks(pacemaker, block_count, delay_ms, work_ms=0.0, closes_round=True):
     for _ in range(block_count):
         pacemaker.expect_block(1000.0)
-        pacemaker.record_block(1000.0 + delay_ms, work_ms)
+        pacemaker.record_block(1000.0 + delay_ms, work_ms, closes_round)
 
 
 def fail_terms(pacemaker, leaders):
@@ -34,7 +34,7 @@ def test_deadline_runs_from_the_first_time_that_a_block_was_due(pacemaker):
     pacemaker.expect_block(100.0)
     pacemaker.expect_block(200.0)
     assert pacemaker.get_deadline_ms() == 100.0 + MIN_TIMEOUT_MS
-    pacemaker.record_block(105.0, work_ms=0.0)
+    pacemaker.record_block(105.0, work_ms=0.0, closes_round=True)
     assert pacemaker.get_deadline_ms() is None
 
 
@@ -100,7 +100,7 @@ def test_new_leader_has_a_short_timeout_until_it_has_been_punctual(pacemaker):
     finalize_blocks(pacemaker, 1, delay_ms=50.0)
     pacemaker.expect_block(0.0)
     assert pacemaker.get_deadline_ms() == MIN_PROBATION_TIMEOUT_MS
-    pacemaker.record_block(1.0, work_ms=0.0)
+    pacemaker.record_block(1.0, work_ms=0.0, closes_round=True)
     assert pacemaker.leader_timeout_ms == MIN_TIMEOUT_MS
 
 
@@ -109,3 +109,10 @@ def test_short_timeout_grows_if_more_than_f_leaders_miss_it(pacemaker):
         pacemaker.expect_block(0.0)
         pacemaker.end_term(leader, pacemaker.leader_timeout_ms)
     assert pacemaker.leader_timeout_ms == 2 * MIN_PROBATION_TIMEOUT_MS
+
+
+def test_idle_blocks_do_not_shorten_the_timeout_of_the_next_solve(pacemaker):
+    finalize_blocks(pacemaker, 10, delay_ms=500.0, work_ms=400.0)
+    timeout_ms = pacemaker.timeout_ms
+    finalize_blocks(pacemaker, 450, delay_ms=5.0, work_ms=2.0, closes_round=False)
+    assert pacemaker.timeout_ms == timeout_ms > 500.0

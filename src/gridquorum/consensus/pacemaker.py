@@ -26,7 +26,8 @@ class Pacemaker:
     def __init__(self, max_faulty: int) -> None:
         self.round_trip_ms = 0.0
         self._max_faulty = max_faulty
-        self._work_ms = 0.0
+        # The recent maximum, and that of rounds alone, which is kept from one solve to the next.
+        self._work_ms = self._round_work_ms = 0.0
         self._scale = 1
         # The leaders that have timed out since the timeouts last changed or proved long enough.
         self._failed_leaders: set[int] = set()
@@ -63,9 +64,11 @@ class Pacemaker:
         if self._due_ms is None:
             self._due_ms = now_ms
 
-    def record_block(self, now_ms: float, work_ms: float) -> None:
+    def record_block(self, now_ms: float, work_ms: float, closes_round: bool) -> None:
         """A block was finalized; this validator spent work_ms executing and syncing it."""
-        self._work_ms = max(work_ms, self._work_ms * _WORK_DECAY)
+        if closes_round:
+            self._round_work_ms = max(work_ms, self._round_work_ms * _WORK_DECAY)
+        self._work_ms = max(work_ms, self._work_ms * _WORK_DECAY, self._round_work_ms)
         delay_ms = 0.0 if self._due_ms is None else now_ms - self._due_ms
         self._has_timed_out = delay_ms >= self.leader_timeout_ms
         self._due_ms = None

@@ -66,6 +66,8 @@ class Dissemination:
             lambda: BoundedMap(4 * limits.relay_entry_burst)
         )
         self._proposed_batches: dict[Digest, PooledBatch] = {}
+        # With whether each came from its relay.
+        self._fetched_messages: list[tuple[BatchMessage, bool]] = []
         self._unacknowledged: list[Digest] = []
         self._acknowledgement_deadline_ms = 0.0
         self._vouched_view = 0
@@ -79,6 +81,10 @@ class Dissemination:
     @property
     def has_obligations(self) -> bool:
         return bool(self._obligations)
+
+    @property
+    def has_fetched_batches(self) -> bool:
+        return bool(self._fetched_messages)
 
     @property
     def is_leader_censoring(self) -> bool:
@@ -102,17 +108,21 @@ class Dissemination:
         is_requested = self._request_times_ms.pop(batch.digest, None) is not None
         if has_budget and not is_requested:
             budget.charge(batch.entry_bytes)
-        if batch.digest in self.pool.batches or not (is_requested or is_pushed):
-            return
-        if is_requested or not self.pool.is_known(batch.digest):
-            was_authentic = batch.digest in self._authentic_digests.get(batch.relay, ())
-            is_authentic = was_authentic or self._authenticator.is_authentic(batch, message.tags)
-            if is_authentic and is_pushed:
-                self._authentic_digests[sender].put(batch.digest, None)
-            # A batch that fails is kept as well, since others may vouch for it and a fetch takes time.
-            pooled = self._add(batch, None if is_requested else sender, is_authentic, state, now_ms)
-            pooled.tags = message.tags if is_authentic and not was_authentic else None
-            pooled.has_valid_signatures = None if is_authentic else False
+        if is_requested:
+            self._fetched_messages.append((message, is_pushed))
+        elif is_pushed and not self.pool.is_known(batch.digest):
+            self._authenticate(message, sender, is_pushed, state, now_ms)
+
+    def add_fetched(self, state: market.State, now_ms: float) -> None:
+        """Check fetched batches as this validator's own work.
+
+        On arrival their signatures would count against the sender, so a relay that withholds its batches
+        could have the leader throttled.
+        """
+        messages, self._fetched_messages = self._fetched_messages, []
+        for message, is_pushed in messages:
+            if message.batch.digest not in self.pool.batches:
+                self._authenticate(message, None, is_pushed, state, now_ms)
 
     def is_vouched_for(self, batches: Sequence[PooledBatch], view: int, voters: Set[int]) -> bool:
         """Whether an honest validator has authenticated each batch of a proposal. `voters` vouch for all.
@@ -178,6 +188,7 @@ class Dissemination:
 
     def record_block(self, batches: Sequence[Batch], is_leaders_choice: bool) -> None:
         self.pool.record_block(batches)
+        self._fetched_messages.clear()
         self._request_times_ms.clear()
         self._fetch_counts.clear()
         for digest, pooled in list(self.pool.batches.items()):
@@ -260,6 +271,19 @@ class Dissemination:
                 selected.append(pooled)
                 size += pooled.size
         return sorted(selected[:MAX_BLOCK_BATCH_COUNT], key=attrgetter("batch.relay", "batch.sequence"))
+
+    def _authenticate(
+        self, message: BatchMessage, source: int | None, is_pushed: bool, state: market.State, now_ms: float
+    ) -> None:
+        batch = message.batch
+        was_authentic = batch.digest in self._authentic_digests.get(batch.relay, ())
+        is_authentic = was_authentic or self._authenticator.is_authentic(batch, message.tags)
+        if is_authentic and is_pushed:
+            self._authentic_digests[batch.relay].put(batch.digest, None)
+        # A batch that fails is kept as well, since others may vouch for it and a fetch takes time.
+        pooled = self._add(batch, source, is_authentic, state, now_ms)
+        pooled.tags = message.tags if is_authentic and not was_authentic else None
+        pooled.has_valid_signatures = None if is_authentic else False
 
     def _add(
         self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float

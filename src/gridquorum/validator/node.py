@@ -168,6 +168,9 @@ class Node:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         timer = Timer(self._clock)
         self._follow_roster()
+        if self.dissemination.has_fetched_batches:
+            self.dissemination.add_fetched(self.chain.tip.state, timer.now_ms)
+            self.stage_times.record_work(Work.FETCH, timer.now_ms)
         self._follow_certificates()
         if self.simplex.term != self._term:
             self._start_term(timer)
@@ -206,9 +209,8 @@ class Node:
         self._follow_roster()
         if blocks:
             self.clients.announce(blocks, finalization, now_ms)
-            self.pacemaker.record_block(
-                now_ms, self.stage_times.finish_block(blocks[-1].context.closes_round)
-            )
+            closes_round = blocks[-1].context.closes_round
+            self.pacemaker.record_block(now_ms, self.stage_times.finish_block(closes_round), closes_round)
         for executed in blocks:
             self._commit_count += 1
             context, batches = executed.context, executed.block.batches

@@ -20,6 +20,7 @@ class Stage(StrEnum):
 
 
 class Work(Enum):
+    FETCH = auto()
     EXECUTION = auto()
     SYNC = auto()
 
@@ -53,7 +54,7 @@ class StageTimes:
                 self.totals_ms[stage] += mark_ms - previous_ms
                 previous_ms = mark_ms
         self._marks_ms.clear()
-        # One execution and two syncs; a sum would count every failed view as well.
-        work_ms = self._work_ms[Work.EXECUTION] + 2 * self._work_ms[Work.SYNC]
+        # One fetch, one execution and two syncs; a sum would count every failed view as well.
+        work_ms = self._work_ms[Work.FETCH] + self._work_ms[Work.EXECUTION] + 2 * self._work_ms[Work.SYNC]
         self._work_ms = dict.fromkeys(Work, 0.0)
         return work_ms
