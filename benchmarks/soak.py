@@ -80,6 +80,9 @@ def run_soak(
     site_count: Annotated[int, typer.Option("--sites")] = 400,
     validator_count: Annotated[int, typer.Option("--validators", min=4)] = 4,
     reading_period_s: Annotated[int, typer.Option("--reading-seconds", help="A divisor of 900.")] = 60,
+    step_s: Annotated[
+        int | None, typer.Option("--step-seconds", min=4, help="4 gives a real ledger's number of blocks.")
+    ] = None,
     fault_spacing_hours: Annotated[int, typer.Option("--fault-hours", min=1)] = 7,
     sample_spacing: Annotated[int, typer.Option(min=1, help="Check one of this many solves.")] = 50,
     season: str = "winter",
@@ -95,6 +98,7 @@ def run_soak(
         awaits_recovery=True,
         resumes=(directory / CHECKPOINT_FILE_NAME).exists(),
         reading_period_ms=1000 * reading_period_s,
+        max_step_ms=1000 * min(step_s or reading_period_s, reading_period_s),
         sample_spacing=sample_spacing,
     )
     try:

@@ -33,3 +33,6 @@ A validator could index readings by meter, but a range query would decode many b
 instead reads headers in pages of 64 under one certificate, which it needs for the flags anyway, and finds each
 interval's last reading from the block times. Registers are cumulative, so it reads every block only for an
 estimated interval.
+
+Both the audit's two snapshots and the statement's scan of all headers proved too slow at a real ledger's block rate, and
+were replaced; see [soak.md](soak.md).

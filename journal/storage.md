@@ -41,7 +41,7 @@ A boot syncs what it has read. After SIGKILL, unsynced votes are still readable,
 without being durable.
 
 ## The archive
-`benchmarks/storage_archive.py` on winter-400: five warm solves of 19 to 23 rounds, scaled to a day (977 MB raw).
+`benchmarks/storage_archive.py` (in commit 80d9750; since replaced by the soak) on winter-400: five warm solves of 19 to 23 rounds, scaled to a day (977 MB raw).
 Chunk sizes were varied by editing the constant.
 
 | Coding | Chunk | MB a day | Random block read, median ms |

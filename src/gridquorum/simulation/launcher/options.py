@@ -35,6 +35,8 @@ class RunOptions:
     # Continue the run in `output_directory` from its checkpoint.
     resumes: bool = False
     reading_period_ms: int = READING_PERIOD_MS
+    # The clock skips at most this much at a time, and each skip gives at least one block.
+    max_step_ms: int = READING_PERIOD_MS
     # For long runs: the last two of this many solves get files, and one of this many heights is compared.
     sample_spacing: int = 1
 

@@ -77,7 +77,7 @@ class Pacer:
             elif self._is_idle() and (due_time_ms := await self._find_due_time_ms()) is not None:
                 if self.clock.get_time_ms() >= self.end_time_ms:
                     return None
-                await self._skip(min(due_time_ms, self.clock.get_time_ms() + self.options.reading_period_ms))
+                await self._skip(min(due_time_ms, self.clock.get_time_ms() + self.options.max_step_ms))
                 continue
             if halt := await self._handle_stall():
                 return halt
