@@ -3,9 +3,11 @@
 from collections import Counter
 
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MIN_TIMEOUT_MS
+from gridquorum.validator.dissemination import MAX_FETCHED_ENTRIES_PER_STEP
 from gridquorum.validator.messages import Status
 from gridquorum.validator.oversight import is_term_drawn
 from gridquorum.validator.proposals import IDLE_BLOCK_BURST
+from gridquorum.validator.timer import Timer
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.idle_spammer import IdleSpammer
 from tests.simulator.adversaries.silent import Silent
@@ -108,3 +110,19 @@ def test_validator_that_gets_no_proposals_and_too_few_votes_keeps_up(create_clus
 def test_timing_model_gives_every_site_its_row_under_withholding_leaders():
     (solve_time,) = time_solves("withhold", 0, validator_count=7, solve_count=1)
     assert (solve_time.held_site_count, solve_time.leader_change_count > 0) == (0, True)
+
+
+def test_fetched_batches_are_checked_in_steps_and_not_requested_again(create_cluster):
+    cluster = create_cluster(adversaries={0: [Silent]})
+    relay, node = cluster.hosts[0], cluster.hosts[1].node
+    messages = [relay.create_batch() for _ in range(MAX_FETCHED_ENTRIES_PER_STEP + 1)]
+    digests, timer = [message.batch.digest for message in messages], Timer(cluster.hosts[1].clock)
+    node.dissemination.request(digests, [0], 0.0, timer)
+    for message in messages:
+        node.receive_from_peer(0, message)
+    assert not node.dissemination.pool.batches
+    assert node.step() == timer.now_ms
+    assert list(node.dissemination.pool.batches) == digests[:-1]
+    assert not node.dissemination.request(digests[-1:], [0], 0.0, timer)
+    node.step()
+    assert list(node.dissemination.pool.batches) == digests

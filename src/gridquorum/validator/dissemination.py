@@ -7,8 +7,9 @@ reports the leader must have seen f + 1, so it is censoring if it still omits th
 frame a leader this way, because it takes honest reports that the leader also receives.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence, Set
+from dataclasses import replace
 from operator import attrgetter
 from typing import Final
 
@@ -38,6 +39,8 @@ CENSORSHIP_BLOCK_COUNT: Final = 3
 EXPIRY_BLOCK_COUNT: Final = 8
 # Per reported batch and block. During a long halt, reports outlive their batches in every pool.
 MAX_FETCH_COUNT: Final = 3
+# A faulty leader can name any number of signatures, and checking them must not delay its timeout.
+MAX_FETCHED_ENTRIES_PER_STEP: Final = 512
 # Without an open round, acknowledgements wait this long to share a message.
 ACKNOWLEDGEMENT_DELAY_MS: Final = 2.0
 
@@ -67,7 +70,7 @@ class Dissemination:
         )
         self._proposed_batches: dict[Digest, PooledBatch] = {}
         # With whether each came from its relay.
-        self._fetched_messages: list[tuple[BatchMessage, bool]] = []
+        self._fetched_messages: dict[Digest, tuple[BatchMessage, bool]] = {}
         self._unacknowledged: list[Digest] = []
         self._acknowledgement_deadline_ms = 0.0
         self._vouched_view = 0
@@ -109,7 +112,7 @@ class Dissemination:
         if has_budget and not is_requested:
             budget.charge(batch.entry_bytes)
         if is_requested:
-            self._fetched_messages.append((message, is_pushed))
+            self._fetched_messages[batch.digest] = (message, is_pushed)
         elif is_pushed and not self.pool.is_known(batch.digest):
             self._authenticate(message, sender, is_pushed, state, now_ms)
 
@@ -119,8 +122,10 @@ class Dissemination:
         On arrival their signatures would count against the sender, so a relay that withholds its batches
         could have the leader throttled.
         """
-        messages, self._fetched_messages = self._fetched_messages, []
-        for message, is_pushed in messages:
+        entry_count = 0
+        while self._fetched_messages and entry_count < MAX_FETCHED_ENTRIES_PER_STEP:
+            message, is_pushed = self._fetched_messages.pop(next(iter(self._fetched_messages)))
+            entry_count += len(message.batch.entry_bytes)
             if message.batch.digest not in self.pool.batches:
                 self._authenticate(message, None, is_pushed, state, now_ms)
 
@@ -145,8 +150,11 @@ class Dissemination:
         due_digests = tuple(
             digest
             for digest in digests
-            if digest not in self._request_times_ms
-            or timer.has_passed(self._request_times_ms[digest] + retry_ms)
+            if digest not in self._fetched_messages
+            and (
+                digest not in self._request_times_ms
+                or timer.has_passed(self._request_times_ms[digest] + retry_ms)
+            )
         )
         for digest in due_digests:
             self._request_times_ms.put(digest, timer.now_ms)
@@ -179,6 +187,7 @@ class Dissemination:
     def start_term(self) -> None:
         # A request that the previous leader has ignored must not delay the one to its successor.
         self._request_times_ms.clear()
+        self._fetched_messages.clear()
         self._fetch_counts.clear()
         # Every successor has received the same reports, so one block shows whether it censors too.
         self._obligations = {
@@ -249,6 +258,10 @@ class Dissemination:
 
     def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
         for digest in self.pool.omissions.attested:
+            # Its relay could evict it just before the proposal, and followers would take that for censorship.
+            if (pooled := self.pool.batches.get(digest)) and pooled.source not in (None, self._index):
+                self.pool.remove(digest)
+                self.pool.add(replace(pooled, source=None))
             fetch_count = self._fetch_counts.get(digest, 0)
             if digest not in self.pool.batches and fetch_count < MAX_FETCH_COUNT:
                 reporters = sorted(self.pool.omissions.get_validators(digest) - {self._index})
@@ -265,9 +278,8 @@ class Dissemination:
 
     def _fill_block(self, digests: Iterable[Digest]) -> list[PooledBatch]:
         selected, size = [], 0
-        for digest in digests:
-            pooled = self.pool.batches.get(digest)
-            if pooled and pooled.is_authentic and size + pooled.size <= self._limits.max_block_bytes:
+        for pooled in self._sort_by_quota(digests):
+            if size + pooled.size <= self._limits.max_block_bytes:
                 selected.append(pooled)
                 size += pooled.size
         return sorted(selected[:MAX_BLOCK_BATCH_COUNT], key=attrgetter("batch.relay", "batch.sequence"))
@@ -284,6 +296,22 @@ class Dissemination:
         pooled = self._add(batch, source, is_authentic, state, now_ms)
         pooled.tags = message.tags if is_authentic and not was_authentic else None
         pooled.has_valid_signatures = None if is_authentic else False
+
+    def _sort_by_quota(self, digests: Iterable[Digest]) -> list[PooledBatch]:
+        """A relay can have other batches reported by each validator, so those beyond one pool come last."""
+        limits, within_quota, beyond_quota = self._limits, list[PooledBatch](), list[PooledBatch]()
+        counts, sizes = Counter[int](), Counter[int]()
+        for pooled in map(self.pool.batches.get, digests):
+            if pooled and pooled.is_authentic:
+                relay = pooled.batch.relay
+                counts[relay] += 1
+                sizes[relay] += pooled.size
+                is_within_quota = (
+                    counts[relay] <= limits.max_pool_batches_per_relay
+                    and sizes[relay] <= limits.max_pool_bytes_per_relay
+                )
+                (within_quota if is_within_quota else beyond_quota).append(pooled)
+        return within_quota + beyond_quota
 
     def _add(
         self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float

@@ -182,7 +182,7 @@ class Node:
         has_executed = self._execute(timer)
         self.voter.vote(timer)
         self._report_status(timer)
-        if self._send_votes() or has_executed:
+        if self._send_votes() or has_executed or self.dissemination.has_fetched_batches:
             return timer.now_ms
         self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:

@@ -1,0 +1,34 @@
+"""Faulty relays show each validator other batches and report them all, so that the leader fetches them."""
+
+from gridquorum.validator import dissemination, limits
+from gridquorum.validator.messages import Omission
+from tests.simulator.adversaries.base import Adversary
+from tests.simulator.checkers.progress import wait_until
+
+BLOCK_BATCH_COUNT = 62
+BATCH_COUNT_PER_VALIDATOR = 8
+
+
+def test_reported_batches_of_faulty_relays_leave_room_for_bids(create_cluster, monkeypatch):
+    for module in (dissemination, limits):
+        monkeypatch.setattr(module, "MAX_BLOCK_BATCH_COUNT", BLOCK_BATCH_COUNT)
+    cluster = create_cluster(
+        validator_count=7, min_round_count=12, adversaries={5: [Adversary], 6: [Adversary]}
+    )
+    relays, ledger = cluster.hosts[5:], cluster.ledger
+    while not ledger.schedules:
+        digests, height = [], ledger.height
+        for relay in relays:
+            for host in cluster.honest_hosts:
+                for _ in range(BATCH_COUNT_PER_VALIDATOR):
+                    relay.inject_message(host.index, message := relay.create_batch())
+                    digests.append(message.batch.digest)
+        for relay in relays:
+            relay.inject_message(0, Omission(tuple(digests)))
+        wait_until(cluster, "the next block", 4000, lambda height=height: ledger.height > height)
+    store = cluster.hosts[0].node.store
+    blocks = [store.read_block(height).block for height in range(1, store.height + 1)]
+    rounds = [block for block in blocks if block.header.context.closes_round]
+    assert max(len(block.batches) for block in rounds) > 4 * BATCH_COUNT_PER_VALIDATOR
+    assert all(any(batch.relay < 5 for batch in block.batches) for block in rounds)
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}
