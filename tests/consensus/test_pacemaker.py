@@ -94,10 +94,9 @@ def test_slow_network_and_slow_machine_are_not_held_against_the_leader(pacemaker
     assert pacemaker.timeout_ms > 700.0
 
 
-def test_new_leader_has_a_short_timeout_until_it_has_been_punctual(pacemaker):
+def test_new_leader_has_a_short_timeout_until_its_first_round(pacemaker):
     fail_terms(pacemaker, [0])
-    finalize_blocks(pacemaker, HEALTHY_BLOCK_COUNT - 1, delay_ms=1.0)
-    finalize_blocks(pacemaker, 1, delay_ms=50.0)
+    finalize_blocks(pacemaker, 1, delay_ms=1.0, closes_round=False)
     pacemaker.expect_block(0.0)
     assert pacemaker.get_deadline_ms() == MIN_PROBATION_TIMEOUT_MS
     pacemaker.record_block(1.0, work_ms=0.0, closes_round=True)

@@ -5,7 +5,7 @@ A leader controls neither. It fails by missing the timeout once, or by a latenes
 over several blocks, which removes a leader that stays just under it.
 
 A leader that takes over during a solve is on probation, with a shorter timeout, since f leaders in a row may
-stall that solve. Punctual blocks earn it the full timeout, which outlasts a short pause of its process.
+stall that solve. Its first round ends that, since faulty validators can second any one late follower.
 """
 
 from typing import Final
@@ -36,8 +36,7 @@ class Pacemaker:
         self._quick_block_count = 0
         self.lateness_ms = 0.0
         self._due_ms: float | None = None
-        # The punctual blocks that the leader has yet to finalize.
-        self._probation_block_count = 0
+        self._is_on_probation = False
 
     @property
     def allowance_ms(self) -> float:
@@ -50,7 +49,7 @@ class Pacemaker:
 
     @property
     def leader_timeout_ms(self) -> float:
-        if self._probation_block_count > 0:
+        if self._is_on_probation:
             return max(self._scale * MIN_PROBATION_TIMEOUT_MS, 2 * self.allowance_ms)
         return self.timeout_ms
 
@@ -76,7 +75,7 @@ class Pacemaker:
         excess_ms = min(delay_ms - self.allowance_ms, self.timeout_ms / 2)
         self.lateness_ms = min(max(self.lateness_ms + excess_ms, 0.0), 2 * self.timeout_ms)
         self._punctual_block_count = self._punctual_block_count + 1 if excess_ms <= 0 else 0
-        self._probation_block_count -= excess_ms <= 0
+        self._is_on_probation &= not closes_round
         self._quick_block_count = self._quick_block_count + 1 if 2 * delay_ms <= self.allowance_ms else 0
         if self._scale * delay_ms <= self.allowance_ms:
             self._scale = min(self._scale, MAX_RECOVERED_SCALE)
@@ -88,7 +87,7 @@ class Pacemaker:
 
     def end_probation(self) -> None:
         """Call between solves: a delay matters less then, and the work per block varies more."""
-        self._probation_block_count = 0
+        self._is_on_probation = False
 
     def end_term(self, leader: int, now_ms: float) -> None:
         """A term that ends for any other cause than a timeout says nothing about the timeouts."""
@@ -99,7 +98,7 @@ class Pacemaker:
         self._has_timed_out = False
         self._due_ms = None
         self.lateness_ms = 0.0
-        self._probation_block_count = HEALTHY_BLOCK_COUNT
+        self._is_on_probation = True
         # More than f different leaders include an honest one, so the timeouts were too short.
         if len(self._failed_leaders) > self._max_faulty:
             self._failed_leaders.clear()
