@@ -17,7 +17,8 @@ each cell has the three runs' medians.
 | 4,000 | 32 | 154 / 147 / 153 | 79 / 85 / 88 | 81 / 78 / 81 |
 
 With 32 processes and 400 sites, blocks of 25 took 10.2 to 10.7 ms, and blocks of 200 took 10.8 to 11.1. The benchmark's
-peak memory at 4,000 sites fell from 533 to 270 MB, and a request from 2.3 to 1.0 KB.
+peak memory at 4,000 sites fell from 533 to 270 MB, and a request from 2.3 to 1.0 KB. These changes were not timed alone
+in a running district, and a whole validator's memory at 4,000 sites was not measured again.
 
 ## Each change's own gain
 The changes landed together (097728f), so their gains are by function: CPU ms on 53 recorded rounds of a generated
