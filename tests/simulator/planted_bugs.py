@@ -13,7 +13,7 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.market import state as market_state
 from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.storage.store import Store
-from gridquorum.validator import proposals, sync
+from gridquorum.validator import sync, voter
 from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
@@ -139,7 +139,7 @@ def trust_snapshot():
 
 @register
 def trust_block_time():
-    return patch.object(proposals, "MAX_CLOCK_SKEW_MS", 1 << 60)
+    return patch.object(voter, "MAX_CLOCK_SKEW_MS", 1 << 60)
 
 
 @register

@@ -29,7 +29,7 @@ from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.messages import PeerMessage, PeerTransport
 from gridquorum.validator.oversight import Oversight
 from gridquorum.validator.peers import Peers
-from gridquorum.validator.proposals import Proposer, Voter
+from gridquorum.validator.proposals import Proposer
 from gridquorum.validator.recovery import Recovery, select_records
 from gridquorum.validator.relay import Relay
 from gridquorum.validator.serving import PeerService
@@ -37,6 +37,7 @@ from gridquorum.validator.speculation import Speculator, TimeAnnouncer
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.sync import Backfill, CatchUp
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.voter import Voter
 
 
 class NodeStatus(NamedTuple):
