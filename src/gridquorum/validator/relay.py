@@ -1,6 +1,7 @@
 """Collects clients' entries into this validator's batches."""
 
 from collections import defaultdict
+from operator import attrgetter
 from typing import Final, NamedTuple
 
 from gridquorum import market
@@ -23,6 +24,8 @@ MAX_DELAY_WITHOUT_BIDS_MS: Final = 500.0
 ENTRIES_PER_KEY_PER_TICK: Final = 3
 ENTRY_BURST_PER_KEY: Final = 64
 MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
+# In the queue's order a smaller entry counts as this, since the budget also limits the number of entries.
+MIN_ENTRY_COST_BYTES: Final = 1024
 
 
 class _QueuedEntry(NamedTuple):
@@ -30,6 +33,7 @@ class _QueuedEntry(NamedTuple):
     is_forged: bool
     charged_key: PublicKey
     authenticator: bytes
+    finish_tag: int
 
 
 class RelayedBatch(NamedTuple):
@@ -50,6 +54,9 @@ class Relay:
         )
         self._queue: dict[Digest, _QueuedEntry] = {}
         self._queued_counts: defaultdict[PublicKey, int] = defaultdict(int)
+        # Self-clocked fair queueing, so that an entry never waits behind another key's backlog.
+        self._finish_tags: defaultdict[PublicKey, int] = defaultdict(int)
+        self._virtual_time = 0
         self._first_entry_ms = self._latest_bid_ms = 0.0
         self._first_bid_ms: float | None = None
         self._latest_rounds: dict[int, tuple[int, int]] = {}
@@ -77,7 +84,9 @@ class Relay:
             return False
         if not self._queue:
             self._first_entry_ms = now_ms
-        self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key, authenticator)
+        cost_bytes = max(len(entry.data), MIN_ENTRY_COST_BYTES)
+        self._finish_tags[key] = finish_tag = max(self._finish_tags[key], self._virtual_time) + cost_bytes
+        self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key, authenticator, finish_tag)
         self._queued_counts[key] += 1
         bid = entry.payload
         if isinstance(bid, Bid) and self._first_bid_ms is None:
@@ -91,11 +100,12 @@ class Relay:
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
         if not self._queue or not timer.has_passed(self._get_deadline_ms(collection)):
             return None
-        queued = self._sort_queue()[:MAX_BATCH_ENTRY_COUNT]
+        queued = sorted(self._queue.values(), key=attrgetter("finish_tag"))[:MAX_BATCH_ENTRY_COUNT]
         del queued[self._budget.count_affordable((item.entry.data for item in queued), tick) :]
         for item in queued:
             del self._queue[item.entry.digest]
             self._queued_counts[item.charged_key] -= 1
+            self._virtual_time = item.finish_tag
         if self._queue:
             is_throttled = len(queued) < MAX_BATCH_ENTRY_COUNT
             timer.wake_ms = min(timer.wake_ms, timer.now_ms + (TICK_MS if is_throttled else 0))
@@ -124,13 +134,3 @@ class Relay:
     def _has_all_bids(self, collection: Collection) -> bool:
         sites = self.sites & collection.awaited_sites
         return bool(sites) and all(self._latest_rounds.get(site) == collection.round_id for site in sites)
-
-    def _sort_queue(self) -> list[_QueuedEntry]:
-        """Take from each key in turn, so that a flooding client cannot starve the others."""
-        queued = self._queue.values()
-        ranks = {}
-        taken_counts: defaultdict[PublicKey, int] = defaultdict(int)
-        for item in queued:
-            ranks[item.entry.digest] = taken_counts[item.charged_key]
-            taken_counts[item.charged_key] += 1
-        return sorted(queued, key=lambda item: ranks[item.entry.digest])
