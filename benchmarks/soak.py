@@ -12,12 +12,14 @@ import typer
 from benchmarks.soak_verdict import DAY_MINUTES, SAMPLES_FILE_NAME, judge_soak
 from gridquorum.cli import simulate
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.launcher.checkpoint import CHECKPOINT_FILE_NAME
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.output import REPORT_FILE_NAME, VALIDATORS
 from gridquorum.simulation.progress import PrintingListener
+from gridquorum.simulation.report import MINUTE_MS
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
 from gridquorum.simulation.worker.controlled import measure_usage
@@ -26,9 +28,9 @@ from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.inspection import measure_disk_usage
 
 FAULT_MODES = ("crash", "pause", "partition")
-FAULT_DURATION_MINUTES = 35
-# So that a fault strikes during the solve that begins on the hour.
-FAULT_DELAY_MINUTES = 0.002
+# A fault begins during the solve of a full hour, and ends during the second roll after it.
+FAULT_DELAY_MINUTES = (MarketParameters().roll_delay_ms + 120) / MINUTE_MS
+FAULT_DURATION_MINUTES = 30
 # A wiped validator fetches the whole history, which outlasts the skipped hours between two faults.
 FAULTS_PER_WIPE = 11
 LOAD_STEP_SPACING_MINUTES = 420

@@ -1,5 +1,6 @@
 """Prints a finished soak's time series, and compares it with the limits."""
 
+import bisect
 import json
 import multiprocessing
 import statistics
@@ -24,6 +25,7 @@ MAX_ARCHIVE_MB_PER_DAY = 500
 MAX_RESTART_S = 5
 MAX_WIPE_S = 60
 MIN_AUDIT_SPEED = 500
+NEIGHBOR_ROLL_COUNT = 4
 # The series' medians in the last week may exceed those in the first by these factors. The first day is left
 # out, since buffers and caches fill during it. Wall-clock time also varies with the machine's other load.
 MAX_GROWTH_BY_SERIES = {
@@ -49,6 +51,7 @@ def judge_soak(directory, scenario_directory, scenario, job_count):
     print_series(series)
     problems += check_trends(series, run.report.simulated_minutes)
     problems += check_resources(samples) + check_ledger(run.report) + check_recoveries(scenario, run.report)
+    print_slowdowns(scenario, run.report)
     return problems + check_audit(run, job_count)
 
 
@@ -182,6 +185,29 @@ def check_recoveries(scenario, report):
         name = f"Slowest of {len(values)} returns from {mode} (median {statistics.median(values):.1f}), s"
         problems += check_limit(name, max(values), MAX_WIPE_S if mode == "wipe" else MAX_RESTART_S)
     return problems
+
+
+def print_slowdowns(scenario, report):
+    """Compare the time per round at and after each restart with that of the rolls before its fault."""
+    rolls = [solve for solve in report.solves if solve.trigger == "roll" and not solve.is_interrupted]
+    start_minutes = [round(solve.start_minute) for solve in rolls]
+    rounds_s = [solve.duration_seconds / solve.round_count for solve in rolls]
+    ratios = defaultdict(list)
+    for event, result in zip(scenario.events, report.events, strict=True):
+        if result.recovery_seconds is not None and event.mode in ("crash", "wipe"):
+            start, end = (
+                bisect.bisect_left(start_minutes, round(minute))
+                for minute in (result.start_minute, result.end_minute)
+            )
+            healthy_s = statistics.median(rounds_s[max(start - NEIGHBOR_ROLL_COUNT, 0) : start])
+            for offset, round_s in enumerate(rounds_s[end : end + 1 + NEIGHBOR_ROLL_COUNT]):
+                ratios[f"{'after' if offset else 'during'} a return from {event.mode}"].append(
+                    round_s / healthy_s
+                )
+    for name, values in ratios.items():
+        print(
+            f"A round {name}: {statistics.median(values):.2f} times a healthy one (median of {len(values)})"
+        )
 
 
 def check_audit(run, job_count):
