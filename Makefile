@@ -2,8 +2,8 @@ PYTHON ?= python3
 UV ?= uv
 BIN := .venv/bin
 INSTALLED := .venv/.installed
-# pytest exits with 5 when a marker selects no test.
-ALLOW_NO_TESTS := || [ $$? -eq 5 ]
+# A small district has about ten processes. With 0 jobs, pytest runs the tests one after the other.
+DISTRICT_JOB_COUNT = $(shell echo $$(($$(nproc) / 10)))
 
 .PHONY: install demo test lint lock replay-matrix
 
@@ -14,7 +14,8 @@ demo: $(INSTALLED)
 
 test: $(INSTALLED)
 	$(BIN)/pytest -m "not district" --numprocesses auto --maxprocesses 8 --dist worksteal
-	$(BIN)/pytest -m district $(ALLOW_NO_TESTS)
+	$(BIN)/pytest -m "district and not many_cores" --numprocesses $(DISTRICT_JOB_COUNT) --dist loadfile
+	$(BIN)/pytest -m many_cores
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

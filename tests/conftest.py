@@ -19,5 +19,5 @@ def pytest_runtest_setup(item):
     core_count = count_usable_cores()
     if item.get_closest_marker("many_cores") and core_count < MANY_CORES_COUNT:
         pytest.skip(f"needs {MANY_CORES_COUNT} cores; this machine has {core_count}")
-    if item.get_closest_marker("district") and "PYTEST_XDIST_WORKER" in os.environ:
-        pytest.skip("must run alone: use `pytest -m district` without --numprocesses")
+    if item.get_closest_marker("many_cores") and "PYTEST_XDIST_WORKER" in os.environ:
+        pytest.skip("must run alone: use `pytest -m many_cores` without --numprocesses")
