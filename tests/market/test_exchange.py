@@ -85,7 +85,7 @@ def test_saving_does_not_overflow_at_the_largest_step(gradient, expected):
     )
     answers = create_answers(zeros, zeros + np.int64(gradient), requests.step_bits)
     observation = exchange.Observation(
-        answers, answers, is_accepted, is_accepted, ~is_accepted, zeros, *[requests.prices] * 3
+        answers, answers, is_accepted, is_accepted, ~is_accepted, zeros, *[requests.prices] * 4
     )
     assert closing.has_converged(requests, observation) == expected
 

@@ -31,11 +31,14 @@ class Closing(Struct, frozen=True):
     round_count: int = 0
     price_sum: Int64Array = np.zeros(VECTOR_SHAPE, np.int64)
     weight_sum: int = 0
+    # The first round with the current level.
+    level_round: int = 0
 
-    def add_round(self, exchange: Exchange, observation: Observation) -> "Closing":
+    def add_round(self, exchange: Exchange, observation: Observation, round_number: int) -> "Closing":
         prices = clip_values(exchange.requests.prices + observation.imbalance_price, MAX_PRICE)
         weight = isqrt(exchange.level)
-        return Closing(self.round_count + 1, self.price_sum + weight * prices, self.weight_sum + weight)
+        price_sum = self.price_sum + weight * prices
+        return Closing(self.round_count + 1, price_sum, self.weight_sum + weight, round_number + 1)
 
     def get_prices(self) -> Int64Array:
         return self.price_sum // self.weight_sum
@@ -48,8 +51,10 @@ def reduce_level(level: int) -> int:
 def has_converged(requests: Requests, observation: Observation) -> bool:
     """Whether moving each site by its step times its cost difference would save next to nothing."""
     prices = requests.prices + observation.imbalance_price
-    # Sites can agree on a price at which they are far from balance.
-    imbalance_cost = _multiply_exactly(observation.imbalance_w, observation.imbalance_price) // 2
+    # Sites can agree on a price at which they are far from balance. A leader could make the assumed vectors
+    # balance by omitting a round's bids.
+    imbalance_w, imbalance_price = observation.accepted_imbalance_w, observation.accepted_imbalance_price
+    imbalance_cost = _multiply_exactly(imbalance_w, imbalance_price) // 2
     max_saving = _compute_traded_value(prices, observation.answers) // CONVERGENCE_RATIO - imbalance_cost
     shift = PRICE_BITS - _SAVING_PRICE_BITS
     is_counted = ~observation.is_held & (observation.is_accepted | observation.has_previous)

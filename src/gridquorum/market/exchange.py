@@ -74,8 +74,9 @@ class Observation(Struct, frozen=True):
     imbalance_w: Int64Array
     # The price change that would remove the imbalance if every site moved by its whole step.
     imbalance_price: Int64Array
-    # That of `answers`, which an assumption about a missing site cannot hide.
+    # Those of `answers`, which an assumption about a missing site cannot hide.
     accepted_imbalance_w: Int64Array
+    accepted_imbalance_price: Int64Array
 
 
 def get_starting_prices(parameters: MarketParameters) -> Int64Array:
@@ -125,9 +126,8 @@ def observe_round(
         assumed_w = assumed_w.copy()
         assumed_w[is_missing] = requests.reference_w[is_missing]
         total_w = assumed_w.sum(0, np.int64)
-    imbalance_w = total_w - target_w
+    imbalance_w, accepted_imbalance_w = total_w - target_w, answers.total_w - target_w
     free_step_w = _subtract_held_steps(exchange.total_step_w, requests.step_bits, is_held)
-    imbalance_price = _divide_by_steps(imbalance_w, free_step_w, requests.prices)
     return Observation(
         answers,
         previous,
@@ -136,8 +136,9 @@ def observe_round(
         is_held,
         assumed_w,
         imbalance_w,
-        imbalance_price,
-        answers.total_w - target_w,
+        _divide_by_steps(imbalance_w, free_step_w, requests.prices),
+        accepted_imbalance_w,
+        _divide_by_steps(accepted_imbalance_w, free_step_w, requests.prices),
     )
 
 

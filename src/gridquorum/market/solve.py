@@ -227,7 +227,7 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     if _is_waiting(solve):
         solve = structs.replace(solve, grace_round_count=solve.grace_round_count + 1)
     elif solve.is_closing or _may_begin_closing(solve, observation, parameters):
-        closing = solve.closing.add_round(solve.exchange, observation)
+        closing = solve.closing.add_round(solve.exchange, observation, solve.round)
         if _is_balanced(solve, parameters):
             # The publication check: bids may have been authenticated by MAC only, but a schedule is signed.
             forgers = find_forgers(solve.register, roster.district)
@@ -235,7 +235,7 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
                 return structs.replace(solve, final_prices=closing.get_prices(), round=solve.round + 1)
             solve, level = _reopen_without(solve, forgers, roster, findings), parameters.warm_level
             observation = _observe_round(solve, previous)
-        elif not _is_paused(solve):
+        elif not _is_paused(solve) and _is_level_answered(solve, observation):
             if closing.round_count > MAX_CLOSING_ROUND_COUNT or _is_price_exhausted(solve, parameters):
                 return structs.replace(solve, failure_cause=FailureCause.INFEASIBLE, round=solve.round + 1)
             level = reduce_level(level)
@@ -332,8 +332,22 @@ def _is_paused(solve: Solve) -> bool:
     stale_round_counts = solve.round - register.accepted_rounds
     is_away = (stale_round_counts >= PAUSE_STALE_ROUND_COUNT) & (stale_round_counts <= MAX_LATE_ROUND_COUNT)
     is_away &= (register.accepted_rounds > 0) & ~register.is_contained
-    away_step_w = expand_steps(exchange.requests.step_bits[is_away]).sum()
-    return bool(PAUSE_STEP_DIVISOR * away_step_w > exchange.total_step_w.sum())
+    return PAUSE_STEP_DIVISOR * _sum_steps(exchange, is_away) > int(exchange.total_step_w.sum())
+
+
+def _is_level_answered(solve: Solve, observation: Observation) -> bool:
+    """Whether sites with half of the steps have answered a request with the current level.
+
+    A leader may delay bids by four rounds. Steps that shrank meanwhile would make the prices overshoot.
+    """
+    exchange, is_held = solve.exchange, observation.is_held
+    is_behind = ~is_held & (solve.register.answered_rounds < solve.closing.level_round)
+    free_step_w = int(exchange.total_step_w.sum()) - _sum_steps(exchange, is_held)
+    return 2 * _sum_steps(exchange, is_behind) <= free_step_w
+
+
+def _sum_steps(exchange: Exchange, sites: Mask) -> int:
+    return int(expand_steps(exchange.requests.step_bits[sites]).sum())
 
 
 def _is_price_exhausted(solve: Solve, parameters: MarketParameters) -> bool:

@@ -1,0 +1,59 @@
+"""A leader that delays all bids, but not long enough to count as a censor, must not shape the prices."""
+
+from collections import defaultdict
+
+import pytest
+
+from gridquorum.validator.dissemination import CENSORSHIP_BLOCK_COUNT, REPORT_BLOCK_COUNT
+from tests.market.district import District
+from tests.market.test_solve import compute_max_price_error
+
+MAX_DELAY_ROUND_COUNT = REPORT_BLOCK_COUNT + CENSORSHIP_BLOCK_COUNT - 1
+
+
+def open_solve_after_demand_change():
+    """The sites are far less flexible than their steps, so a round removes little of the imbalance."""
+    district = District()
+    district.demand_w[:] = 0.03 * district.demand_w[..., :1]
+    district.slope_w[:] = 0.03 * district.slope_w[..., :1]
+    for _ in range(2):
+        district.run_solve()
+    district.demand_w[:, 0, :8] += 1700
+    district.open_solve()
+    return district
+
+
+def run_delayed_solve(district, get_commit_round):
+    """Return each round's level."""
+    delayed_bids, levels = defaultdict(list), []
+
+    def create_entries():
+        solve = district.state.solve
+        levels.append(solve.exchange.level)
+        delayed_bids[get_commit_round(solve)] += district.create_bids()
+        return delayed_bids.pop(solve.round, [])
+
+    assert district.run_solve(create_entries).failure is None
+    return levels
+
+
+@pytest.mark.parametrize(
+    "get_commit_round",
+    [
+        lambda solve: max(solve.round, 2 + MAX_DELAY_ROUND_COUNT) if solve.round > 1 else 1,
+        lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * (solve.round > 1),
+    ],
+    ids=["once", "always"],
+)
+def test_rounds_without_bids_do_not_pass_for_convergence(get_commit_round):
+    district = open_solve_after_demand_change()
+    run_delayed_solve(district, get_commit_round)
+    assert compute_max_price_error(district) < 0.003
+
+
+def test_closing_lowers_the_level_only_after_answers_to_it():
+    district = open_solve_after_demand_change()
+    levels = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
+    passed_levels = list(dict.fromkeys(levels))[1:-1]
+    assert passed_levels
+    assert all(levels.count(level) > MAX_DELAY_ROUND_COUNT for level in passed_levels)
