@@ -18,7 +18,7 @@ from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.founding import found_district
-from gridquorum.simulation.physics import PhysicalDistrict
+from gridquorum.simulation.physics.district import PhysicalDistrict
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import ConnectionLimits, FixedLoad, Grid, SiteSpecification

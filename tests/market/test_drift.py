@@ -11,7 +11,7 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.in_process import InProcessDistrict
-from gridquorum.simulation.meter_adversaries import ScaledMeter
+from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.site.specification import ConnectionLimits, CurtailableLoad, FixedLoad, Generator
 from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
 

@@ -10,7 +10,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Clearance, Reason
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
 from gridquorum.protocol.units import INTERVAL_MS
-from gridquorum.simulation.meters import SimulatedMeter
+from gridquorum.simulation.physics.meters import SimulatedMeter
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 CLEAN_WH = [5_000_000 + 60_000 * index for index in range(9)]

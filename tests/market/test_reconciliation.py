@@ -11,7 +11,7 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.outcome import Reason, ScheduleRow
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.simulation.events import LoadStep, SiteAttack
-from gridquorum.simulation.meter_adversaries import ScaledMeter
+from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.market.district import District, create_key
 from tests.market.metered_district import NOISE, START_INTERVAL, MeteredDistrict, create_scenario
 

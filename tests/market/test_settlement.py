@@ -13,7 +13,7 @@ from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.in_process import InProcessDistrict
-from gridquorum.simulation.meter_adversaries import ReversedMeter, ScaledMeter
+from gridquorum.simulation.physics.meter_adversaries import ReversedMeter, ScaledMeter
 from tests.market.metered_district import NOISE, MeteredDistrict, create_scenario
 
 

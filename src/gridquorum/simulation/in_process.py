@@ -18,8 +18,8 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.event_schedule import MINUTE_MS, EventSchedule
 from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
 from gridquorum.simulation.founding import found_district
-from gridquorum.simulation.meters import READING_PERIOD_MS
-from gridquorum.simulation.physics import PhysicalDistrict
+from gridquorum.simulation.physics.district import PhysicalDistrict
+from gridquorum.simulation.physics.meters import READING_PERIOD_MS
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.site_attacks import Outgoing, SiteAdversary, create_adversary
 from gridquorum.site.agent_core import AgentCore

@@ -12,7 +12,7 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import InputError
-from gridquorum.simulation.physics import PhysicalState
+from gridquorum.simulation.physics.district import PhysicalState
 from gridquorum.simulation.report import EventReport, FlagReport, IntervalReport, SolveReport
 from gridquorum.simulation.site_setup import PlannerStates
 

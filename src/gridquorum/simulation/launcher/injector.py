@@ -16,7 +16,7 @@ from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener
 from gridquorum.simulation.launcher.validator_slot import PROCESS_FAULT_MODES
-from gridquorum.simulation.meters import STEP_REPORT_DELAYS_MS
+from gridquorum.simulation.physics.meters import STEP_REPORT_DELAYS_MS
 from gridquorum.simulation.report import MINUTE_MS, EventReport, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE

@@ -13,8 +13,8 @@ from gridquorum.simulation.founding import District
 from gridquorum.simulation.history import History
 from gridquorum.simulation.launcher.checkpoint import Checkpoint
 from gridquorum.simulation.launcher.energy import EnergyLog
-from gridquorum.simulation.meters import STEP_REPORT_DELAYS_MS, DueReading
-from gridquorum.simulation.physics import PhysicalDistrict
+from gridquorum.simulation.physics.district import PhysicalDistrict
+from gridquorum.simulation.physics.meters import STEP_REPORT_DELAYS_MS, DueReading
 from gridquorum.simulation.scenario import Scenario
 
 # A meter's periodic reading, one at an interval's boundary, and those after a large step.

@@ -6,7 +6,7 @@ from pathlib import Path
 from gridquorum.protocol.blocks import Header
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.founding import District
-from gridquorum.simulation.meters import READING_PERIOD_MS
+from gridquorum.simulation.physics.meters import READING_PERIOD_MS
 from gridquorum.simulation.report import ProcessUsage, SolveReport
 
 

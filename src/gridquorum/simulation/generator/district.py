@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from gridquorum.protocol.units import HORIZON, MARKETS
-from gridquorum.simulation.generator_sites import DeviceGenerator
+from gridquorum.simulation.generator.devices import DeviceGenerator
 from gridquorum.site import specification as spec
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.input_limits import list_power_ranges

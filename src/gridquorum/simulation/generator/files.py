@@ -13,8 +13,8 @@ import tomli_w
 
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
-from gridquorum.simulation.generator_district import generate_sites
-from gridquorum.simulation.generator_profiles import generate_profiles
+from gridquorum.simulation.generator.district import generate_sites
+from gridquorum.simulation.generator.profiles import generate_profiles
 from gridquorum.simulation.scenario import SCENARIO_FILE_NAME, ScenarioFile
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.input_checks import list_column_names

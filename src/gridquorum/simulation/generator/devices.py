@@ -4,7 +4,7 @@ import datetime
 
 import numpy as np
 
-from gridquorum.simulation.generator_profiles import SHAPE_VARIANT_COUNT
+from gridquorum.simulation.generator.profiles import SHAPE_VARIANT_COUNT
 from gridquorum.site import specification as spec
 
 _SHIFT_WINDOW_HOURS = ((22, 6), (18, 8), (6, 18), (9, 16))

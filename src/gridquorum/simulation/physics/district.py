@@ -10,12 +10,22 @@ import numpy as np
 
 from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS
-from gridquorum.simulation.buildings import Buildings, Disturbance
-from gridquorum.simulation.disturbances import ExtraLoad, FailedDevices, NearestDelivery, PhantomSupplier
 from gridquorum.simulation.events import DeviceOutage, Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
-from gridquorum.simulation.meter_adversaries import ForgedMeter, MeterAdversary, ReversedMeter, ScaledMeter
-from gridquorum.simulation.meters import (
+from gridquorum.simulation.physics.buildings import Buildings, Disturbance
+from gridquorum.simulation.physics.disturbances import (
+    ExtraLoad,
+    FailedDevices,
+    NearestDelivery,
+    PhantomSupplier,
+)
+from gridquorum.simulation.physics.meter_adversaries import (
+    ForgedMeter,
+    MeterAdversary,
+    ReversedMeter,
+    ScaledMeter,
+)
+from gridquorum.simulation.physics.meters import (
     READING_PERIOD_MS,
     DueReading,
     MeterFleet,

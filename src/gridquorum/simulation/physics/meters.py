@@ -12,7 +12,7 @@ from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT
-from gridquorum.simulation.meter_adversaries import MeterAdversary
+from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import FloatArray
 

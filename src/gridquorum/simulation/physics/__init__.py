@@ -1,0 +1,1 @@
+"""A simulated district's buildings, feeders and meters."""
