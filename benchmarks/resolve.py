@@ -14,6 +14,7 @@ import typer
 
 from benchmarks.faults import FAULT_HELP, Faults, create_fault_events
 from gridquorum.cli import simulate
+from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.generator import generate_scenario
@@ -21,7 +22,6 @@ from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.progress import PrintingListener
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
-from gridquorum.simulation.worker.environment import count_cores
 from tests.oracle.checker import check_run
 
 INTERVAL_MINUTES = 15

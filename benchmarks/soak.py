@@ -11,6 +11,7 @@ import typer
 
 from benchmarks.soak_verdict import DAY_MINUTES, SAMPLES_FILE_NAME, judge_soak
 from gridquorum.cli import simulate
+from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.simulation.events import ValidatorFault
@@ -23,7 +24,6 @@ from gridquorum.simulation.report import MINUTE_MS
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
 from gridquorum.simulation.worker.controlled import measure_usage
-from gridquorum.simulation.worker.environment import count_cores
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.inspection import measure_disk_usage
 

@@ -4,11 +4,9 @@ import os
 
 import pytest
 
+from gridquorum.config.process_settings import count_cores
+
 MANY_CORES_COUNT = 24
-
-
-def count_usable_cores():
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
 
 
 def pytest_collection_modifyitems(items):
@@ -16,7 +14,7 @@ def pytest_collection_modifyitems(items):
 
 
 def pytest_runtest_setup(item):
-    core_count = count_usable_cores()
+    core_count = count_cores()
     if item.get_closest_marker("many_cores") and core_count < MANY_CORES_COUNT:
         pytest.skip(f"needs {MANY_CORES_COUNT} cores; this machine has {core_count}")
     if item.get_closest_marker("many_cores") and "PYTEST_XDIST_WORKER" in os.environ:

@@ -7,9 +7,9 @@ import subprocess
 import pytest
 
 from gridquorum.audit.run_output import audit_run
+from gridquorum.protocol.units import MINUTE_MS
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.launcher.checkpoint import read_checkpoint
-from gridquorum.simulation.report import MINUTE_MS
 from tests.district.support import (
     COMMAND,
     TIMEOUT_S,

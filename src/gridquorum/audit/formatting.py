@@ -1,6 +1,5 @@
 """Formats ledger values as text, CSV cells and JSON."""
 
-import datetime
 import json
 from collections.abc import Mapping
 from decimal import Decimal
@@ -25,10 +24,6 @@ def escape_cell(text: str) -> str:
 def format_decimal(value: int, fraction_digit_count: int) -> str:
     """Return value / 10^fraction_digit_count exactly."""
     return f"{Decimal(value).scaleb(-fraction_digit_count):f}"
-
-
-def format_time(time_ms: int) -> str:
-    return datetime.datetime.fromtimestamp(time_ms // 1000, datetime.UTC).isoformat()
 
 
 def format_block(header: Header, entries: Mapping[int, Entry]) -> str:

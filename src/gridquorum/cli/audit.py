@@ -1,6 +1,5 @@
 """`gridquorum audit`."""
 
-import os
 import time
 from collections import defaultdict
 from pathlib import Path
@@ -10,6 +9,7 @@ import typer
 
 from gridquorum.cli.district import Fingerprint, show_progress
 from gridquorum.cli.services import FAILURE_EXIT_CODE
+from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -40,8 +40,7 @@ def run_audit(
     from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 
     start_s = time.monotonic()
-    cores = os.sched_getaffinity(0) if hasattr(os, "sched_getaffinity") else range(os.cpu_count() or 1)
-    job_count = job_count or len(cores)
+    job_count = job_count or count_cores()
     references = [] if min_height is None else [Reference("--min-height", min_height)]
     with show_progress("Auditing") as on_progress:
         if genesis_path is None:

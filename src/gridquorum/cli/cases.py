@@ -1,6 +1,5 @@
 """`gridquorum dispute` and `gridquorum ruling`."""
 
-import time
 from decimal import Decimal
 from pathlib import Path
 from typing import Annotated, Final, Literal
@@ -15,6 +14,7 @@ from gridquorum.cli.district import (
     read_members,
 )
 from gridquorum.cli.submission import submit_payload
+from gridquorum.cli.times import get_time_ms
 from gridquorum.protocol.errors import InputError
 
 MAX_PENALTY: Final = 10**12
@@ -68,7 +68,7 @@ def run_ruling(
     if liable_site_id is not None:
         site = find_site(read_members(district_path, credentials).sites, liable_site_id)
     # The clock orders one owner's votes, so that the latest counts.
-    sequence = time.time_ns() // 1_000_000
+    sequence = get_time_ms()
     ruling = Ruling(sequence, case, Verdict[verdict.upper().replace("-", "_")], site, penalty_micros)
     header = submit_payload(district_path, credentials, ruling, _CAUSE_BY_REASON)
     status = "is closed" if case in header.outcome.closed_cases else "awaits a quorum of equal votes"

@@ -9,6 +9,7 @@ from zoneinfo import ZoneInfo
 import typer
 
 from gridquorum.cli.simulate import MAX_VALIDATOR_COUNT, run_or_exit
+from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import ServiceError
 
 # The least number of cores, the sites and the validators.
@@ -44,7 +45,6 @@ def run_demo(
     from gridquorum.simulation.plot import draw_run
     from gridquorum.simulation.scenario import load_scenario
     from gridquorum.simulation.scenario_events import add_events, create_load_step
-    from gridquorum.simulation.worker.environment import count_cores
 
     console, core_count = Console(highlight=False, markup=False), count_cores()
     size = next(size for size in SIZES if core_count >= size[0])

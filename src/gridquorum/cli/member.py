@@ -1,6 +1,5 @@
 """`gridquorum member`: propose, approve and list changes of membership."""
 
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final, Literal
 
@@ -15,6 +14,7 @@ from gridquorum.cli.district import (
     read_members,
 )
 from gridquorum.cli.submission import submit_payload
+from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -187,11 +187,10 @@ def run_exchange_meter(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Sign a meter's exchange. The site's and the feeder's owner, or a quorum, must sign equal records."""
-    from gridquorum.cli.meter import parse_time
     from gridquorum.config.cards import read_meter_card
     from gridquorum.protocol.cases import MeterService
 
-    card, time_ms = read_meter_card(card_path), parse_time(timestamp)
+    card, time_ms = read_meter_card(card_path), parse_past_time_ms(timestamp)
     credentials = load_credentials(district_path, fingerprint, key_path)
     members = read_members(district_path, credentials)
     meters = members.list_meters()
@@ -202,7 +201,7 @@ def run_exchange_meter(
         raise InputError(f"{card_path}: a meter with serial {card.serial!r} is installed already")
     service_count = members.service_counts.get(numbers[0], 0)
     # The clock orders one owner's records, so that the latest counts.
-    service = MeterService(time.time_ns() // 1_000_000, numbers[0], service_count, card, time_ms)
+    service = MeterService(get_time_ms(), numbers[0], service_count, card, time_ms)
     header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES)
     typer.echo(f"The record is saved at height {header.context.height}; `member list` shows applied changes")
 
@@ -214,11 +213,11 @@ def _load_members(district_path: Path, fingerprint: str | None, key_path: Path |
 def _write_proposal(members: "Members", change: "ProposedChange", path: Path) -> None:
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import write_proposal_file
-    from gridquorum.market.proposals import DAY_MS
     from gridquorum.protocol.changes import Proposal
+    from gridquorum.protocol.units import DAY_MS
 
     if error := members.find_change_error(change):
         raise InputError(error)
-    proposal = Proposal(change, time.time_ns() // 1_000_000 + PROPOSAL_DAYS * DAY_MS)
+    proposal = Proposal(change, get_time_ms() + PROPOSAL_DAYS * DAY_MS)
     write_proposal_file(path, members.genesis.fingerprint, proposal)
     typer.echo(f"{describe_proposal(members, proposal)}\nSend {path} to the validators' owners.")

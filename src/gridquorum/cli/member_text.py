@@ -9,7 +9,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import INTERVAL_MS
 
 
-def name_keys(members: Members) -> dict[PublicKey, str]:
+def _name_keys(members: Members) -> dict[PublicKey, str]:
     """Return the keys that a proposal can revoke."""
     names = {card.owner_key: f"owner key of validator {card.name}" for card in members.validators}
     for card in members.sites:
@@ -40,7 +40,7 @@ def describe_change(members: Members, change: Change) -> str:
     if isinstance(change, SiteExit):
         return f"site {members.sites[change.site].site_id} leaves"
     if isinstance(change, KeyReplacement):
-        name = name_keys(members).get(change.revoked_key, "key")
+        name = _name_keys(members).get(change.revoked_key, "key")
         successor = format_fingerprint(change.new_key) if change.new_key else "none"
         return f"revoke the {name} {format_fingerprint(change.revoked_key)}; new key: {successor}"
     return f"meter {change.card.serial} with key {format_fingerprint(change.card.key)} is installed"

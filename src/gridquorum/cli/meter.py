@@ -1,13 +1,12 @@
 """`gridquorum meter`: what a meter's gateway runs."""
 
-import time
 from typing import Annotated
 
 import typer
 
 from gridquorum.cli.services import ConfigPath
 from gridquorum.cli.submission import submit_entry
-from gridquorum.protocol.errors import InputError
+from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 
 _TIMEOUT_ADVICE = (
     "check that the validators are reachable and know this meter. The next reading covers this one's energy"
@@ -42,24 +41,10 @@ def run_sign(
     config = read_client_config(config_path)
     credentials = config.load_credentials(config_path, KeyRole.METER)
     registers_wh = [electricity_drawn_wh, electricity_supplied_wh, heat_drawn_wh, heat_supplied_wh]
-    entry = sign_reading(
-        credentials, resolve_path(config_path, config.key), parse_time(timestamp), registers_wh
-    )
+    time_ms = get_time_ms() if timestamp is None else parse_past_time_ms(timestamp)
+    entry = sign_reading(credentials, resolve_path(config_path, config.key), time_ms, registers_wh)
     typer.echo(format_reading(entry))
     if is_submitted:
         verifier = Verifier(credentials.genesis)
         height = asyncio.run(submit_entry(verifier, credentials.key, entry, {}, _TIMEOUT_ADVICE))
         typer.echo(f"Saved at height {height}", err=True)
-
-
-def parse_time(text: str | None) -> int:
-    from gridquorum.config.times import parse_time_ms
-    from gridquorum.market.metering import MAX_CLOCK_SKEW_MS
-
-    now_ms = time.time_ns() // 1_000_000
-    if text is None:
-        return now_ms
-    # A reading from the future would block the chain until that time.
-    if not 0 <= (time_ms := parse_time_ms("--time", text)) <= now_ms + MAX_CLOCK_SKEW_MS:
-        raise InputError(f"--time {text!r}: must be between 1970 and now")
-    return time_ms

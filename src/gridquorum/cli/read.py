@@ -40,8 +40,9 @@ def run_read(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Read from the ledger, and verify the answer against the genesis."""
-    from gridquorum.audit.formatting import format_block, format_time
+    from gridquorum.audit.formatting import format_block
     from gridquorum.audit.proof_file import write_proof_file
+    from gridquorum.config.times import format_offset_time
 
     credentials = load_credentials(district_path, fingerprint, key_path)
     reader = create_reader(district_path, credentials)
@@ -62,7 +63,7 @@ def run_read(
 
     result = run_reads(reader, read_subject())
     header = result.proof.header
-    time = format_time(header.context.time_ms)
+    time = format_offset_time(header.context.time_ms)
     typer.echo(f"Verified at height {result.height} ({time}), from validator {result.validator}", err=True)
     if proof_path is not None:
         write_proof_file(proof_path, result.proof, result.result.handovers)
@@ -76,12 +77,13 @@ def run_read(
 
 
 def _create_table(subject: str, members: "Members", result: "Verified[Any]") -> list[list[str]]:
-    from gridquorum.audit.formatting import escape_cell, format_time
+    from gridquorum.audit.formatting import escape_cell
+    from gridquorum.config.times import format_offset_time
     from gridquorum.protocol.units import HORIZON, INTERVAL_MS
     from gridquorum.simulation.launcher.output import PRICES, SCHEDULES, create_schedule_tables
 
     first_interval = result.value.summary.first_interval
-    starts = [format_time((first_interval + column) * INTERVAL_MS) for column in range(HORIZON)]
+    starts = [format_offset_time((first_interval + column) * INTERVAL_MS) for column in range(HORIZON)]
     site_ids = [escape_cell(card.site_id) for card in members.sites]
     tables = create_schedule_tables(result.value, site_ids, starts, members.genesis.parameters.account_unit)
     return tables[PRICES if subject == "prices" else SCHEDULES]

@@ -100,14 +100,10 @@ def run_worker(
 ) -> None:
     """Run this machine's part of a simulation. Restart it with the same options to rejoin the run."""
     from gridquorum.simulation.control import Role
-    from gridquorum.simulation.errors import SimulationError
     from gridquorum.simulation.worker.supervisor import Worker
 
     worker = Worker(_parse_address("--launcher", launcher), Role(role), advertise, data_directory, first_port)
-    try:
-        worker.run(WORKER_CONNECT_TIMEOUT_S)
-    except SimulationError as error:
-        exit_with_failure(str(error))
+    worker.run(WORKER_CONNECT_TIMEOUT_S)
 
 
 def create_worker_plan(

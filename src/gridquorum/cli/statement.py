@@ -1,8 +1,6 @@
 """`gridquorum statement`."""
 
-import contextlib
 import csv
-import datetime
 import sys
 from typing import Annotated
 
@@ -18,6 +16,7 @@ from gridquorum.cli.district import (
     run_reads,
     show_progress,
 )
+from gridquorum.cli.times import parse_interval
 from gridquorum.protocol.errors import InputError, ServiceError
 
 MAX_INTERVAL = 1 << 40
@@ -37,7 +36,7 @@ def run_statement(
     from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement, describe_flag
     from gridquorum.protocol.client_messages import find_own_site
 
-    period = range(_parse_interval("--from", start, 0), _parse_interval("--until", end, MAX_INTERVAL))
+    period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
     if not period:
         raise InputError(f"no interval begins between --from {start} and --until {end}")
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
@@ -66,15 +65,3 @@ def run_statement(
     typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:
         raise ServiceError(f"{statement.differing_row_count:,} rows differ from their recomputed values")
-
-
-def _parse_interval(option: str, text: str | None, default: int) -> int:
-    """Return the first interval that begins at or after the time."""
-    from gridquorum.config.times import parse_time_ms
-    from gridquorum.protocol.units import INTERVAL_MS
-
-    if text is None:
-        return default
-    with contextlib.suppress(ValueError):
-        text = f"{datetime.date.fromisoformat(text)}T00:00Z"
-    return -(-parse_time_ms(option, text) // INTERVAL_MS)

@@ -2,9 +2,10 @@
 
 import shutil
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -12,8 +13,11 @@ from gridquorum.cli.district import load_credentials, read_members
 from gridquorum.cli.services import FAILURE_EXIT_CODE, ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.protocol.errors import ServiceError
 
+if TYPE_CHECKING:
+    from gridquorum.protocol.genesis import Genesis
+    from gridquorum.storage.disk import FileDisk
+
 STATUS_POLL_S = 0.2
-DAY_MS = 86_400_000
 
 app = typer.Typer(help="Run one validator of a district.", no_args_is_help=True)
 
@@ -91,7 +95,7 @@ def run_status(
 @app.command("disk")
 def run_disk(config_path: ConfigPath) -> None:
     """Show the disk usage, and when the disk will be full at the ledger's mean rate of growth."""
-    from gridquorum.protocol.units import INTERVAL_MS
+    from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
     from gridquorum.storage.disk import FileDisk
     from gridquorum.storage.inspection import measure_disk_usage
     from gridquorum.validator.config import load_validator_setup
@@ -126,16 +130,9 @@ def run_move_segments(
     """Move old sealed segments away, after checking each copy. The validator may keep running."""
     from gridquorum.storage.disk import FileDisk
     from gridquorum.storage.offload import move_segments
-    from gridquorum.validator.config import load_validator_setup
-    from gridquorum.validator.service import explain_storage_errors
 
-    setup = load_validator_setup(config_path)
-    with (
-        explain_storage_errors(setup.data_directory),
-        closing(FileDisk(setup.data_directory, is_owner=False)) as disk,
-        closing(FileDisk(destination)) as other_disk,
-    ):
-        _print_segments("Moved", move_segments(disk, other_disk, setup.genesis.fingerprint, below_height))
+    with _open_data_directory(config_path) as (disk, genesis), closing(FileDisk(destination)) as other_disk:
+        _print_segments("Moved", move_segments(disk, other_disk, genesis.fingerprint, below_height))
 
 
 @app.command("restore-segments")
@@ -145,6 +142,18 @@ def run_restore_segments(
     """Copy moved segments back. The validator may keep running."""
     from gridquorum.storage.disk import FileDisk
     from gridquorum.storage.offload import restore_segments
+
+    with (
+        _open_data_directory(config_path) as (disk, genesis),
+        closing(FileDisk(source, is_owner=False)) as other_disk,
+    ):
+        _print_segments("Restored", restore_segments(disk, other_disk, genesis.fingerprint))
+
+
+@contextmanager
+def _open_data_directory(config_path: Path) -> Iterator[tuple["FileDisk", "Genesis"]]:
+    """Without the directory's lock, so that the validator may keep running."""
+    from gridquorum.storage.disk import FileDisk
     from gridquorum.validator.config import load_validator_setup
     from gridquorum.validator.service import explain_storage_errors
 
@@ -152,9 +161,8 @@ def run_restore_segments(
     with (
         explain_storage_errors(setup.data_directory),
         closing(FileDisk(setup.data_directory, is_owner=False)) as disk,
-        closing(FileDisk(source, is_owner=False)) as other_disk,
     ):
-        _print_segments("Restored", restore_segments(disk, other_disk, setup.genesis.fingerprint))
+        yield disk, setup.genesis
 
 
 def _print_segments(verb: str, segments: list[range]) -> None:

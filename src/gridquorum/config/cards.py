@@ -1,7 +1,7 @@
 """Public cards: their files, and the checks that need only one card."""
 
 from pathlib import Path
-from typing import Final, TypeVar, assert_never
+from typing import Final, assert_never
 
 import msgspec
 
@@ -13,6 +13,7 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import (
     AuditorCard,
     Card,
+    CardT,
     FeederCard,
     MeterCard,
     SignedMeterCard,
@@ -32,8 +33,6 @@ _TYPE_BY_KIND: Final[dict[str, type[Card]]] = {
     "meter card": SignedMeterCard,
 }
 _KIND_BY_TYPE: Final[dict[type, str]] = {card_type: kind for kind, card_type in _TYPE_BY_KIND.items()}
-
-CardT = TypeVar("CardT", bound=Card)
 
 
 def get_card_name(card: Card) -> str:

@@ -17,3 +17,8 @@ def prepare_environment() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, MAX_OPEN_FILE_COUNT), hard_limit))
     else:
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def count_cores() -> int:
+    """Count the cores that this process may use, which `taskset` and containers restrict."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

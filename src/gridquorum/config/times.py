@@ -18,18 +18,13 @@ def format_time(time_ms: int) -> str:
     return datetime.datetime.fromtimestamp(time_ms // 1000, datetime.UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
 
 
+def format_offset_time(time_ms: int, timezone: datetime.tzinfo = datetime.UTC) -> str:
+    """Return ISO 8601 with a numeric offset, in whole seconds, as tables have it."""
+    return datetime.datetime.fromtimestamp(time_ms // 1000, timezone).isoformat()
+
+
 def convert_to_ms(timestamp: datetime.datetime) -> int:
     return round(timestamp.timestamp() * 1000)
-
-
-def parse_time_ms(option: str, text: str) -> int:
-    try:
-        timestamp = datetime.datetime.fromisoformat(text)
-    except ValueError:
-        raise InputError(f"{option} is {text!r}; expected ISO 8601, such as 2027-01-11T07:30:00Z") from None
-    if timestamp.tzinfo is None:
-        raise InputError(f"{option} is {text!r}, which has no offset; append one, such as Z or +01:00")
-    return convert_to_ms(timestamp)
 
 
 def load_timezone(path: Path, name: str) -> ZoneInfo:

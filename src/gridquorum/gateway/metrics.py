@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from typing import Final
 
-from msgspec import structs
 from prometheus_client import CollectorRegistry, Counter, Histogram
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
@@ -11,7 +10,6 @@ from prometheus_client.registry import Collector
 from gridquorum.gateway.follower import Follower
 from gridquorum.gateway.health import Condition
 from gridquorum.gateway.timeline import SolveRecord
-from gridquorum.gateway.views import describe_account
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
@@ -97,12 +95,12 @@ class Metrics(Collector):
                 "gridquorum_balancing_account_kwh", "Drift and its parts.", labels=["market", "part"]
             )
             for market, drift in zip(MARKETS, header.outcome.drift, strict=False):
-                for name, energy_kwh in structs.asdict(describe_account(drift)).items():
+                for name, energy_kwh in drift.convert_to_kwh().items():
                     account.add_metric([market, name.removesuffix("_kwh")], energy_kwh)
             yield account
         if follower.documents and (schedule := follower.documents.schedule):
             end_s = (schedule.summary.first_interval + HORIZON) * INTERVAL_MS / 1000
-            held_count = sum(row.round == 0 for row in schedule.rows)
+            held_count = sum(row.is_held for row in schedule.rows)
             yield GaugeMetricFamily("gridquorum_schedule_end_timestamp_seconds", "When it runs out.", end_s)
             yield GaugeMetricFamily("gridquorum_held_sites", "In the schedule in force.", held_count)
 

@@ -13,13 +13,11 @@ from gridquorum.gateway import models
 from gridquorum.gateway.documents import Documents
 from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.timeline import SolveRecord, Timeline
-from gridquorum.market.arithmetic import QWH_PER_WH
-from gridquorum.market.positions import QWH_PER_KWH
-from gridquorum.protocol.bills import Bill, DriftAccount
+from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
-from gridquorum.protocol.units import INTERVAL_MS, MARKETS
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS, QWH_PER_WH
 
 T = TypeVar("T")
 
@@ -37,7 +35,7 @@ def describe_prices(height: int, schedule: Schedule, unit: AccountUnit) -> model
 
 def encode_rows(members: Members, schedule: Schedule) -> Raw:
     rows = [
-        models.Row(members.sites[row.site].site_id, row.round == 0, _convert_power(row.power_w))
+        models.Row(members.sites[row.site].site_id, row.is_held, _convert_power(row.power_w))
         for row in schedule.rows
     ]
     return Raw(json.encode(rows))
@@ -77,16 +75,9 @@ def describe_plan(documents: Documents, unit: AccountUnit) -> models.PlanAnswer:
             )
         )
         intervals.append(models.IntervalTotals(_get_start(interval), planned))
-    drift = documents.header.outcome.drift
-    account = _by_market(map(describe_account, drift)) if drift else None
+    accounts = [models.BalancingAccount(**item.convert_to_kwh()) for item in documents.header.outcome.drift]
+    account = _by_market(accounts) if accounts else None
     return models.PlanAnswer(documents.header.context.height, intervals, account)
-
-
-def describe_account(account: DriftAccount) -> models.BalancingAccount:
-    totals_qwh = structs.asdict(account).items()
-    return models.BalancingAccount(
-        **{name.replace("_qwh", "_kwh"): qwh / QWH_PER_KWH for name, qwh in totals_qwh}
-    )
 
 
 def describe_solves(timeline: Timeline, solve_count: int, unit: AccountUnit) -> models.SolvesAnswer:
@@ -145,7 +136,7 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
         documents.header.context.height,
         members.sites[site].site_id,
         documents.schedule is not None
-        and not any(row.round for row in documents.schedule.rows[site : site + 1]),
+        and all(row.is_held for row in documents.schedule.rows[site : site + 1]),
         intervals,
         {kind: unit.format_micros(micros) for kind, micros in totals_micros.items()},
         unit.format_micros(totals_micros.total()),

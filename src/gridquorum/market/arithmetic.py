@@ -8,8 +8,6 @@ import numpy as np
 from gridquorum.protocol.units import Int64Array
 
 PPM: Final = 1_000_000
-# A quarter Wh is the energy of 1 W in one interval, so a schedule's W are also its qwh.
-QWH_PER_WH: Final = 4
 
 
 def divide_in_proportion(total: int, weights: Sequence[int]) -> list[int]:

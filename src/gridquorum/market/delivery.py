@@ -8,9 +8,8 @@ from collections.abc import Sequence
 from operator import add, sub
 from typing import NamedTuple
 
-from gridquorum.market.arithmetic import QWH_PER_WH
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
 
 _ZERO_PAIR = (0,) * MARKET_COUNT
 

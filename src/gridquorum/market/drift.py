@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import (
     PPM,
-    QWH_PER_WH,
     clip_magnitude,
     divide_in_proportion,
     pack_array,
@@ -26,7 +25,14 @@ from gridquorum.market.positions import Position
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import DriftAccount
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    INTERVAL_MS,
+    MARKET_COUNT,
+    QWH_PER_WH,
+    VECTOR_SHAPE,
+    Int64Array,
+)
 
 REPAYMENT_INTERVAL_COUNT: Final = 8
 # Drift that is counted in an interval is planned in it or in the next, so nine intervals feed one shift.

@@ -12,13 +12,12 @@ from msgspec.structs import replace
 
 from gridquorum.market import cases as case_rules
 from gridquorum.market.accounts import Accounts
-from gridquorum.market.arithmetic import QWH_PER_WH
 from gridquorum.market.cases import RULE_DISTRICT_GAP, Cases
 from gridquorum.market.delivery import Delivery
 from gridquorum.market.reconciliation import NET, SCHEDULED, Finding, Monitor, has_unconfirmed_gap, reconcile
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.outcome import Clearance, Flag
-from gridquorum.protocol.units import ELECTRICITY, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, QWH_PER_WH, Int64Array
 
 RULE_FEEDER_GAP: Final = "feeder_gap"
 RULE_FALSE_METER: Final = "false_meter"

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.market import cases as case_rules
 from gridquorum.market.accounts import Accounts
-from gridquorum.market.arithmetic import PPM, QWH_PER_WH
+from gridquorum.market.arithmetic import PPM
 from gridquorum.market.cases import Cases
 from gridquorum.market.delivery import NO_DELIVERY, Usage, settle_usage
 from gridquorum.market.drift import record_repayment
@@ -23,7 +23,7 @@ from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.merkle import Document, derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import INTERVAL_MS, QWH_PER_WH, Int64Array
 
 # Counted from the first block after the interval's end, so that meters can catch up after a halt.
 READING_TIMEOUT_MS: Final = 120_000

@@ -21,8 +21,8 @@ from gridquorum.protocol.encoding import Digest, Record
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.units import HOUR_MS
 
-HOUR_MS: Final = 3_600_000
 # Block time is within 2 s of the validators' clocks, and a meter's clock may be off as well.
 MAX_CLOCK_SKEW_MS: Final = 10_000
 ROUNDING_ALLOWANCE_WH: Final = 2

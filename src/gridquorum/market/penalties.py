@@ -12,12 +12,12 @@ from msgspec.structs import replace
 from gridquorum.market.block import Findings
 from gridquorum.market.cases import get_quarantined_sites
 from gridquorum.market.conduct import DRAW, SUPPLY, record_violators
-from gridquorum.market.positions import QWH_PER_KWH, convert_prices
+from gridquorum.market.positions import convert_prices
 from gridquorum.market.solve import Solve
 from gridquorum.market.state import State
 from gridquorum.market.trading_limits import TradingLimits
 from gridquorum.protocol.outcome import Flag, Reason
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, QWH_PER_KWH, Int64Array
 
 # A violation's fee is this fraction of the site's deposit. A solve counts at most three.
 FEES_PER_DEPOSIT: Final = 256

@@ -1,18 +1,22 @@
 """What each site has bought for each unsettled interval. Every published plan is a trade."""
 
 from collections.abc import Mapping
-from typing import Final
 
 import numpy as np
 
-from gridquorum.market.arithmetic import QWH_PER_WH, pack_array, unpack_array
+from gridquorum.market.arithmetic import pack_array, unpack_array
 from gridquorum.market.schedule import Plan
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_BITS, Int64Array
-
-QWH_PER_KWH: Final = 1000 * QWH_PER_WH
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HORIZON,
+    MARKET_COUNT,
+    PRICE_BITS,
+    QWH_PER_KWH,
+    Int64Array,
+)
 
 
 class Position(Record, frozen=True):

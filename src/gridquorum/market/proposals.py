@@ -6,9 +6,9 @@ from gridquorum.market.topology import Topology
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Digest, PublicKey, Record
 from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import DAY_MS
 
 MAX_PROPOSAL_DAYS: Final = 30
-DAY_MS: Final = 24 * 60 * 60 * 1000
 # Bounds the state, and lets no owner crowd out another's proposals.
 MAX_OPEN_APPROVALS_PER_OWNER: Final = 64
 

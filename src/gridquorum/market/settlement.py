@@ -8,16 +8,16 @@ are billed at published rates, so that a site can recompute its share; the round
 from collections.abc import Collection, Mapping, Sequence
 from typing import Final, NamedTuple
 
-from gridquorum.market.arithmetic import QWH_PER_WH, clip_magnitude, pack_zeros
+from gridquorum.market.arithmetic import clip_magnitude, pack_zeros
 from gridquorum.market.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.delivery import Delivery
-from gridquorum.market.positions import QWH_PER_KWH, Position
+from gridquorum.market.positions import Position
 from gridquorum.market.reconciliation import compute_expected_loss_wh
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_KWH, QWH_PER_WH
 
 # The account first has to buy back the drift that it was paid for, so it pays out gradually.
 BALANCING_PAYOUT_INTERVAL_COUNT: Final = 16

@@ -5,8 +5,11 @@ Money is in millionths of the unit of account (`micros`). A positive amount is p
 
 from enum import IntEnum
 
+from msgspec import structs
+
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record
 from gridquorum.protocol.merkle import Salt
+from gridquorum.protocol.units import QWH_PER_KWH
 
 MICROS_PER_CURRENCY = 1_000_000
 
@@ -102,3 +105,7 @@ class DriftAccount(Record, frozen=True):
     written_off_qwh: int = 0
     # How much of `repaid_qwh` the grid connection's meter shows; 0 for heat.
     grid_repaid_qwh: int = 0
+
+    def convert_to_kwh(self) -> dict[str, float]:
+        """For display. The keys are the fields' names, ending in `_kwh`."""
+        return {name.replace("_qwh", "_kwh"): qwh / QWH_PER_KWH for name, qwh in structs.asdict(self).items()}

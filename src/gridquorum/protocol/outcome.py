@@ -196,3 +196,7 @@ class ScheduleRow(Record, frozen=True):
     # The round whose bid this is; 0 if the site is held.
     round: Counter
     power_w: Vector32
+
+    @property
+    def is_held(self) -> bool:
+        return self.round == 0

@@ -10,10 +10,18 @@ MARKET_COUNT: Final = len(MARKETS)
 ELECTRICITY: Final = 0
 HEAT: Final = 1
 
+MINUTE_MS: Final = 60_000
+HOUR_MS: Final = 60 * MINUTE_MS
+DAY_MS: Final = 24 * HOUR_MS
+
 # An interval number is Unix time divided by INTERVAL_MS, so clock changes never affect a plan.
-INTERVAL_MS: Final = 15 * 60 * 1000
+INTERVAL_MS: Final = 15 * MINUTE_MS
 HORIZON: Final = 96
 VECTOR_SHAPE: Final = (MARKET_COUNT, HORIZON)
+
+# A quarter Wh is the energy of 1 W in one interval, so a schedule's W are also its qwh.
+QWH_PER_WH: Final = 4
+QWH_PER_KWH: Final = 1000 * QWH_PER_WH
 
 # Outside solves, blocks come at this interval on average, which bounds the ledger's growth.
 IDLE_BLOCK_INTERVAL_MS: Final = 2000

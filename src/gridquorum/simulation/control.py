@@ -274,4 +274,3 @@ class HistoryRecords(Message, frozen=True):
 
 
 Notification = ProcessExit | SolveFinalized | RowsHeld | PhaseReached | HistoryRecords
-LauncherMessage = WorkerHello | ProcessHello | Reply | Notification

@@ -1,5 +1,7 @@
 """The error that ends a simulated run."""
 
+from gridquorum.protocol.errors import ServiceError
 
-class SimulationError(Exception):
+
+class SimulationError(ServiceError):
     """A process of the run died, or the run cannot continue. The message says which, and why."""

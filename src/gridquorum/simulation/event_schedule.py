@@ -1,11 +1,9 @@
 """When a scenario's events begin and end in a run that has only simulated time."""
 
 from gridquorum.protocol.outcome import Outcome
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from gridquorum.simulation.events import Event
 from gridquorum.simulation.scenario import Scenario
-
-MINUTE_MS = 60_000
 
 
 class EventSchedule:

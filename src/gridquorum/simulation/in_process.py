@@ -14,8 +14,8 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import DocumentKind, Flag, Reason, Request, ScheduleRow, SolveEnd
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import INTERVAL_MS
-from gridquorum.simulation.event_schedule import MINUTE_MS, EventSchedule
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from gridquorum.simulation.event_schedule import EventSchedule
 from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.physics.district import PhysicalDistrict

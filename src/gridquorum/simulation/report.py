@@ -2,9 +2,7 @@
 
 from msgspec import Struct
 
-from gridquorum.protocol.units import INTERVAL_MS
-
-MINUTE_MS = 60_000
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 
 
 def convert_to_minute(time_ms: int, start_interval: int) -> float:

@@ -1,6 +1,5 @@
 """Loads and checks a scenario directory: `scenario.toml` and the profile files that it names."""
 
-import datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -8,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from gridquorum.config.identifiers import check_site_identity
-from gridquorum.config.times import load_timezone
+from gridquorum.config.times import Timestamp, load_timezone
 from gridquorum.config.toml_files import read_toml, suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON
@@ -29,7 +28,7 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """The keys of `scenario.toml`."""
 
     name: str = ""
-    start: Annotated[datetime.datetime, Meta(tz=True)]
+    start: Timestamp
     timezone: Name
     profiles: Annotated[tuple[str, ...], Meta(max_length=MAX_PROFILE_FILE_COUNT)] = ()
     balance_tolerance_kw: Annotated[float, Meta(ge=0.001, le=MAX_POWER_KW)] = 10.0

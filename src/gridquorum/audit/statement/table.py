@@ -6,9 +6,10 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Final
 
-from gridquorum.audit.formatting import escape_cell, format_decimal, format_time
+from gridquorum.audit.formatting import escape_cell, format_decimal
 from gridquorum.audit.statement.collection import BilledInterval, RaisedFlag, Records
 from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, recompute_bills
+from gridquorum.config.times import format_offset_time
 from gridquorum.protocol.bills import Bill, LineKind
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
@@ -59,7 +60,7 @@ def describe_flag(raised: RaisedFlag) -> str:
     flag = raised.flag
     party = "the district" if flag.feeder is None else "the site's feeder"
     party = party if flag.site is None else "the site"
-    parts = [f"{flag.rule} against {party} at height {raised.height} ({format_time(raised.time_ms)})"]
+    parts = [f"{flag.rule} against {party} at height {raised.height} ({format_offset_time(raised.time_ms)})"]
     if flag.numbers:
         parts.append(", ".join(f"{name} = {value}" for name, value in flag.numbers))
     if flag.heights:
@@ -81,7 +82,7 @@ def _create_rows(interval: BilledInterval, recomputed: Bill, unit: AccountUnit) 
     for kind, market in dict.fromkeys([*amounts, *expected_amounts, *energy_keys]):
         amount, expected_amount = amounts[kind, market], expected_amounts[kind, market]
         row = {
-            "interval_start": format_time(bill.interval * INTERVAL_MS),
+            "interval_start": format_offset_time(bill.interval * INTERVAL_MS),
             "height": str(interval.height),
             "line": kind.name.lower(),
             "market": "" if market is None else MARKETS[market],

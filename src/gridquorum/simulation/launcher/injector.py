@@ -6,7 +6,7 @@ from typing import Final
 
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
@@ -17,7 +17,7 @@ from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener
 from gridquorum.simulation.launcher.validator_slot import PROCESS_FAULT_MODES
 from gridquorum.simulation.physics.meters import STEP_REPORT_DELAYS_MS
-from gridquorum.simulation.report import MINUTE_MS, EventReport, convert_to_minute
+from gridquorum.simulation.report import EventReport, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
 from gridquorum.validator.node import NodeStatus

@@ -1,7 +1,6 @@
 """The files of a run's output directory."""
 
 import csv
-import datetime
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Final
@@ -14,6 +13,7 @@ from gridquorum.config.durable_files import PRIVATE_MODE
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
 from gridquorum.config.identifiers import DEMAND_RESPONSE_SITE_ID
 from gridquorum.config.key_files import KeyRole, encode_key_file
+from gridquorum.config.times import format_offset_time
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
@@ -102,7 +102,7 @@ class Output:
             raise InputError(f"{error.filename}: {error.strerror}") from error
 
     def format_interval(self, interval: int) -> str:
-        return datetime.datetime.fromtimestamp(interval * INTERVAL_MS // 1000, self._timezone).isoformat()
+        return format_offset_time(interval * INTERVAL_MS, self._timezone)
 
     def write_genesis(self, genesis: Genesis) -> None:
         write_genesis_file(self._directory / GENESIS_FILE_NAME, genesis)
@@ -138,7 +138,7 @@ class Output:
     def write_states(self, schedule: Schedule, states: Mapping[int, list[DeviceState]]) -> None:
         document = {
             "first_interval": schedule.summary.first_interval,
-            "held_sites": [self._site_ids[row.site] for row in schedule.rows if row.round == 0],
+            "held_sites": [self._site_ids[row.site] for row in schedule.rows if row.is_held],
             "sites": {self._site_ids[site]: states[site] for site in sorted(states)},
         }
         get_solve_path(self._directory, STATES, schedule.summary.solve).write_bytes(

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Final
 
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
@@ -16,7 +16,7 @@ from gridquorum.simulation.launcher.injector import Injector, is_caught_up
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.recorder import Recorder
-from gridquorum.simulation.report import MINUTE_MS, HaltReport
+from gridquorum.simulation.report import HaltReport
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.validator.node import NodeStatus
 from gridquorum.validator.proposals import MAX_CLOCK_SKEW_MS

@@ -202,7 +202,7 @@ class Recorder:
 
     async def _write_schedule(self, report: SolveReport) -> Schedule:
         schedule = await self._read_schedule(report.height)
-        report.held_site_count = sum(row.round == 0 for row in schedule.rows)
+        report.held_site_count = sum(row.is_held for row in schedule.rows)
         if not is_sampled(report.solve, self.options.sample_spacing):
             return schedule
         self.output.write_schedule(schedule)

@@ -253,8 +253,7 @@ def _list_usage(usages: Mapping[int, control.Usage]) -> list[ProcessUsage]:
 
 
 def _describe_account(header: Header | None) -> dict[str, dict[str, float]]:
-    """Convert the ledger's quarter Wh to kWh."""
     return {
-        market: {name.replace("_qwh", "_kwh"): qwh / 4000 for name, qwh in structs.asdict(account).items()}
+        market: account.convert_to_kwh()
         for market, account in zip(MARKETS, header.outcome.drift if header else (), strict=False)
     }

@@ -9,6 +9,7 @@ from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.physics.buildings import Buildings, Disturbance
+from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.planner import SitePlanner
 
@@ -39,8 +40,7 @@ class NearestDelivery(Disturbance):
     def __init__(self, site: int, buildings: Buildings, interval: int) -> None:
         scenario = buildings.scenario
         self._site, self._start_interval = site, max(interval + 1, scenario.start_interval)
-        self._planner = SitePlanner(scenario.sites[site], scenario.forecast, self._start_interval)
-        self._planner.account_unit_value = choose_account_unit(scenario).value
+        self._planner = _create_planner(scenario, site, self._start_interval)
         self._planned_intervals = range(0)
 
     def apply(self, power_w: FloatArray, interval: int) -> None:
@@ -72,8 +72,7 @@ class FailedDevices(Disturbance):
         intervals = range(interval, interval + HORIZON)
         row_w = np.array([buildings.get_scheduled_w(index)[site] for index in intervals]).T
         plan_start = min(interval, (scenario.end_interval or intervals.stop) - HORIZON)
-        planner = SitePlanner(scenario.sites[site], scenario.forecast, plan_start)
-        planner.account_unit_value = choose_account_unit(scenario).value
+        planner = _create_planner(scenario, site, plan_start)
         planner.adopt_row(plan_start, np.roll(row_w, interval - plan_start, axis=1).astype(np.int64))
         self._lost_w = np.zeros((HORIZON, len(row_w)))
         for index in range(plan_start, plan_start + HORIZON):
@@ -86,5 +85,11 @@ class FailedDevices(Disturbance):
             power_w[self._site] -= self._lost_w[interval % HORIZON]
 
     def observe_schedule(self, rows: Sequence[ScheduleRow], first_interval: int) -> None:
-        if self._end_interval is None and rows[self._site].round > 0:
+        if self._end_interval is None and not rows[self._site].is_held:
             self._end_interval = first_interval
+
+
+def _create_planner(scenario: Scenario, site: int, start_interval: int) -> SitePlanner:
+    planner = SitePlanner(scenario.sites[site], scenario.forecast, start_interval)
+    planner.account_unit_value = choose_account_unit(scenario).value
+    return planner

@@ -11,7 +11,7 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
-from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT
 from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import FloatArray
@@ -21,7 +21,6 @@ READING_PERIOD_MS = 60_000
 # separates the old power from the new.
 STEP_REPORT_DELAYS_MS = (0, 10_000, 50_000)
 LARGE_STEP_W = 20_000
-HOUR_MS = 3_600_000
 
 
 class NoiseSource(IntEnum):

@@ -12,6 +12,7 @@ from multiprocessing.connection import wait
 from pathlib import Path
 from typing import Final
 
+from gridquorum.config.process_settings import count_cores
 from gridquorum.network.clock import SystemClock
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation import control
@@ -19,7 +20,6 @@ from gridquorum.simulation.channel import Address, encode_frame, receive_blockin
 from gridquorum.simulation.control import Disk, Role
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.worker.child import Child
-from gridquorum.simulation.worker.environment import count_cores
 
 LOOPBACK_HOST: Final = "127.0.0.1"
 CONNECT_RETRY_DELAY_S: Final = 0.25

@@ -172,7 +172,7 @@ class LiveSite:
             "the schedule of solve %d binds from %s%s",
             schedule.solve,
             format_time(schedule.binding_interval * INTERVAL_MS),
-            "" if row.round else "; it holds this site, which was not heard",
+            "; it holds this site, which was not heard" if row.is_held else "",
             extra={"height": schedule.height, "solve": schedule.solve},
         )
         self._refresh_set_points()
@@ -196,7 +196,7 @@ class LiveSite:
             return
         # With a new state directory, the row came from other inputs, or from a thief of the old key.
         has_bid = self._solve_store.read_solve() is not None
-        is_heard = has_bid and client.row is not None and client.row.row.round > 0
+        is_heard = has_bid and client.row is not None and not client.row.row.is_held
         is_due = not times_ms or time_ms >= times_ms[-1] + HEARING_REQUEST_SPACING_MS
         if not is_heard and is_due and len(times_ms) < MAX_HEARING_REQUEST_COUNT_PER_INTERVAL:
             times_ms.append(time_ms)
