@@ -2,8 +2,9 @@
 
 from contextlib import closing
 from dataclasses import dataclass, field
+from typing import get_args
 
-from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.events import AttackMode, SiteAttack, ValidatorFault
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.run import run_simulation
@@ -23,6 +24,18 @@ CENSORED_SITE_COUNT = 5
 HALT_SECONDS = 6
 RESTART_SECONDS = 1
 MAX_VALIDATOR_MEMORY_MIB = 512
+# With f = 2, each mix has its first two modes.
+MIXES = (
+    ("withhold", "delay", "forge"),
+    ("censor", "pause", "delay"),
+    ("delay", "wipe", "withhold", "crash"),
+    ("forge", "rollback", "corrupt_tags", "wipe"),
+    ("equivocate", "partition", "crash", "withhold", "pause"),
+)
+# A retry takes a solve number without ending a fault, and two mixes must not overlap.
+MAX_RETRY_COUNT = 3
+SITE_COUNT_PER_ATTACKER = 200
+METER_GAIN = 0.75
 
 
 @dataclass
@@ -42,24 +55,24 @@ class Plan:
         """The last ones, since each pair's connection is opened by the higher index."""
         return tuple(range(self.validator_count - self.max_faulty, self.validator_count))
 
-    def add_step(self, *modes, count=None, **keys):
+    def add_step(self, *modes, count=None, duration_solves=1, **keys):
         """The modes share `count` validators, by default f: the leader and its successors."""
         # A censor starts when the previous solve ends.
         self.solve_count = max(self.solve_count, "censor" in modes) + 1
         count, offset = count or self.max_faulty, 0
         for position, mode in enumerate(modes[:count]):
             share = len(range(position, count, len(modes)))
-            self._add_fault(mode, {"count": share, "leader_offset": offset} | keys)
+            self._add_fault(mode, duration_solves, {"count": share, "leader_offset": offset} | keys)
             offset += share
 
-    def _add_fault(self, mode, keys):
+    def _add_fault(self, mode, duration_solves, keys):
         keys = {"at_solve": self.solve_count, "at_round": FAULT_ROUND} | keys
         if not keys.keys() & {"duration_seconds", "duration_minutes"}:
             # Lost disks return while the solve is running.
             keys |= (
                 {"duration_seconds": RESTART_SECONDS}
                 if mode in ("wipe", "rollback")
-                else {"duration_solves": 1}
+                else {"duration_solves": duration_solves}
             )
         if mode == "censor":
             # From before the first bid, which would otherwise get the sites into the schedule.
@@ -97,12 +110,23 @@ def plan_byzantine(plan):
 
 
 def plan_mixed(plan):
-    """With f = 2, each step has its first two modes."""
-    plan.add_step("withhold", "delay", "forge")
-    plan.add_step("censor", "pause", "delay")
-    plan.add_step("delay", "wipe", "withhold", "crash")
-    plan.add_step("forge", "rollback", "corrupt_tags", "wipe")
-    plan.add_step("equivocate", "partition", "crash", "withhold", "pause")
+    for modes in MIXES:
+        plan.add_step(*modes)
+
+
+def plan_lying(plan):
+    """Each mix lasts two solves, and with it more sites start to lie, until every attack mode is in force."""
+    attack_modes = get_args(AttackMode)
+    group_size = max(len(plan.site_ids) // SITE_COUNT_PER_ATTACKER, 1)
+    # From the energy centre downwards. The last site is the grid connection.
+    site_ids = plan.site_ids[-2::-1]
+    for position, modes in enumerate(MIXES):
+        plan.add_step(*modes, duration_solves=2)
+        for index in range(position, min(len(attack_modes), len(site_ids) // 2), len(MIXES)):
+            mode, sites = attack_modes[index], tuple(site_ids[index * group_size :][:group_size])
+            magnitude = METER_GAIN if mode.endswith("meter_scale") else 1.0
+            plan.events.append(SiteAttack(sites, mode, magnitude, at_solve=plan.solve_count, at_round=1))
+        plan.solve_count += 1 + MAX_RETRY_COUNT
 
 
 def plan_floods(plan):
@@ -121,6 +145,7 @@ CAMPAIGNS = {
     "halts": plan_halts,
     "byzantine": plan_byzantine,
     "mixed": plan_mixed,
+    "lying": plan_lying,
     "floods": plan_floods,
     "none": lambda plan: None,
 }
@@ -130,7 +155,7 @@ def run_campaigns(names, directory, site_count, validator_count, solve_count=0, 
     """Run the campaigns in one district, and then one more solve. Return the report and its problems."""
     generate_scenario(directory / "scenario", site_count)
     plan = Plan([site.id for site in load_scenario(directory / "scenario").sites], validator_count)
-    for name in sorted(names, key="floods".__eq__):
+    for name in sorted(names, key=lambda name: (name == "floods", name == "lying")):
         if name in CAMPAIGNS:
             CAMPAIGNS[name](plan)
         else:

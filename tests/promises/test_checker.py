@@ -1,5 +1,7 @@
 """The checker passes a real history, and catches each defect that is planted in it."""
 
+import math
+
 import numpy as np
 import pytest
 from msgspec.msgpack import decode, encode
@@ -9,7 +11,7 @@ from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKin
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from tests.promises import campaigns
-from tests.promises.checker import wire
+from tests.promises.checker import tampering, wire
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import RECORD_TYPES, read_history
 from tests.promises.checker.verdict import judge_history
@@ -191,6 +193,111 @@ def test_failed_solve_that_replaces_the_schedule(history):
         return ledger
 
     assert find_violations(history, create_ledger=create_ledger) == {"in_force"}
+
+
+def accept_entry(tag, change):
+    """Return a `create_ledger` whose last round also accepts a changed copy of the last entry with `tag`."""
+
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        blocks = [ledger.blocks[height] for height in range(1, ledger.solves[2].last_height + 1)]
+        entries = [entry for block in blocks for entry in block.list_accepted_entries()]
+        entry = next(entry for entry in reversed(entries) if decode(entry[96:])[0] == tag)
+        key, payload = entry[:32], decode(entry[96:])
+        key = change(payload) or key
+        blocks[-1].entries.append(key + entry[32:96] + encode(payload))
+        return ledger
+
+    return create_ledger
+
+
+def exceed_bounds(bid):
+    bid[3:5] = bid[3] + 1, np.full(2 * wire.HORIZON, 1 << 30, "<i4").tobytes()
+
+
+def advance_sequence(reading):
+    reading[1] += 1
+
+
+def turn_register_back(reading):
+    reading[3][0] -= 1
+
+
+@pytest.mark.parametrize(
+    ("tag", "change", "text"),
+    [
+        (wire.BID_TAG, lambda bid: None, "is a replay"),
+        (wire.BID_TAG, lambda bid: bytes(32), "has another key"),
+        (wire.BID_TAG, exceed_bounds, "exceeds its signed bounds"),
+        (wire.READING_TAG, lambda reading: None, "is a replay"),
+        (wire.READING_TAG, advance_sequence, "is not signed by a meter"),
+    ],
+)
+def test_false_entry_that_the_ledger_accepts(history, tag, change, text):
+    assert text in judge_history(history, create_ledger=accept_entry(tag, change)).violations["admitted"][0]
+
+
+def test_accepted_register_that_runs_backwards(history, monkeypatch):
+    monkeypatch.setattr(wire.District, "is_entry_signed_by", lambda *_: True)
+    verdict = judge_history(history, create_ledger=accept_entry(wire.READING_TAG, turn_register_back))
+    assert "moves a register" in verdict.violations["admitted"][-1]
+
+
+def add_flag(*flag):
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        ledger.get_header(ledger.solves[2].first_height).flags.append(wire.Flag(*flag))
+        return ledger
+
+    return create_ledger
+
+
+@pytest.mark.parametrize(
+    ("flag", "validators", "sites"),
+    [((3, "equivocation", None), [], [3]), ((None, "vote_equivocation", 0), [0], [])],
+)
+def test_flag_is_allowed_only_against_a_liar(history, flag, validators, sites):
+    add_fault(history, "censor", [1], 0, 1, sites)
+    assert find_violations(history, create_ledger=add_flag(*flag)) == {"blameless"}
+    add_fault(history, "equivocate", validators, 0, 1, sites)
+    assert find_violations(history, create_ledger=add_flag(*flag)) == set()
+
+
+def test_tampering_without_a_flag(history, monkeypatch):
+    monkeypatch.setitem(tampering.RULE_AND_MINUTES_BY_MODE, "meter_forge", ("meter_forgery", 1))
+    add_fault(history, "meter_forge", [], 0, math.inf, [3])
+    assert find_violations(history) == {"caught"}
+    monkeypatch.setattr(wire.Header, "flags", [wire.Flag(3, "meter_forgery", None)])
+    assert "caught" not in find_violations(history)
+
+
+def test_interval_without_a_solve(history):
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        ledger.get_header(len(ledger.blocks)).time_ms += 2 * wire.INTERVAL_MS
+        return ledger
+
+    assert find_violations(history, create_ledger=create_ledger) == {"rolling"}
+
+
+def test_retry_has_the_deadline_of_its_first_solve(history):
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        ledger.solves[2].deadline_height = ledger.solves[1].first_height
+        return ledger
+
+    postpone_records(history, max(row.time_ms for row in history["RowAccepted"][:SITE_COUNT]), 60_000)
+    assert "solve_time" not in find_violations(history)
+    assert "solve_time" in find_violations(history, create_ledger=create_ledger)
+
+
+def test_receipt_that_arrives_after_60_seconds(history):
+    digest = history["EntrySent"][-1].entry_digest
+    history["ReceiptAccepted"] = [
+        receipt._replace(time_ms=receipt.time_ms + 60_000) if receipt.entry_digest == digest else receipt
+        for receipt in history["ReceiptAccepted"]
+    ]
+    assert "had no receipt" in judge_history(history).violations["recovery"][-1]
 
 
 def test_row_that_arrives_after_60_seconds(history):

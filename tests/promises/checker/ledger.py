@@ -12,6 +12,9 @@ class Block:
     entries: list
     entry_digests: list
 
+    def list_accepted_entries(self):
+        return [entry for index, entry in enumerate(self.entries) if index not in self.header.rejections]
+
 
 @dataclass
 class Solve:
@@ -19,6 +22,8 @@ class Solve:
     first_interval: int
     shift: bytes
     first_height: int
+    # The first height of the infeasible solve whose deadline a retry shares, or else `first_height`.
+    deadline_height: int
     # None while the solve is open.
     last_height: int | None = None
     round_count: int = 0
@@ -70,9 +75,12 @@ class Ledger:
             self.blocks[header.height] = Block(header, result.batches, entries, digests)
 
     def _follow_solves(self, header):
+        deadline_height = header.height
         if header.solve_end:
-            number, round_count, cause = header.solve_end
+            number, round_count, cause, is_retried = header.solve_end
             solve = self.solves[number]
             solve.last_height, solve.round_count, solve.failure_cause = header.height, round_count, cause
+            if is_retried and cause == wire.INFEASIBLE:
+                deadline_height = solve.deadline_height
         if header.open_solve and header.open_solve[0] not in self.solves:
-            self.solves[header.open_solve[0]] = Solve(*header.open_solve, header.height)
+            self.solves[header.open_solve[0]] = Solve(*header.open_solve, header.height, deadline_height)

@@ -20,7 +20,7 @@ def check_solves(district, history, ledger, timeline, verdict):
     for row in history["RowAccepted"]:
         rows_by_site[row.site].append(row)
     for solve in ledger.solves.values():
-        start_ms = timeline.first_seen_ms.get(solve.first_height, timeline.end_ms)
+        start_ms = timeline.first_seen_ms.get(solve.deadline_height, timeline.end_ms)
         end_ms = timeline.first_seen_ms.get(solve.last_height, timeline.end_ms)
         faults = timeline.list_faults(start_ms, (start_ms + end_ms) / 2)
         if solve.is_published:
@@ -34,6 +34,22 @@ def check_solves(district, history, ledger, timeline, verdict):
             verdict.fail("solve_time", f"solve {solve.number} took {(end_ms - healthy_ms) / 1000:.1f} s")
         elif solve.failure_cause in (wire.TIMEOUT, wire.INTERRUPTED) and healthy_ms == start_ms:
             verdict.fail("solve_time", f"solve {solve.number} timed out although an honest quorum was up")
+
+
+def check_rolls(ledger, timeline, verdict):
+    """Each interval has a solve, which plans from the next interval on, unless an outage prevents it."""
+    planned_intervals = {solve.first_interval for solve in ledger.solves.values()}
+    for solve in ledger.solves.values():
+        if solve.first_interval != ledger.get_header(solve.deadline_height).time_ms // wire.INTERVAL_MS + 1:
+            verdict.fail("rolling", f"solve {solve.number} does not plan from the interval after its start")
+    first_height = min((solve.first_height for solve in ledger.solves.values()), default=1)
+    for height in range(first_height, len(ledger.blocks)):
+        first, last = (ledger.get_header(h).time_ms // wire.INTERVAL_MS for h in (height, height + 1))
+        seen_ms, next_ms = (timeline.first_seen_ms.get(h, timeline.end_ms) for h in (height, height + 1))
+        if first < last and timeline.get_healthy_since_ms(seen_ms, next_ms) == seen_ms:
+            verdict.count("rolling", last - first)
+            if missed := set(range(first + 1, last + 1)) - planned_intervals:
+                verdict.fail("rolling", f"no solve planned from the intervals {sorted(missed)}")
 
 
 def check_halts(history, timeline, verdict):
@@ -81,9 +97,6 @@ def check_recovery(history, ledger, timeline, verdict):
             duration_s = (next_ms - healthy_ms) / 1000
             verdict.fail("recovery", f"no block after height {height} for {duration_s:.1f} s with a quorum")
     for saved_ms, sent_ms in waits_ms:
-        if saved_ms == math.inf:
-            wait_ms = timeline.end_ms - timeline.get_healthy_since_ms(sent_ms, timeline.end_ms)
-            if wait_ms > SOLVE_LIMIT_MS:
-                verdict.fail(
-                    "recovery", f"an entry had no receipt after {wait_ms / 1000:.0f} s with a quorum"
-                )
+        end_ms = min(saved_ms, timeline.end_ms)
+        if (wait_ms := end_ms - timeline.get_healthy_since_ms(sent_ms, end_ms)) > SOLVE_LIMIT_MS:
+            verdict.fail("recovery", f"an entry had no receipt after {wait_ms / 1000:.0f} s with a quorum")

@@ -28,8 +28,7 @@ def check_schedule_in_force(ledger, verdict):
     verdict.count("failed solves", sum(solve.failure_cause is not None for solve in ledger.solves.values()))
 
 
-def check_schedules(district, ledger, timeline, verdict):
-    signed = _SignedEntries(district, ledger)
+def check_schedules(district, ledger, signed, timeline, verdict):
     previous_rows = None
     for solve in ledger.solves.values():
         if not solve.is_published:
@@ -40,6 +39,7 @@ def check_schedules(district, ledger, timeline, verdict):
         if [row[:2] for row in rows] != [(site, solve.first_interval) for site in range(len(district.sites))]:
             verdict.fail("balanced", f"solve {solve.number}'s schedule was not served with a row per site")
             continue
+        verdict.count("schedules with a shift", any(solve.shift))
         imbalance_w = np.abs(sum(row.power_w for row in rows) - wire.decode_vector(solve.shift)).max()
         if imbalance_w > district.tolerance_w or decode(leaves[0])[3] != solve.shift:
             verdict.fail("balanced", f"solve {solve.number} misses its target by {imbalance_w} W")
@@ -75,48 +75,3 @@ def _check_inclusion(solve, rows, timeline, verdict):
     if omitted := {row.site: row.round for row in honest_rows if row.round < min_round}:
         text = f"solve {solve.number} has {solve.round_count} rounds, and these honest sites' last: {omitted}"
         verdict.fail("included", text)
-
-
-class _SignedEntries:
-    """The entries that the ledger accepted, by tag and site. A signature is checked when it is relied on."""
-
-    def __init__(self, district, ledger):
-        self._district = district
-        self._bids, self._declarations = {}, {}
-        for height, block in ledger.blocks.items():
-            for index, entry in enumerate(block.entries):
-                tag, site, *fields = decode(entry[96:])
-                if index in block.header.rejections:
-                    continue
-                if tag == wire.BID_TAG:
-                    self._bids[site, *fields[:2]] = entry
-                elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG):
-                    self._declarations.setdefault((tag, site), []).append((height, entry))
-
-    def get_bid_w(self, site, solve, round_number):
-        entry = self._bids.get((site, solve.number, round_number))
-        is_valid = entry and self._district.is_entry_signed_by(entry, site)
-        return wire.decode_vector(decode(entry[96:])[4]) if is_valid else None
-
-    def get_bounds_w(self, site, height):
-        change = self._find_declaration(wire.BOUNDS_TAG, site, height)
-        bounds = np.array(change[3] if change else self._district.sites[site].bounds)
-        return -bounds[:, 1:], bounds[:, :1]
-
-    def compute_held_w(self, row, previous_row, height):
-        """The last schedule where it reaches, and beyond it the fallback or else its own daily repeat."""
-        intervals = row.first_interval + np.arange(wire.HORIZON)
-        power_w, is_covered = np.zeros_like(row.power_w), np.zeros(wire.HORIZON, bool)
-        if previous_row:
-            offsets = intervals - previous_row.first_interval
-            power_w, is_covered = previous_row.power_w[:, offsets % wire.HORIZON], offsets < wire.HORIZON
-        if fallback := self._find_declaration(wire.FALLBACK_TAG, row.site, height):
-            fallback_w = wire.decode_vector(fallback[4])[:, (intervals - fallback[3]) % wire.HORIZON]
-            power_w = np.where(is_covered, power_w, fallback_w)
-        return power_w
-
-    def _find_declaration(self, tag, site, max_height):
-        for height, entry in reversed(self._declarations.get((tag, site), [])):
-            if height <= max_height and self._district.is_entry_signed_by(entry, site):
-                return decode(entry[96:])
-        return None

@@ -2,8 +2,9 @@
 
 from collections import Counter, defaultdict
 
-from tests.promises.checker import entries, progress, reads, schedules, wire
+from tests.promises.checker import entries, progress, reads, schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
+from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.timeline import Timeline
 
 PROMISES = {
@@ -14,6 +15,10 @@ PROMISES = {
     "bounded": "each row is within its site's signed bounds",
     "signed": "each row is its site's signed bid, or its last row and signed fallback",
     "in_force": "only a successful solve replaces the schedule",
+    "admitted": "no accepted bid or reading is out of bounds, replayed or against its meter's history",
+    "caught": "tampering that a site's own entries prove is flagged in time",
+    "blameless": "no flag names an honest site or validator",
+    "rolling": "every interval has a solve for the next 24 hours",
     "solve_time": "with an honest quorum, every honest site has its row within 60 s",
     "included": "no honest site is held, or left at an old bid",
     "no_fork": "no height has two finalized blocks",
@@ -41,9 +46,11 @@ class Verdict:
     def describe(self):
         for solve, start_ms, end_ms, faults in self.solves:
             outcome = "published" if solve.is_published else _OUTCOMES.get(solve.failure_cause, "open")
-            modes = ", ".join(f"{len(fault.validators or fault.sites)} {fault.mode}" for fault in faults)
+            modes = [f"{len(fault.validators)} {fault.mode}" for fault in faults if fault.validators]
+            if site_count := sum(len(fault.sites) for fault in faults if not fault.validators):
+                modes.append(f"{site_count} sites with events")
             size = f"{solve.round_count:4} rounds {(end_ms - start_ms) / 1000:6.2f} s"
-            yield f"solve {solve.number:3} {outcome:11} {size}  {modes}"
+            yield f"solve {solve.number:3} {outcome:11} {size}  {', '.join(modes)}"
         for height, start_ms, healthy_ms, end_ms in self.stalls:
             yield (
                 f"stall after height {height} from Unix time {start_ms / 1000:.1f} for "
@@ -72,7 +79,13 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     reads.check_reads(district, history, ledger, timeline, verdict)
     reads.check_followers(history, ledger, verdict)
     schedules.check_schedule_in_force(ledger, verdict)
-    schedules.check_schedules(district, ledger, timeline, verdict)
+    signed = SignedEntries(district, ledger)
+    schedules.check_schedules(district, ledger, signed, timeline, verdict)
+    tampering.check_accepted_bids(district, ledger, signed, verdict)
+    tampering.check_accepted_readings(district, history, ledger, verdict)
+    tampering.check_flagged_members(ledger, timeline, verdict)
+    tampering.check_flagged_attacks(ledger, timeline, verdict)
+    progress.check_rolls(ledger, timeline, verdict)
     progress.check_solves(district, history, ledger, timeline, verdict)
     progress.check_halts(history, timeline, verdict)
     progress.check_recovery(history, ledger, timeline, verdict)

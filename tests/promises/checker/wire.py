@@ -12,14 +12,16 @@ from msgspec.msgpack import decode, encode
 
 HEADER_QUERY, BLOCK_QUERY, SCHEDULE_QUERY = range(3)
 READ_RESULT_TAG, READ_FAILURE_TAG, BLOCK_TAG = 3, 4, 3
-BID_TAG, FALLBACK_TAG, BOUNDS_TAG = 1, 2, 3
+BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG = 1, 2, 3, 5
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED = range(3)
 HORIZON = 96
+INTERVAL_MS = 900_000
 MERKLE_FANOUT = 8
 
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
 Site = namedtuple("Site", "name key bounds")
+Flag = namedtuple("Flag", "site rule validator")
 
 
 def hash_leaf(data):
@@ -65,9 +67,9 @@ class Header:
 
     @property
     def solve_end(self):
-        """The solve's number, its round count and the cause of its failure; or None."""
+        """The solve's number, round count and cause of failure, and whether it is retried; or None."""
         end = self._outcome[2]
-        return end and (end[0], end[2], end[5] and end[5][3])
+        return end and (end[0], end[2], end[5] and end[5][3], end[6])
 
     @property
     def schedule(self):
@@ -77,6 +79,10 @@ class Header:
     @cached_property
     def rejections(self):
         return {entry_index: reason for entry_index, _, reason in self._outcome[4]}
+
+    @cached_property
+    def flags(self):
+        return [Flag(*flag[:3]) for flag in self._outcome[5]]
 
 
 def parse_reply(reply):
@@ -96,6 +102,8 @@ class District:
         self.fingerprint = sha256(encode([b"genesis", genesis])).digest()
         self.validator_keys = [card[2] for card in genesis[2]]
         self.sites = [Site(card[0], card[2], card[6]) for card in genesis[3]]
+        meters = [card[3] for card in genesis[3]] + [card[2] for card in genesis[4]]
+        self.meter_ratings_w = {key: ratings_w for _, key, ratings_w in meters}
         self.tolerance_w = genesis[6][0]
         self.validator_count = len(self.validator_keys)
         self.quorum = self.validator_count - (self.validator_count - 1) // 3
@@ -116,6 +124,5 @@ class District:
             and len(valid_signers) >= self.quorum
         )
 
-    def is_entry_signed_by(self, entry, site):
-        message = b"gridquorum/1/ntry" + self.fingerprint + entry[96:]
-        return is_signed(self.sites[site].key, entry[32:96], message)
+    def is_entry_signed_by(self, entry, key):
+        return is_signed(key, entry[32:96], b"gridquorum/1/ntry" + self.fingerprint + entry[96:])

@@ -1,0 +1,51 @@
+"""The bids, bounds and fallbacks that sites signed."""
+
+import numpy as np
+from msgspec.msgpack import decode
+
+from tests.promises.checker import wire
+
+
+class SignedEntries:
+    """The entries that the ledger accepted, by tag and site. A signature is checked when it is relied on."""
+
+    def __init__(self, district, ledger):
+        self._district = district
+        self._bids, self._declarations = {}, {}
+        for height, block in ledger.blocks.items():
+            for entry in block.list_accepted_entries():
+                tag, site, *fields = decode(entry[96:])
+                if tag == wire.BID_TAG:
+                    self._bids[site, *fields[:2]] = entry
+                elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG):
+                    self._declarations.setdefault((tag, site), []).append((height, entry))
+
+    def get_bid_w(self, site, solve, round_number):
+        entry = self._bids.get((site, solve.number, round_number))
+        is_valid = entry and self._district.is_entry_signed_by(entry, self._district.sites[site].key)
+        return wire.decode_vector(decode(entry[96:])[4]) if is_valid else None
+
+    def get_bounds_w(self, site, height):
+        change = self._find_declaration(wire.BOUNDS_TAG, site, height)
+        bounds = np.array(change[3] if change else self._district.sites[site].bounds)
+        return -bounds[:, 1:], bounds[:, :1]
+
+    def compute_held_w(self, row, previous_row, height):
+        """The last schedule where it reaches, and beyond it the fallback or else its own daily repeat."""
+        intervals = row.first_interval + np.arange(wire.HORIZON)
+        power_w, is_covered = np.zeros_like(row.power_w), np.zeros(wire.HORIZON, bool)
+        if previous_row:
+            offsets = intervals - previous_row.first_interval
+            power_w, is_covered = previous_row.power_w[:, offsets % wire.HORIZON], offsets < wire.HORIZON
+        if fallback := self._find_declaration(wire.FALLBACK_TAG, row.site, height):
+            fallback_w = wire.decode_vector(fallback[4])[:, (intervals - fallback[3]) % wire.HORIZON]
+            power_w = np.where(is_covered, power_w, fallback_w)
+        return power_w
+
+    def _find_declaration(self, tag, site, max_height):
+        for height, entry in reversed(self._declarations.get((tag, site), [])):
+            if height <= max_height and self._district.is_entry_signed_by(
+                entry, self._district.sites[site].key
+            ):
+                return decode(entry[96:])
+        return None

@@ -1,0 +1,102 @@
+"""False entries are rejected at commit, provable tampering is flagged, and no honest member is."""
+
+import math
+
+from msgspec.msgpack import decode
+
+from tests.promises.checker import wire
+from tests.promises.checker.timeline import BYZANTINE_MODES, HARMLESS_SITE_MODES
+
+MINUTE_MS, HOUR_MS = 60_000, 3_600_000
+REGISTER_MODULUS = 1 << 32
+ROUNDING_ALLOWANCE_WH = 2
+# The attacks that a site's own entries prove, and the block time within which each gets its flag.
+RULE_AND_MINUTES_BY_MODE = {
+    "out_of_bounds": ("out_of_bounds", 20),
+    "equivocate": ("equivocation", 20),
+    "meter_rollback": ("meter_rollback", 35),
+    "meter_forge": ("meter_forgery", 20),
+}
+
+
+def check_accepted_bids(district, ledger, signed, verdict):
+    """A signature is checked only for a published row, because a MAC can admit a bid."""
+    last_rounds = {}
+    for solve in ledger.solves.values():
+        bounds_w = [signed.get_bounds_w(site, solve.first_height) for site in range(len(district.sites))]
+        for height in range(solve.first_height + 1, (solve.last_height or len(ledger.blocks)) + 1):
+            for entry, (site, number, round_number, vector, *_) in _list_accepted(
+                ledger, height, wire.BID_TAG
+            ):
+                verdict.count("admitted")
+                location = f"site {site}'s bid for round {round_number}, accepted at height {height},"
+                power_w, (lower_w, upper_w) = wire.decode_vector(vector), bounds_w[site]
+                if entry[:32] != district.sites[site].key:
+                    verdict.fail("admitted", f"{location} has another key")
+                if (power_w < lower_w).any() or (power_w > upper_w).any():
+                    verdict.fail("admitted", f"{location} exceeds its signed bounds")
+                if number != solve.number or round_number <= last_rounds.get((site, number), 0):
+                    verdict.fail("admitted", f"{location} is a replay")
+                last_rounds[site, number] = round_number
+
+
+def check_accepted_readings(district, history, ledger, verdict):
+    """No campaign services a meter, so each keeps its founding key and one chain of readings."""
+    # The simulated meters signed these, which saves most signature checks.
+    sent_digests = {record.entry_digest for record in history["EntrySent"]}
+    bases = {}
+    for height in ledger.blocks:
+        for entry, (sequence, time_ms, registers_wh, _) in _list_accepted(ledger, height, wire.READING_TAG):
+            verdict.count("admitted")
+            key, location = entry[:32], f"reading {sequence}, accepted at height {height},"
+            is_authentic = wire.hash_leaf(entry) in sent_digests or district.is_entry_signed_by(entry, key)
+            if key not in district.meter_ratings_w or not is_authentic:
+                verdict.fail("admitted", f"{location} is not signed by a meter")
+                continue
+            base_sequence, base_ms, base_registers_wh = bases.get(key, (-1, time_ms, registers_wh))
+            if sequence <= base_sequence or time_ms < base_ms:
+                verdict.fail("admitted", f"{location} is a replay")
+            for register, (old_wh, new_wh) in enumerate(zip(base_registers_wh, registers_wh, strict=True)):
+                max_step_wh = district.meter_ratings_w[key][register // 2] * (time_ms - base_ms) // HOUR_MS
+                if (new_wh - old_wh) % REGISTER_MODULUS > max_step_wh + ROUNDING_ALLOWANCE_WH:
+                    verdict.fail("admitted", f"{location} moves a register from {old_wh} to {new_wh} Wh")
+            bases[key] = (sequence, time_ms, registers_wh)
+
+
+def check_flagged_members(ledger, timeline, verdict):
+    for height, block in ledger.blocks.items():
+        verdict.count("blameless")
+        faults = timeline.list_faults(-math.inf, timeline.first_seen_ms.get(height, timeline.end_ms))
+        sites = {site for fault in faults if fault.mode not in HARMLESS_SITE_MODES for site in fault.sites}
+        validators = {i for fault in faults if fault.mode in BYZANTINE_MODES for i in fault.validators}
+        for flag in block.header.flags:
+            verdict.count("flags")
+            if flag.site not in {None, *sites} or flag.validator not in {None, *validators}:
+                verdict.fail("blameless", f"height {height} has {flag} against an honest member")
+
+
+def check_flagged_attacks(ledger, timeline, verdict):
+    """Judges the attacks that lasted at least as long as their flag may take."""
+    for fault in timeline.faults:
+        headers = [
+            header
+            for height, seen_ms in timeline.first_seen_ms.items()
+            if fault.start_ms <= seen_ms < fault.end_ms and (header := ledger.get_header(height))
+        ]
+        if fault.mode not in RULE_AND_MINUTES_BY_MODE or not (fault.sites and headers):
+            continue
+        rule, minute_count = RULE_AND_MINUTES_BY_MODE[fault.mode]
+        if headers[-1].time_ms < (limit_ms := headers[0].time_ms + minute_count * MINUTE_MS):
+            continue
+        verdict.count("caught", len(fault.sites))
+        flags = [flag for header in headers if header.time_ms <= limit_ms for flag in header.flags]
+        if missed_sites := fault.sites - {flag.site for flag in flags if flag.rule == rule}:
+            verdict.fail(
+                "caught", f"sites {sorted(missed_sites)} have no `{rule}` after {minute_count} minutes"
+            )
+
+
+def _list_accepted(ledger, height, tag):
+    """Return each entry with its payload's fields."""
+    payloads = ((entry, decode(entry[96:])) for entry in ledger.blocks[height].list_accepted_entries())
+    return [(entry, payload[1:]) for entry, payload in payloads if payload[0] == tag]
