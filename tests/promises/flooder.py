@@ -1,8 +1,8 @@
 """A process that floods a campaign's own district with one kind of traffic at a time.
 
 Its input is a line with the district and the keys, and then a line per kind; an empty one stops the traffic.
-Once the new kind has effect, it answers with the numbers of messages sent and of connections lost under the
-previous kind. The line RESET_COMMAND sets the number of lost connections to 0, and has no answer.
+Once the new kind has effect, it answers with the numbers of messages sent and of connections refused under
+the previous kind. The line RESET_COMMAND restarts both counts, and has no answer.
 """
 
 import asyncio
@@ -10,6 +10,7 @@ import contextlib
 import itertools
 import os
 import sys
+import time
 from typing import NamedTuple
 
 import msgspec
@@ -26,7 +27,8 @@ from gridquorum.protocol.votes import Committee, Statement, VoteKind
 from gridquorum.validator import messages
 from gridquorum.validator.limits import Limits
 
-UNLIMITED = network.Limits(1 << 30, 1 << 40, 1 << 30, 1 << 30)
+# The flooder must have no cause to close a connection itself.
+UNLIMITED = network.Limits(1 << 30, 1 << 40, 1 << 30, 1 << 30, accepts_compression=True)
 # With f validators down every other one is needed, so one process does most harm by flooding few of them.
 TARGET_COUNT = 2
 SITE_CONNECTION_COUNT = 4
@@ -35,6 +37,8 @@ IDLE_CONNECTION_COUNT = 500
 BURST_SIZE = 100
 RECONNECT_DELAY_S = 0.01
 EFFECT_TIMEOUT_S = 5
+# Below the timeouts of a handshake and of unacknowledged data, which also close a connection.
+MAX_REFUSAL_S = 2
 RESET_COMMAND = "reset"
 # A validator has to close the connection on each of these.
 REFUSED_KINDS = (
@@ -114,16 +118,16 @@ TRAFFIC = {
 }
 
 
-def has_effect(kind, sent_count, lost_count):
-    return (lost_count if kind in REFUSED_KINDS else sent_count) > 0
+def has_effect(kind, sent_count, refused_count):
+    return (refused_count if kind in REFUSED_KINDS else sent_count) > 0
 
 
 class Flood:
     """Also the handler of its connections, which discards every answer."""
 
     def __init__(self, setup, kind):
-        self.sent_count = self.lost_count = 0
-        self._kind = kind
+        self.sent_count = self.refused_count = 0
+        self._kind, self._open_count = kind, 0
         genesis, role = setup.genesis, kind.partition("_")[0]
         keys = {
             "stranger": [(None, SigningKey.generate()) for _ in range(STRANGER_CONNECTION_COUNT)],
@@ -136,11 +140,15 @@ class Flood:
             run = self._send_frames(sender, kind) if TRAFFIC[kind] else self._send_garbage(sender)
             self._tasks.append(asyncio.create_task(run))
 
+    def reset_counts(self):
+        """Each open connection has a message in flight, which a throttle may hold for the whole solve."""
+        self.sent_count, self.refused_count = self._open_count, 0
+
     async def wait_for_effect(self):
         """After the timeout the campaign goes on, and reports a flood that never had effect."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(EFFECT_TIMEOUT_S):
-                while self._tasks and not has_effect(self._kind, self.sent_count, self.lost_count):
+                while self._tasks and not has_effect(self._kind, self.sent_count, self.refused_count):
                     await asyncio.sleep(RECONNECT_DELAY_S)
 
     async def stop(self):
@@ -170,16 +178,27 @@ class Flood:
     async def _send_frames(self, sender, kind):
         card, frames = sender.genesis.validators[sender.target], self._get_frames(sender, kind)
         while True:
-            with contextlib.suppress(network.HandshakeError, ConnectionError):
+            start_s = time.monotonic()
+            try:
                 connection = await network.connect(
                     card, sender.key, sender.genesis.fingerprint, UNLIMITED, self
                 )
+            except (network.HandshakeError, ConnectionError) as error:
+                if kind == "stranger_handshakes" and isinstance(error, network.HandshakeError):
+                    self._count_refusal(start_s)
+            else:
+                start_s = time.monotonic()
+                self._open_count += 1
                 try:
                     await self._fill_connection(connection, frames)
                 finally:
+                    self._open_count -= 1
                     connection.close()
-            self.lost_count += 1
+                self._count_refusal(start_s)
             await asyncio.sleep(RECONNECT_DELAY_S)
+
+    def _count_refusal(self, start_s):
+        self.refused_count += time.monotonic() - start_s < MAX_REFUSAL_S
 
     async def _fill_connection(self, connection, frames):
         for number, frame in enumerate(itertools.cycle(frames), start=1):
@@ -202,11 +221,12 @@ class Flood:
                 if number < idle_count:
                     idle_connections.callback(writer.close)
                     continue
+                start_s = time.monotonic()
                 with contextlib.closing(writer), contextlib.suppress(ConnectionError):
                     writer.write(os.urandom(1 << 16))
                     self.sent_count += 1
                     await reader.read()
-                self.lost_count += 1
+                self._count_refusal(start_s)
                 await asyncio.sleep(RECONNECT_DELAY_S)
 
 
@@ -215,14 +235,14 @@ async def main():
     flood = Flood(setup, "")
     while line := await asyncio.to_thread(sys.stdin.readline):
         if line.strip() == RESET_COMMAND:
-            flood.lost_count = 0
+            flood.reset_counts()
             continue
         # A launcher that lags sends the reset and the next kind together.
         await flood.wait_for_effect()
         await flood.stop()
         previous, flood = flood, Flood(setup, line.strip())
         await flood.wait_for_effect()
-        print(previous.sent_count, previous.lost_count, flush=True)
+        print(previous.sent_count, previous.refused_count, flush=True)
     await flood.stop()
 
 

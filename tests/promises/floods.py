@@ -12,7 +12,7 @@ from tests.promises.flooder import RESET_COMMAND, Setup, has_effect
 
 class FloodingListener(PrintingListener):
     def __init__(self, kinds_by_solve, flooding_validators):
-        # The messages sent and the connections lost, by kind.
+        # The messages sent and the connections refused, by kind.
         self.counts = {}
         self._kinds_by_solve, self._flooding_validators = kinds_by_solve, flooding_validators
         self._kind, self._process = "", None
@@ -36,7 +36,7 @@ class FloodingListener(PrintingListener):
         """Each kind lasts from the end of the previous solve until the end of its own.
 
         A solve can be shorter than a flood's start-up, so the launcher blocks until the flood has effect.
-        Only connections lost after the solve opens are counted.
+        The counts restart when the solve opens.
         """
         opened, end = header.outcome.open_solve, header.outcome.solve_end
         if self._kind and opened and opened.solve != self._last_opened_solve:
@@ -45,19 +45,21 @@ class FloodingListener(PrintingListener):
         kind = self._kinds_by_solve.get(end.solve + 1, "") if end else self._kind
         if kind != self._kind:
             print(kind, file=self._process.stdin, flush=True)
-            sent_count, lost_count = map(int, self._process.stdout.readline().split())
+            sent_count, refused_count = map(int, self._process.stdout.readline().split())
             if self._kind:
-                self.counts[self._kind] = (sent_count, lost_count)
-                self.handle_message(f"{self._kind}: {sent_count:,} messages, {lost_count:,} connections lost")
+                self.counts[self._kind] = (sent_count, refused_count)
+                self.handle_message(
+                    f"{self._kind}: {sent_count:,} messages, {refused_count:,} connections refused"
+                )
             self._kind = kind
 
     def list_problems(self):
         problems = []
         for kind in self._kinds_by_solve.values():
-            sent_count, lost_count = self.counts.get(kind, (0, 0))
-            if not has_effect(kind, sent_count, lost_count):
+            sent_count, refused_count = self.counts.get(kind, (0, 0))
+            if not has_effect(kind, sent_count, refused_count):
                 problems.append(
-                    f"the flood {kind} sent {sent_count} messages and lost {lost_count} connections"
+                    f"the flood {kind} sent {sent_count} messages and had {refused_count} connections refused"
                 )
         return problems
 

@@ -286,9 +286,9 @@ def test_retry_has_the_deadline_of_its_first_solve(history):
         ledger.solves[2].deadline_height = ledger.solves[1].first_height
         return ledger
 
-    postpone_records(history, max(row.time_ms for row in history["RowAccepted"][:SITE_COUNT]), 60_000)
-    assert "solve_time" not in find_violations(history)
-    assert "solve_time" in find_violations(history, create_ledger=create_ledger)
+    postpone_records(history, next(bid.time_ms for bid in history["BidSigned"] if bid.round == 5), 60_000)
+    assert len(judge_history(history).violations["solve_time"]) == 1
+    assert len(judge_history(history, create_ledger=create_ledger).violations["solve_time"]) == 2
 
 
 def test_receipt_that_arrives_after_60_seconds(history):

@@ -96,7 +96,19 @@ def check_recovery(history, ledger, timeline, verdict):
         if next_ms - healthy_ms > RECOVERY_LIMIT_MS:
             duration_s = (next_ms - healthy_ms) / 1000
             verdict.fail("recovery", f"no block after height {height} for {duration_s:.1f} s with a quorum")
-    for saved_ms, sent_ms in waits_ms:
-        end_ms = min(saved_ms, timeline.end_ms)
-        if (wait_ms := end_ms - timeline.get_healthy_since_ms(sent_ms, end_ms)) > SOLVE_LIMIT_MS:
+
+
+def check_receipt_times(history, ledger, timeline, verdict):
+    """A signer has one entry in flight, so an entry that is queued waits from its predecessor's receipt."""
+    sent_times_ms = {entry.entry_digest: entry.time_ms for entry in reversed(history["EntrySent"])}
+    waits_ms, last_receipt_times_ms = [], {}
+    for receipt in history["ReceiptAccepted"]:
+        if (sent_ms := sent_times_ms.pop(receipt.entry_digest, None)) is not None:
+            entries = ledger.blocks[receipt.height].entries if receipt.height in ledger.blocks else []
+            key = b"".join(entries[receipt.entry_index : receipt.entry_index + 1])[:32]
+            waits_ms.append((max(sent_ms, last_receipt_times_ms.get(key, 0)), receipt.time_ms))
+            last_receipt_times_ms[key] = receipt.time_ms
+    waits_ms += [(sent_ms, timeline.end_ms) for sent_ms in sent_times_ms.values()]
+    for start_ms, end_ms in waits_ms:
+        if (wait_ms := end_ms - timeline.get_healthy_since_ms(start_ms, end_ms)) > SOLVE_LIMIT_MS:
             verdict.fail("recovery", f"an entry had no receipt after {wait_ms / 1000:.0f} s with a quorum")

@@ -89,4 +89,5 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     progress.check_solves(district, history, ledger, timeline, verdict)
     progress.check_halts(history, timeline, verdict)
     progress.check_recovery(history, ledger, timeline, verdict)
+    progress.check_receipt_times(history, ledger, timeline, verdict)
     return verdict
