@@ -9,6 +9,7 @@ from msgspec.msgpack import decode, encode
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
 from gridquorum.simulation.errors import SimulationError
+from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from tests.promises import campaigns
 from tests.promises.checker import tampering, wire
@@ -338,6 +339,8 @@ def test_second_finalized_block_of_one_height(history, recorded_run):
 
 
 def test_more_than_f_equivocators_fork_a_real_district(tmp_path, monkeypatch):
-    monkeypatch.setitem(campaigns.CAMPAIGNS, "fork", lambda plan: plan.add_step("equivocate", count=2))
+    # Between two readings, so that both colluders are ready before the leader's next proposal.
+    fault = ValidatorFault(mode="equivocate", count=2, at_minute=0.5)
+    monkeypatch.setitem(campaigns.CAMPAIGNS, "fork", lambda plan: plan.events.append(fault))
     with pytest.raises((SimulationError, SafetyError), match=r"is on a fork|two different headers"):
-        campaigns.run_campaigns(["fork"], tmp_path, SITE_COUNT, VALIDATOR_COUNT)
+        campaigns.run_campaigns(["fork"], tmp_path, SITE_COUNT, VALIDATOR_COUNT, solve_count=3)
