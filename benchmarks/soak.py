@@ -90,13 +90,19 @@ def run_soak(
     season: str = "winter",
     seed: int = 1,
     job_count: Annotated[int | None, typer.Option("--jobs", min=1, help="For the checks.")] = None,
+    listen_address: simulate.ListenAddress = None,
+    site_host_count: simulate.SiteHostCount = None,
 ):
-    """Exit 1 unless the run stays within every limit and its ledger audits clean."""
+    """Exit 1 unless the run stays within every limit and its ledger audits clean.
+
+    With --listen, then start one validator worker here, with --data-directory DIRECTORY/validators.
+    """
     scenario_directory = directory / SCENARIO_DIRECTORY_NAME
     options = RunOptions(
         directory,
         validator_count,
         minute_count=day_count * DAY_MINUTES,
+        workers=simulate.create_worker_plan(listen_address, 1 if listen_address else None, site_host_count),
         awaits_recovery=True,
         resumes=(directory / CHECKPOINT_FILE_NAME).exists(),
         reading_period_ms=1000 * reading_period_s,
