@@ -24,7 +24,7 @@ INTERVAL_MINUTES = 15
 KWH_PER_W_INTERVAL = 0.25 / 1000
 # After an attack, the rulings are billed and the positions are traded back.
 RECOVERY_INTERVAL_COUNT = 2
-MAGNITUDE_BY_MODE = {"meter_scale": 0.75, "check_meter_scale": 0.75, "false_cost": 0.2}
+MAGNITUDE_BY_MODE = {"meter_scale": 0.75, "check_meter_scale": 0.75, "false_cost": 0.2, "join_in_turn": 0.5}
 
 
 @dataclass

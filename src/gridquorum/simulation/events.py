@@ -28,6 +28,7 @@ AttackMode = Literal[
     "leave_closing",
     "last_moment",
     "force_grace",
+    "join_in_turn",
     "false_cost",
     "phantom_ahead",
     "collude",

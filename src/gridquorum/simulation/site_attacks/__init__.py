@@ -30,6 +30,7 @@ ADVERSARY_BY_MODE: Final[dict[AttackMode, type[SiteAdversary]]] = {
     "leave_closing": timing.LeaveClosing,
     "last_moment": timing.LastMoment,
     "force_grace": timing.ForceGrace,
+    "join_in_turn": firm_bids.JoinInTurn,
     "false_cost": manipulation.FalseCost,
     "phantom_ahead": manipulation.PhantomAhead,
     "collude": manipulation.Collude,
