@@ -138,3 +138,8 @@ def test_segments_move_away_and_back(root, config):
         assert "a day, full in" in output
         assert "Restored 2 segments" in run_command("validator", "restore-segments", config, root / "cold")
         assert "in 4 segments; 0 more" in run_command("validator", "disk", config)
+
+
+def test_read_with_a_signing_key_asks_for_the_owner_key(root):
+    output = run_command("read", "prices", root / "validator-0/validator.toml", exit_code=2)
+    assert "signing.key: only `validator run` uses a signing key; pass --key with owner.key" in output

@@ -53,11 +53,13 @@ def write_key_file(path: Path, key: SigningKey, role: KeyRole) -> None:
 
 
 def read_key_file(path: Path, role: KeyRole | None = None) -> SigningKey:
-    """Accepts a key of any role if `role` is None."""
+    """Without `role`, accept any key with which a client can connect."""
     stored = read_versioned_file(path, _KIND).decode_content(_StoredKey)
     check_private_file(path)
     if role is not None and stored.role != role:
         raise InputError(f"{path}: holds the {stored.role} key; expected the {role} key ({role.file_name})")
+    if role is None and stored.role in (KeyRole.SIGNING, KeyRole.TLS):
+        raise InputError(f"{path}: only `validator run` uses a {stored.role} key; pass --key with owner.key")
     key = SigningKey(stored.seed)
     if key.public_key != stored.public_key:
         raise InputError(f"{path}: the private key is damaged; restore a copy")
