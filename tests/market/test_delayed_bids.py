@@ -57,3 +57,11 @@ def test_closing_lowers_the_level_only_after_answers_to_it():
     passed_levels = list(dict.fromkeys(levels))[1:-1]
     assert passed_levels
     assert all(levels.count(level) > MAX_DELAY_ROUND_COUNT for level in passed_levels)
+
+
+def test_closing_does_not_wait_for_delayed_bids_near_the_timeout():
+    district = open_solve_after_demand_change()
+    for _ in range(5):
+        district.commit(elapsed_ms=9000, closes_round=False)
+    levels = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
+    assert levels[0] > levels[1] > levels[2] > levels[3]

@@ -235,7 +235,7 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
                 return structs.replace(solve, final_prices=closing.get_prices(), round=solve.round + 1)
             solve, level = _reopen_without(solve, forgers, roster, findings), parameters.warm_level
             observation = _observe_round(solve, previous)
-        elif not _is_paused(solve) and _is_level_answered(solve, observation):
+        elif not _is_paused(solve) and _is_level_answered(solve, observation, parameters):
             if closing.round_count > MAX_CLOSING_ROUND_COUNT or _is_price_exhausted(solve, parameters):
                 return structs.replace(solve, failure_cause=FailureCause.INFEASIBLE, round=solve.round + 1)
             level = reduce_level(level)
@@ -335,11 +335,14 @@ def _is_paused(solve: Solve) -> bool:
     return PAUSE_STEP_DIVISOR * _sum_steps(exchange, is_away) > int(exchange.total_step_w.sum())
 
 
-def _is_level_answered(solve: Solve, observation: Observation) -> bool:
+def _is_level_answered(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
     """Whether sites with half of the steps have answered a request with the current level.
 
     A leader may delay bids by four rounds. Steps that shrank meanwhile would make the prices overshoot.
+    In the last quarter of the timeout, a schedule matters more.
     """
+    if solve.time_ms >= solve.task.deadline_ms - parameters.solve_timeout_ms // 4:
+        return True
     exchange, is_held = solve.exchange, observation.is_held
     is_behind = ~is_held & (solve.register.answered_rounds < solve.closing.level_round)
     free_step_w = int(exchange.total_step_w.sum()) - _sum_steps(exchange, is_held)
