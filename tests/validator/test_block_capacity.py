@@ -56,6 +56,6 @@ def test_honest_relay_stays_within_its_peers_byte_budget():
         if relayed := relay.take_batch(None, timer, tick):
             assert peer_budget.has_credit(tick)
             assert sum(map(len, relayed.batch.entry_bytes)) <= limits.max_pool_bytes_per_relay
-            peer_budget.charge(relayed.batch.entry_bytes)
+            peer_budget.charge(relayed.batch.entries)
             sent_entries += relayed.batch.entries
     assert sent_entries == entries

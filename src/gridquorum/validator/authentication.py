@@ -54,6 +54,14 @@ class BatchAuthenticator:
         )
         return forged_indexes == batch.forged_indexes
 
+    def is_refused_by_all(self, batch: Batch) -> bool:
+        """Whether an entry that no MAC can excuse is forged. Such entries could make execution slow."""
+        declared_indexes = set(batch.forged_indexes)
+        return not all(
+            index in declared_indexes or isinstance(entry.payload, Bid) or self._is_signed(entry)
+            for index, entry in enumerate(batch.entries)
+        )
+
     def are_tagged_entries_signed(self, batch: Batch, tags: bytes) -> bool:
         """Complete the signature checks of a batch that was authentic with these tags."""
         untagged_indexes = set(self._find_untagged(batch, tags))

@@ -56,10 +56,11 @@ class Chain:
         if block.header.context.height > self.height:
             self._blocks.setdefault(block.header.digest, block)
 
-    def execute_ahead(self, context: Context, batches: tuple[Batch, ...]) -> None:
+    def execute_ahead(self, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
         """Execute a predicted child of the tip. It joins the tree only if it is proposed."""
         self._store.stage_batches(batches)
         self._predicted = self.execute(self.tip, context, batches)
+        return self._predicted
 
     def execute_proposal(
         self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]

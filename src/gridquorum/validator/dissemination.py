@@ -110,7 +110,7 @@ class Dissemination:
         is_pushed = has_budget and batch.relay == sender
         is_requested = self._request_times_ms.pop(batch.digest, None) is not None
         if has_budget and not is_requested:
-            budget.charge(batch.entry_bytes)
+            budget.charge(batch.entries)
         if is_requested:
             self._fetched_messages[batch.digest] = (message, is_pushed)
         elif is_pushed and not self.pool.is_known(batch.digest):
@@ -292,7 +292,9 @@ class Dissemination:
         is_authentic = was_authentic or self._authenticator.is_authentic(batch, message.tags)
         if is_authentic and is_pushed:
             self._authentic_digests[batch.relay].put(batch.digest, None)
-        # A batch that fails is kept as well, since others may vouch for it and a fetch takes time.
+        if not is_authentic and self._authenticator.is_refused_by_all(batch):
+            return
+        # Any other batch that fails is kept, since others may vouch for it and a fetch takes time.
         pooled = self._add(batch, source, is_authentic, state, now_ms)
         pooled.tags = message.tags if is_authentic and not was_authentic else None
         pooled.has_valid_signatures = None if is_authentic else False

@@ -7,6 +7,9 @@ from itertools import accumulate
 from typing import Final, Generic, TypeVar
 
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
+from gridquorum.protocol.changes import Proposal
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.payloads import VoteEvidence
 
 KeyT = TypeVar("KeyT", bound=Hashable)
 ValueT = TypeVar("ValueT")
@@ -16,6 +19,9 @@ TICK_MS: Final = 100
 MAX_BATCHES_PER_RELAY: Final = 128
 # A bid's entry, rounded up.
 _BID_BYTES: Final = 1024
+# Executing these entries checks signatures, which takes as long as this many other entries.
+_COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal)
+_COSTLY_ENTRY_WEIGHT: Final = 16
 
 
 class Budget:
@@ -57,8 +63,12 @@ class BoundedMap(OrderedDict[KeyT, ValueT], Generic[KeyT, ValueT]):
             self.popitem(last=False)
 
 
+def get_entry_weight(entry: Entry) -> int:
+    return _COSTLY_ENTRY_WEIGHT if type(entry.payload) in _COSTLY_PAYLOAD_TYPES else 1
+
+
 class RelayBudget:
-    """Limits a relay's entries, which cost signature checks, and their bytes, which fill blocks."""
+    """Limits a relay's entries, whose weight stands for CPU time, and their bytes, which fill blocks."""
 
     def __init__(self, entries: Budget, size: Budget) -> None:
         self._entries = entries
@@ -67,14 +77,18 @@ class RelayBudget:
     def has_credit(self, tick: float) -> bool:
         return self._entries.get_level(tick) > 0 and self._size.get_level(tick) > 0
 
-    def count_affordable(self, entries: Iterable[bytes], tick: float) -> int:
+    def count_affordable(self, entries: Sequence[Entry], tick: float) -> int:
         """Return the length of the longest prefix of `entries` that the budget covers."""
-        total_sizes = list(accumulate(map(len, entries)))
-        return min(bisect_right(total_sizes, self._size.get_level(tick)), int(self._entries.get_level(tick)))
+        total_weights = list(accumulate(map(get_entry_weight, entries)))
+        total_sizes = list(accumulate(len(entry.data) for entry in entries))
+        return min(
+            bisect_right(total_weights, self._entries.get_level(tick)),
+            bisect_right(total_sizes, self._size.get_level(tick)),
+        )
 
-    def charge(self, entries: Sequence[bytes]) -> None:
-        self._entries.charge(len(entries))
-        self._size.charge(sum(map(len, entries)))
+    def charge(self, entries: Sequence[Entry]) -> None:
+        self._entries.charge(sum(map(get_entry_weight, entries)))
+        self._size.charge(sum([len(entry.data) for entry in entries]))
 
 
 class Limits:
@@ -85,6 +99,8 @@ class Limits:
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
         self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
         self.relay_entry_burst = site_count + 256
+        # Bids, readings and fallbacks at once, and some of them twice.
+        self._max_usual_block_weight = 4 * site_count + 1024
         self.max_block_bytes = 2 * _BID_BYTES * site_count + (2 << 20)
         # The full pools of f relays fit in one block beside a round's bids. Otherwise those relays could
         # make an honest leader omit batches, and its followers would replace it as a censor.
@@ -98,6 +114,12 @@ class Limits:
         )
         # A snapshot, or a sync response of several blocks, travels in one frame.
         self.max_peer_frame_bytes = 32_768 * site_count + (32 << 20)
+
+    def get_usual_share(self, entries: Iterable[Entry]) -> float:
+        """Return the share of a block's execution that counts as necessary. A leader can pad its blocks."""
+        return self._max_usual_block_weight / max(
+            sum(map(get_entry_weight, entries)), self._max_usual_block_weight
+        )
 
     def create_relay_budget(self, burst_factor: int) -> RelayBudget:
         return RelayBudget(

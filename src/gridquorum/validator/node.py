@@ -264,13 +264,13 @@ class Node:
         stage_times, start_ms = self.stage_times, self._clock.get_monotonic_ms()
         if (collection := self.dissemination.collection) and not collection.missing_sites:
             stage_times.mark(Stage.COLLECTION)
-        if self.voter.execute_next(timer):
+        if executed := self.voter.execute_next(timer):
             stage_times.mark(Stage.EXECUTION)
-        elif self._speculator.execute_prediction():
+        elif executed := self._speculator.execute_prediction():
             stage_times.mark(Stage.PREDICTION)
         else:
             return False
-        stage_times.record_work(Work.EXECUTION, start_ms)
+        stage_times.record_work(Work.EXECUTION, start_ms, self.limits.get_usual_share(executed.block.entries))
         return True
 
     def _send_votes(self) -> bool:

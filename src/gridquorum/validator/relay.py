@@ -10,7 +10,7 @@ from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import Bid
 from gridquorum.validator.collection import SLACK_MS, Collection
-from gridquorum.validator.limits import TICK_MS, Budget, Limits
+from gridquorum.validator.limits import TICK_MS, Budget, Limits, get_entry_weight
 from gridquorum.validator.timer import Timer
 
 # How long an entry waits for others to share its batch.
@@ -84,7 +84,7 @@ class Relay:
             return False
         if not self._queue:
             self._first_entry_ms = now_ms
-        cost_bytes = max(len(entry.data), MIN_ENTRY_COST_BYTES)
+        cost_bytes = max(len(entry.data), MIN_ENTRY_COST_BYTES * get_entry_weight(entry))
         self._finish_tags[key] = finish_tag = max(self._finish_tags[key], self._virtual_time) + cost_bytes
         self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key, authenticator, finish_tag)
         self._queued_counts[key] += 1
@@ -101,7 +101,7 @@ class Relay:
         if not self._queue or not timer.has_passed(self._get_deadline_ms(collection)):
             return None
         queued = sorted(self._queue.values(), key=attrgetter("finish_tag"))[:MAX_BATCH_ENTRY_COUNT]
-        del queued[self._budget.count_affordable((item.entry.data for item in queued), tick) :]
+        del queued[self._budget.count_affordable([item.entry for item in queued], tick) :]
         for item in queued:
             del self._queue[item.entry.digest]
             self._queued_counts[item.charged_key] -= 1
@@ -117,7 +117,7 @@ class Relay:
         self._sequence = max(self._sequence + 1, timer.time_ms)
         forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
         batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
-        self._budget.charge(batch.entry_bytes)
+        self._budget.charge(batch.entries)
         return RelayedBatch(batch, [item.authenticator for item in queued])
 
     def _get_deadline_ms(self, collection: Collection | None) -> float:

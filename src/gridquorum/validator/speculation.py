@@ -14,6 +14,7 @@ from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.encoding import Digest
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
+from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.messages import Proposal
 
 # The leader keeps an announced time only if its clock is this close to it.
@@ -62,20 +63,18 @@ class Speculator:
             self._credit = min(self._credit + 1, MAX_CREDIT) if is_hit else max(self._credit - MISS_COST, 0)
         self._latest_proposal, self._prediction = proposal, None
 
-    def execute_prediction(self) -> bool:
-        """Return whether a block was executed."""
+    def execute_prediction(self) -> ExecutedBlock | None:
         collection, latest, tip = self._dissemination.collection, self._latest_proposal, self._chain.tip
         if collection is None or collection.missing_sites or self._prediction or latest is None:
-            return False
+            return None
         parent, view = tip.context, self._simplex.view
         if latest.context != parent or view != parent.view + 1 or latest.next_time_ms <= parent.time_ms:
-            return False
+            return None
         context = Context(
             parent.epoch, view, parent.height + 1, parent.view, tip.header.digest, latest.next_time_ms, True
         )
         batches = tuple(pooled.batch for pooled in self._dissemination.predict_batches())
         self._prediction = (context, tuple(batch.digest for batch in batches))
         if self._credit < MISS_COST:
-            return False
-        self._chain.execute_ahead(context, batches)
-        return True
+            return None
+        return self._chain.execute_ahead(context, batches)

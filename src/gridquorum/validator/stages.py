@@ -40,8 +40,8 @@ class StageTimes:
         if is_collecting or stage not in (Stage.BATCH, Stage.COLLECTION):
             self._marks_ms[stage] = self._clock.get_monotonic_ms()
 
-    def record_work(self, kind: Work, start_ms: float) -> None:
-        self._work_ms[kind] = max(self._work_ms[kind], self._clock.get_monotonic_ms() - start_ms)
+    def record_work(self, kind: Work, start_ms: float, share: float = 1.0) -> None:
+        self._work_ms[kind] = max(self._work_ms[kind], share * (self._clock.get_monotonic_ms() - start_ms))
 
     def finish_block(self, closes_round: bool) -> float:
         """Add a round to the totals, and return an upper estimate of this validator's work on the block."""

@@ -94,7 +94,7 @@ class Voter:
         elif candidates[context.view].proposal != proposal:
             self._reject(context.view)
 
-    def execute_next(self, timer: Timer) -> bool:
+    def execute_next(self, timer: Timer) -> ExecutedBlock | None:
         """Execute one proposal. One of a past view saves fetching its block."""
         candidates = self._candidates[self._simplex.leader]
         for view, candidate in list(candidates.items()):
@@ -105,8 +105,8 @@ class Voter:
                 del candidates[view]
             elif self._executed_view < view <= self._simplex.view and self._execute(candidate, timer):
                 self._executed_view = view
-                return True
-        return False
+                return candidate.executed
+        return None
 
     def vote(self, timer: Timer) -> None:
         simplex = self._simplex
