@@ -164,6 +164,35 @@ def test_suspect_that_sits_at_its_limit_is_held_without_a_penalty():
     assert district.state.accounts.penalties_micros == {}
 
 
+@pytest.mark.parametrize(
+    ("draw_w", "has_violator", "expected_suspects"),
+    [(370_000, True, (SITE,)), (370_000, False, None), (345_000, True, None)],
+)
+def test_far_higher_draw_inside_the_range_is_held_only_beside_a_violator(
+    draw_w, has_violator, expected_suspects
+):
+    district = create_radial_district()
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = draw_w
+
+    def create_bids():
+        return [*district.create_bids([3]), district.create_bid(3, (LIMIT_W + 1) * has_violator)]
+
+    end = district.run_solve(create_bids)
+    assert SITE in end.failure.sites
+    assert (district.state.solve and district.state.solve.task.suspects) == expected_suspects
+    if expected_suspects:
+        assert district.run_solve(create_bids).failure is None
+        assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
+        assert SITE not in district.state.accounts.penalties_micros
+
+
+def test_violator_does_not_make_a_retry_restore_withdrawn_supply():
+    district = create_radial_district()
+    district.lower_w[2] = 0
+    end = district.run_solve(lambda: [*district.create_bids([3]), district.create_bid(3, LIMIT_W + 1)])
+    assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
+
+
 def test_site_that_leaves_after_a_harmful_bid_is_held():
     district = create_radial_district()
     district.open_solve()

@@ -15,16 +15,18 @@ from gridquorum.market.convexity import find_non_convex
 from gridquorum.market.solve import Solve
 from gridquorum.market.trading_limits import clip_to_range
 from gridquorum.market.weights import SCARCITY_PRICE
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import HORIZON, Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
+# A plan's mean draw has risen if it exceeds the last row's by the plausible draw divided by this.
+RISEN_DRAW_DIVISOR: Final = 8
 
 
 class Diagnosis(NamedTuple):
     # By site, market and direction: where a vector adds to the imbalance beyond the site's plausible range.
     is_implausible: Mask
-    # The sites that add to the imbalance and are violators, unreliable or already limited.
+    # The sites that add to the imbalance and are violators, their accomplices, unreliable or already limited.
     held_sites: tuple[int, ...]
     # By site: where the retry would hold it.
     held_w: Int64Array
@@ -51,7 +53,9 @@ def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tol
     held_w = np.where(
         has_withdrawn[:, None, None], _trim_vectors(power_w, contained_w, pushing_w > 0), contained_w
     )
-    is_held = ((power_w - held_w) * sign > 0).any((1, 2)) & (is_disproved | is_limited)
+    # Only beside a proven violator, since a real rise in demand must make a solve fail.
+    is_accomplice = _find_risen_draw(power_w - contained_w, sign, plausible_w) & is_violator.any()
+    is_held = ((power_w - held_w) * sign > 0).any((1, 2)) & (is_disproved | is_limited | is_accomplice)
     is_suspect = is_held | is_implausible.any((1, 2))
     # Otherwise the shortage is real or the shift's, and containing sites would only cost time.
     can_balance = relief_w[is_suspect].sum() >= (imbalance_w * sign - tolerance_w).clip(0).sum()
@@ -61,9 +65,8 @@ def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tol
     is_implicated = is_suspect | is_violator | is_limited
     is_silent = register.accepted_rounds == 0
     order = np.lexsort((-movement_w, ~is_implicated))
-    named_sites = order[(is_implicated | is_silent | (movement_w > tolerance_w))[order]][
-        :MAX_NAMED_SITE_COUNT
-    ]
+    is_named = is_implicated | is_silent | (movement_w > tolerance_w)
+    named_sites = order[is_named[order]][:MAX_NAMED_SITE_COUNT]
     return Diagnosis(
         is_implausible,
         tuple(np.flatnonzero(is_held).tolist()),
@@ -93,6 +96,12 @@ def _find_unreliable(solve: Solve) -> Mask:
     if solve.first_answers is not None:
         is_unreliable |= find_non_convex(register.history.slots[0], solve.first_answers)
     return is_unreliable & (register.accepted_rounds > 0)
+
+
+def _find_risen_draw(change_w: Int64Array, sign: Int64Array, plausible_w: Int64Array) -> Mask:
+    """Return the sites that plan to draw far more energy, and reduce the imbalance in no failing interval."""
+    has_risen = RISEN_DRAW_DIVISOR * change_w.sum(-1) > HORIZON * plausible_w[..., DRAW]
+    return np.asarray(has_risen.any(1) & (change_w * sign >= 0).all((1, 2)))
 
 
 def _trim_vectors(power_w: Int64Array, contained_w: Int64Array, is_pushing: Mask) -> Int64Array:
