@@ -132,10 +132,8 @@ def _apply_service(
         return Reason.WRONG_KEY
     if service.service_count != meter.service_count:
         return Reason.REPLAY
-    key, ratings_w = (
-        service.card.key,
-        zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True),
-    )
+    key = service.card.key
+    ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)
     if key != meter.card.key and (key in accounts.meter_by_key or key in topology.members.used_keys):
         return Reason.WRONG_KEY
     if (

@@ -73,12 +73,13 @@ def get_net_wh(steps_wh: Sequence[int]) -> list[int]:
 def add_span(usage: Usage, span: Span) -> Usage:
     """Merge spans within one interval, so that their number does not grow with the rate of readings."""
     spans = usage.spans
-    if spans and (last := spans[-1]).end_ms == span.start_ms:  # noqa: SIM102
-        if last.start_ms // INTERVAL_MS == (span.end_ms - 1) // INTERVAL_MS:
-            spans, span = (
-                spans[:-1],
-                Span(last.start_ms, span.end_ms, tuple(map(add, last.steps_wh, span.steps_wh))),
-            )
+    if (
+        spans
+        and (last := spans[-1]).end_ms == span.start_ms
+        and last.start_ms // INTERVAL_MS == (span.end_ms - 1) // INTERVAL_MS
+    ):
+        span = Span(last.start_ms, span.end_ms, tuple(map(add, last.steps_wh, span.steps_wh)))
+        spans = spans[:-1]
     return Usage((*spans, span), usage.estimate, usage.incomplete_count)
 
 
@@ -95,11 +96,8 @@ def settle_usage(
         if span.start_ms < end_ms and span.end_ms > start_ms:
             steps_wh = list(map(add, steps_wh, span.cut(start_ms, end_ms)))
             has_gap |= span.start_ms > covered_until_ms or estimate is not None
-            covered_until_ms, ends_with_reading, estimate = (
-                min(span.end_ms, end_ms),
-                span.end_ms == end_ms,
-                None,
-            )
+            covered_until_ms = min(span.end_ms, end_ms)
+            ends_with_reading, estimate = span.end_ms == end_ms, None
             covered_ms += covered_until_ms - max(span.start_ms, start_ms)
     if covered_until_ms < end_ms:
         trailing_wh = _estimate_net_wh(scheduled_w, end_ms - covered_until_ms)

@@ -115,10 +115,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
         state = charge_quarantine(reclaim_price_gains(state, solve, plan.prices))
     elif solve.failure_cause != FailureCause.INTERRUPTED:
-        standing_w, tolerance_w = (
-            _compute_standing_vectors(state, task),
-            state.roster.parameters.balance_tolerance_w,
-        )
+        standing_w = _compute_standing_vectors(state, task)
+        tolerance_w = state.roster.parameters.balance_tolerance_w
         diagnosis = diagnose_failure(solve, state.conduct, standing_w, tolerance_w)
         named_sites = diagnosis.named_sites
         if solve.failure_cause == FailureCause.INFEASIBLE:

@@ -3,6 +3,7 @@
 Containing a large site moves the prices at which that site itself trades, so a fee alone would not do.
 """
 
+from collections import Counter
 from collections.abc import Mapping
 from typing import Final
 
@@ -32,13 +33,10 @@ _VIOLATION_RULES: Final = frozenset(
 
 def charge_violations(state: State, solve: Solve | None, findings: Findings, time_ms: int) -> State:
     """Charge for the block's violations. `solve` was open before the block."""
-    deposits_micros = state.roster.topology.required_deposits_micros
-    fees_micros: dict[int, int] = {}
+    fees_micros = Counter[int]()
     for index, flag in enumerate(findings.flags):
         if flag.site is not None and flag.rule in _VIOLATION_RULES:
-            fees_micros[flag.site] = (
-                fees_micros.get(flag.site, 0) + deposits_micros[flag.site] // FEES_PER_DEPOSIT
-            )
+            fees_micros[flag.site] += _compute_fee_micros(state, flag.site)
             if solve is not None and flag.rule in _LIMIT_RULES:
                 findings.flags[index] = _describe_limits(flag, flag.site, solve.register.limits)
     if not fees_micros:
@@ -49,9 +47,8 @@ def charge_violations(state: State, solve: Solve | None, findings: Findings, tim
 
 def charge_quarantine(state: State) -> State:
     """Charge one fee per published solve: a quarantined site commits no further violation, but stays held."""
-    deposits_micros = state.roster.topology.required_deposits_micros
     sites = get_quarantined_sites(state.accounts.cases)
-    return _add_penalties(state, {site: deposits_micros[site] // FEES_PER_DEPOSIT for site in sites})
+    return _add_penalties(state, {site: _compute_fee_micros(state, site) for site in sites})
 
 
 def reclaim_price_gains(state: State, solve: Solve, prices: Int64Array) -> State:
@@ -69,12 +66,15 @@ def reclaim_price_gains(state: State, solve: Solve, prices: Int64Array) -> State
     for column in range(HORIZON):
         if position := state.accounts.positions.get(plan_start + column):
             change_w[:, :, column] -= position.power_w[sites]
-    discounts = convert_prices(np.roll(conduct.clean_prices, -plan_start % HORIZON, -1)) - convert_prices(
-        prices
-    )
+    clean_prices = np.roll(conduct.clean_prices, -plan_start % HORIZON, -1)
+    discounts = convert_prices(clean_prices) - convert_prices(prices)
     # Halved, so that the product fits int64.
     gains_micros = (change_w * (discounts // 2) // (QWH_PER_KWH // 2)).sum((1, 2)).clip(0)
     return _add_penalties(state, dict(zip(sites.tolist(), gains_micros.tolist(), strict=True)))
+
+
+def _compute_fee_micros(state: State, site: int) -> int:
+    return state.roster.topology.required_deposits_micros[site] // FEES_PER_DEPOSIT
 
 
 def _add_penalties(state: State, amounts_micros: Mapping[int, int]) -> State:

@@ -112,9 +112,8 @@ def reconcile(
         return replace(monitor, excess_ppm=0, is_ruled=False), None
 
     gross_wh = int(sample[GROSS, :-1].sum())
-    residual_wh = int(sample[NET, -1] - sample[NET, :-1].sum()) - compute_expected_loss_wh(
-        gross_wh, parameters
-    )
+    loss_wh = compute_expected_loss_wh(gross_wh, parameters)
+    residual_wh = int(sample[NET, -1] - sample[NET, :-1].sum()) - loss_wh
     # The check meter's own throughput is left out, or it could widen the band by reading high.
     throughput_wh = gross_wh + THROUGHPUT_FLOOR_WH * sample.shape[1]
     residual_ppm = _convert_to_ppm(residual_wh, throughput_wh)

@@ -99,10 +99,8 @@ def add_sample(
     row, noise_microwh = _normalise(energies_wh, parameters)
     observed = (residual_wh * PPM << VALUE_BITS) // noise_microwh
 
-    errors, covariance = (
-        unpack_array(regression.packed_errors),
-        unpack_array(regression.packed_covariance, len(row)),
-    )
+    errors = unpack_array(regression.packed_errors)
+    covariance = unpack_array(regression.packed_covariance, len(row))
     innovation = clip_magnitude(observed - (int(row @ errors) >> VALUE_BITS), MAX_RESIDUAL)
     row = _remove_noise(row, innovation, parameters)
     projected, variance = _project(covariance, row)

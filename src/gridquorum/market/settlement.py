@@ -189,11 +189,9 @@ class _Draft:
         topology, deliveries = self._topology, self._inputs.deliveries
         sites = self.select_present(topology.feeder_sites[feeder])
         is_in_doubt = feeder in self._feeders_in_doubt or not sites
-        charges = []
+        check_meter, charges = topology.site_count + feeder, []
         for market, price in enumerate(self._prices):
-            gap = self._value_energy([topology.site_count + feeder], market) - self._value_energy(
-                sites, market
-            )
+            gap = self._value_energy([check_meter], market) - self._value_energy(sites, market)
             throughput_wh = sum([deliveries[site].gross_wh[market] for site in sites])
             expected_qwh = QWH_PER_WH * compute_expected_loss_wh(throughput_wh, topology.parameters)
             charges.append(compute_value_micros(expected_qwh, price) if is_in_doubt else gap)
