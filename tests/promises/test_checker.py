@@ -15,6 +15,7 @@ from tests.promises import campaigns
 from tests.promises.checker import tampering, wire
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import RECORD_TYPES, read_history
+from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.verdict import judge_history
 from tests.promises.floods import FloodingListener
 
@@ -185,6 +186,18 @@ def test_defective_schedule(history, change, promises):
     # The replies and rows that were recorded are those of the real schedule.
     violations = find_violations(history, create_ledger=change_rows(change))
     assert violations - {"identical", "no_invention"} == promises
+
+
+@pytest.mark.parametrize(("has_lied", "error_w"), [(True, 0), (True, 1), (False, 0)])
+def test_held_row_may_be_clipped_only_to_the_cap_of_a_liar(history, monkeypatch, has_lied, error_w):
+    def clip_row(rows):
+        rows[3][2:] = 0, np.full((2, wire.HORIZON), 5 + error_w, "<i4").tobytes()
+
+    monkeypatch.setattr(SignedEntries, "compute_held_w", lambda *_: np.full((2, wire.HORIZON), 9))
+    monkeypatch.setattr(SignedEntries, "compute_cap_w", lambda *_: (np.zeros((2, 1)), np.full((2, 1), 5)))
+    add_fault(history, "always_maximum" if has_lied else "site_silent", [], 0, math.inf, [3])
+    violations = find_violations(history, create_ledger=change_rows(clip_row))
+    assert ("signed" not in violations) == (has_lied and not error_w)
 
 
 def test_failed_solve_that_replaces_the_schedule(history):

@@ -1,6 +1,7 @@
 """A published schedule balances, stays within signed bounds, and consists of what the sites signed."""
 
 from collections import namedtuple
+from itertools import product
 
 import numpy as np
 from msgspec.msgpack import decode
@@ -43,13 +44,15 @@ def check_schedules(district, ledger, signed, timeline, verdict):
         imbalance_w = np.abs(sum(row.power_w for row in rows) - wire.decode_vector(solve.shift)).max()
         if imbalance_w > district.tolerance_w or decode(leaves[0])[3] != solve.shift:
             verdict.fail("balanced", f"solve {solve.number} misses its target by {imbalance_w} W")
+        lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
-            _check_row(solve, row, previous_rows and previous_rows[row.site], signed, verdict)
+            previous_row = previous_rows and previous_rows[row.site]
+            _check_row(solve, row, previous_row, row.site in lying_sites, signed, verdict)
         _check_inclusion(solve, rows, timeline, verdict)
         previous_rows = rows
 
 
-def _check_row(solve, row, previous_row, signed, verdict):
+def _check_row(solve, row, previous_row, has_lied, signed, verdict):
     location = f"site {row.site}'s row of solve {solve.number}"
     verdict.count("bounded")
     lower_w, upper_w = signed.get_bounds_w(row.site, solve.first_height)
@@ -60,8 +63,27 @@ def _check_row(solve, row, previous_row, signed, verdict):
         expected_w = signed.get_bid_w(row.site, solve, row.round)
     else:
         expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
-    if not np.array_equal(row.power_w, expected_w):
+    if np.array_equal(row.power_w, expected_w):
+        return
+    if has_lied and not row.round and _is_capped(row, expected_w, signed):
+        verdict.count("capped rows")
+    else:
         verdict.fail("signed", f"{location} is not its signed {'bid' if row.round else 'fallback'}")
+
+
+def _is_capped(row, held_w, signed):
+    """Each market and direction has a cap or none. The interval before the solve's own may be unsettled."""
+    caps_w = (signed.compute_cap_w(row.site, row.first_interval - age) for age in (1, 2))
+    return any(
+        all(
+            any(
+                np.array_equal(power_w, market_held_w.clip(*limits_w))
+                for limits_w in product((lower_w, -np.inf), (upper_w, np.inf))
+            )
+            for power_w, market_held_w, lower_w, upper_w in zip(row.power_w, held_w, *cap_w, strict=True)
+        )
+        for cap_w in caps_w
+    )
 
 
 def _check_inclusion(solve, rows, timeline, verdict):

@@ -1,9 +1,12 @@
-"""The bids, bounds and fallbacks that sites signed."""
+"""The bids, bounds and fallbacks that sites signed, and their meters' readings."""
 
 import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+
+CAP_INTERVAL_COUNT = 3
+CAP_MARGIN_PERCENT = 25
 
 
 class SignedEntries:
@@ -12,6 +15,8 @@ class SignedEntries:
     def __init__(self, district, ledger):
         self._district = district
         self._bids, self._declarations = {}, {}
+        # By meter key and by the interval that begins at the reading.
+        self._registers_wh = {}
         for height, block in ledger.blocks.items():
             for entry in block.list_accepted_entries():
                 tag, site, *fields = decode(entry[96:])
@@ -19,6 +24,8 @@ class SignedEntries:
                     self._bids[site, *fields[:2]] = entry
                 elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG):
                     self._declarations.setdefault((tag, site), []).append((height, entry))
+                elif tag == wire.READING_TAG and fields[0] % wire.INTERVAL_MS == 0:
+                    self._registers_wh[entry[:32], fields[0] // wire.INTERVAL_MS] = np.array(fields[1])
 
     def get_bid_w(self, site, solve, round_number):
         entry = self._bids.get((site, solve.number, round_number))
@@ -41,6 +48,17 @@ class SignedEntries:
             fallback_w = wire.decode_vector(fallback[4])[:, (intervals - fallback[3]) % wire.HORIZON]
             power_w = np.where(is_covered, power_w, fallback_w)
         return power_w
+
+    def compute_cap_w(self, site, end_interval):
+        """Return the bounds near what the site's meter showed in the intervals before `end_interval`."""
+        card, range_w = self._district.sites[site], np.zeros((2, 2), np.int64)
+        for interval in range(end_interval - CAP_INTERVAL_COUNT, end_interval):
+            start_wh, end_wh = (self._registers_wh.get((card.meter_key, i)) for i in (interval, interval + 1))
+            if start_wh is not None and end_wh is not None:
+                steps_w = 4 * ((end_wh - start_wh) % wire.REGISTER_MODULUS).reshape(2, 2)
+                range_w = np.maximum(range_w, steps_w - steps_w[:, ::-1])
+        range_w += (range_w * CAP_MARGIN_PERCENT + np.array(card.bounds)) // 100
+        return -range_w[:, 1:], range_w[:, :1]
 
     def _find_declaration(self, tag, site, max_height):
         for height, entry in reversed(self._declarations.get((tag, site), [])):

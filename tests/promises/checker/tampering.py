@@ -1,14 +1,10 @@
 """False entries are rejected at commit, provable tampering is flagged, and no honest member is."""
 
-import math
-
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
-from tests.promises.checker.timeline import BYZANTINE_MODES, HARMLESS_SITE_MODES
 
 MINUTE_MS, HOUR_MS = 60_000, 3_600_000
-REGISTER_MODULUS = 1 << 32
 ROUNDING_ALLOWANCE_WH = 2
 # The attacks that a site's own entries prove, and the block time within which each gets its flag.
 RULE_AND_MINUTES_BY_MODE = {
@@ -58,7 +54,7 @@ def check_accepted_readings(district, history, ledger, verdict):
                 verdict.fail("admitted", f"{location} is a replay")
             for register, (old_wh, new_wh) in enumerate(zip(base_registers_wh, registers_wh, strict=True)):
                 max_step_wh = district.meter_ratings_w[key][register // 2] * (time_ms - base_ms) // HOUR_MS
-                if (new_wh - old_wh) % REGISTER_MODULUS > max_step_wh + ROUNDING_ALLOWANCE_WH:
+                if (new_wh - old_wh) % wire.REGISTER_MODULUS > max_step_wh + ROUNDING_ALLOWANCE_WH:
                     verdict.fail("admitted", f"{location} moves a register from {old_wh} to {new_wh} Wh")
             bases[key] = (sequence, time_ms, registers_wh)
 
@@ -66,9 +62,7 @@ def check_accepted_readings(district, history, ledger, verdict):
 def check_flagged_members(ledger, timeline, verdict):
     for height, block in ledger.blocks.items():
         verdict.count("blameless")
-        faults = timeline.list_faults(-math.inf, timeline.first_seen_ms.get(height, timeline.end_ms))
-        sites = {site for fault in faults if fault.mode not in HARMLESS_SITE_MODES for site in fault.sites}
-        validators = {i for fault in faults if fault.mode in BYZANTINE_MODES for i in fault.validators}
+        sites, validators = timeline.find_liars(height)
         for flag in block.header.flags:
             verdict.count("flags")
             if flag.site not in {None, *sites} or flag.validator not in {None, *validators}:

@@ -54,6 +54,13 @@ class Timeline:
             for site in fault.sites
         }
 
+    def find_liars(self, height):
+        """Return the sites and the validators that had begun to lie when `height` was first seen."""
+        faults = self.list_faults(-math.inf, self.first_seen_ms.get(height, self.end_ms))
+        honest_modes = {*HARMLESS_SITE_MODES, "site_silent", "site_slow"}
+        sites = {site for fault in faults if fault.mode not in honest_modes for site in fault.sites}
+        return sites, {i for fault in faults if fault.mode in BYZANTINE_MODES for i in fault.validators}
+
     def get_healthy_since_ms(self, start_ms, end_ms):
         """Return from when, within this period, an honest quorum was connected until its end."""
         heal_times_ms = [heal_ms for outage_ms, heal_ms in self.outages if outage_ms <= end_ms]

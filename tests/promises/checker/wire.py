@@ -17,10 +17,11 @@ FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED = range(3)
 HORIZON = 96
 INTERVAL_MS = 900_000
+REGISTER_MODULUS = 1 << 32
 MERKLE_FANOUT = 8
 
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
-Site = namedtuple("Site", "name key bounds")
+Site = namedtuple("Site", "name key meter_key bounds")
 Flag = namedtuple("Flag", "site rule validator")
 
 
@@ -101,7 +102,7 @@ class District:
     def __init__(self, genesis):
         self.fingerprint = sha256(encode([b"genesis", genesis])).digest()
         self.validator_keys = [card[2] for card in genesis[2]]
-        self.sites = [Site(card[0], card[2], card[6]) for card in genesis[3]]
+        self.sites = [Site(card[0], card[2], card[3][1], card[6]) for card in genesis[3]]
         meters = [card[3] for card in genesis[3]] + [card[2] for card in genesis[4]]
         self.meter_ratings_w = {key: ratings_w for _, key, ratings_w in meters}
         self.tolerance_w = genesis[6][0]
