@@ -23,6 +23,7 @@ from gridquorum.validator import messages
 from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import Client, ClientService
+from gridquorum.validator.deferral import StepDeferral
 from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.limits import TICK_MS, Limits
@@ -84,6 +85,7 @@ class Node:
         self.clients = ClientService(chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)
         self._heartbeat = Heartbeat(index, simplex, chain, store, peers, pacemaker, clock, transport)
+        self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._time_announcer = TimeAnnouncer()
         self._speculator = Speculator(simplex, chain, dissemination)
         self._peer_service = PeerService(simplex, chain, store, dissemination, limits, transport)
@@ -123,6 +125,7 @@ class Node:
     def receive_from_peer(self, peer: int, message: PeerMessage) -> None:
         """Raises DecodeError or VerificationError for a message that no honest validator sends."""
         self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()
+        self._deferral.record_input(message, now_ms)
         pool = self.dissemination.pool
         match message:
             case Vote():
@@ -163,11 +166,19 @@ class Node:
     def receive_from_client(self, client: Client, message: ClientMessage) -> None:
         """The caller admits clients only while get_status().is_serving holds."""
         now_ms = self._clock.get_monotonic_ms()
+        self._deferral.record_input(message, now_ms)
         self.clients.receive(client, message, now_ms, self._get_tick(now_ms))
 
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         timer = Timer(self._clock)
+        if not self._deferral.defer_step(timer) or self._publish_batch(timer):
+            timer = Timer(self._clock)
+            self._take_decisions(timer)
+            self._deferral.record_step(timer)
+        return timer.wake_ms
+
+    def _take_decisions(self, timer: Timer) -> None:
         self._follow_roster()
         if self.dissemination.has_fetched_batches:
             self.dissemination.add_fetched(self.chain.tip.state, timer.now_ms)
@@ -175,7 +186,9 @@ class Node:
         self._follow_certificates()
         if self.simplex.term != self._term:
             self._start_term(timer)
-        self._relay_entries(timer)
+        if entry := self.recovery.take_rejoin_entry(timer):
+            self._submit_own_entry(entry)
+        self._publish_batch(timer)
         if self.recovery.is_ready:
             self.dissemination.acknowledge(self.simplex.leader, timer)
         if self.simplex.leader == self.index:
@@ -184,12 +197,12 @@ class Node:
         self.voter.vote(timer)
         self._report_status(timer)
         if self._send_votes() or has_executed or self.dissemination.has_fetched_batches:
-            return timer.now_ms
+            timer.wake_ms = timer.now_ms
+            return
         self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
             self._backfill.step(timer)
         self.clients.step(timer)
-        return timer.wake_ms
 
     def _follow_certificates(self) -> None:
         simplex = self.simplex
@@ -245,12 +258,11 @@ class Node:
         self.proposer.term_start_ms = timer.now_ms
         self.chain.discard_abandoned(self.simplex.notarizations)
 
-    def _relay_entries(self, timer: Timer) -> None:
-        if entry := self.recovery.take_rejoin_entry(timer):
-            self._submit_own_entry(entry)
+    def _publish_batch(self, timer: Timer) -> bool:
         if batch := self.relay.take_batch(self.dissemination.collection, timer, self._get_tick(timer.now_ms)):
             self.stage_times.mark(Stage.BATCH)
             self.dissemination.publish(batch, self.chain.tip.state, timer.now_ms)
+        return batch is not None
 
     def _lead(self, timer: Timer) -> None:
         self.dissemination.fetch_omitted(self.pacemaker.timeout_ms / 2, timer)

@@ -63,6 +63,15 @@ class Voter:
         return any(view > tip_view for view in self._candidates[self._simplex.leader])
 
     @property
+    def is_undecided(self) -> bool:
+        """Whether a proposal awaits its execution, or this validator's vote."""
+        simplex = self._simplex
+        for view, candidate in self._candidates[simplex.leader].items():
+            if candidate.executed is None or (view == simplex.view and simplex.can_vote(VoteKind.NOTARIZE)):
+                return True
+        return False
+
+    @property
     def is_lacking_ancestry(self) -> bool:
         """Whether this validator lacks certificates or blocks that it needs to vote or to propose."""
         simplex = self._simplex
