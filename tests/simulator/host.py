@@ -80,11 +80,12 @@ class Host:
         self._check_output(message)
         self.transmit(peer, message, encode(message))
 
-    def broadcast(self, message):
-        self._check_output(message)
-        frame = encode(message)
-        for peer in list(self.links):
-            self.transmit(peer, message, frame)
+    def broadcast(self, *messages):
+        for message in messages:
+            self._check_output(message)
+            frame = encode(message)
+            for peer in list(self.links):
+                self.transmit(peer, message, frame)
 
     def transmit(self, peer, message, frame):
         self.cluster.network.transmit(self, peer, message, frame)

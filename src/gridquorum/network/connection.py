@@ -54,7 +54,8 @@ class TlsConnection(asyncio.Protocol):
         self.traffic = Traffic()
         self._encoder, self._decoder = FrameEncoder(), FrameDecoder()
         self._handshake_size = 0
-        self._is_tls_up = self._is_paused = self._is_closed = False
+        self._corked_data = b""
+        self._is_tls_up = self._is_paused = self._is_corked = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
 
     def attach(self, remote_key: PublicKey, rate_limiter: RateLimiter, handler: Handler) -> None:
@@ -71,15 +72,24 @@ class TlsConnection(asyncio.Protocol):
         self._requested_pause_s = duration_s
 
     def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
-        transport = self._transport
-        if self._is_closed or transport.is_closing():
+        if self._is_closed:
+            return
+        self.traffic.sent_frame_bytes += len(frame)
+        self._corked_data += self._encoder.encode(frame, compressor, prefix_size)
+        if not self._is_corked:
+            self.uncork()
+
+    def cork(self) -> None:
+        self._is_corked = True
+
+    def uncork(self) -> None:
+        transport, data = self._transport, self._corked_data
+        self._is_corked, self._corked_data = False, b""
+        if not data or self._is_closed or transport.is_closing():
             return
         if transport.get_write_buffer_size() > self._rate_limiter.limits.max_send_buffer_size:
             self.close("the send buffer exceeds `max_send_buffer_size`")
-            return
-        self.traffic.sent_frame_bytes += len(frame)
-        data = self._encoder.encode(frame, compressor, prefix_size)
-        if len(data) <= _SEND_CHUNK_SIZE:
+        elif len(data) <= _SEND_CHUNK_SIZE:
             transport.write(self._encrypt(data))
         else:
             view, offsets = memoryview(data), range(0, len(data), _SEND_CHUNK_SIZE)

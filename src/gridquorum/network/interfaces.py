@@ -50,6 +50,11 @@ class Connection(Protocol):
     def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
         """`compressor` compresses the first `prefix_size` bytes, once for all sends that share them."""
 
+    def cork(self) -> None:
+        """Keep the frames of later sends until `uncork`, which writes them with one system call."""
+
+    def uncork(self) -> None: ...
+
     def close(self) -> None:
         """Stop delivering frames now. `handle_disconnect` follows in a later iteration of the loop."""
 

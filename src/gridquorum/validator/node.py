@@ -38,6 +38,7 @@ from gridquorum.validator.speculation import Speculator, TimeAnnouncer
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.sync import Backfill, CatchUp
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.vote_queue import VoteQueue
 from gridquorum.validator.voter import Voter
 
 
@@ -85,6 +86,7 @@ class Node:
         self.clients = ClientService(chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)
         self._heartbeat = Heartbeat(index, simplex, chain, store, peers, pacemaker, clock, transport)
+        self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._time_announcer = TimeAnnouncer()
         self._speculator = Speculator(simplex, chain, dissemination)
@@ -131,7 +133,7 @@ class Node:
             case Vote():
                 if message.signer == peer:
                     self.peers.record_vote(peer, message.statement)
-                    self.simplex.add_vote(message)
+                    self._vote_queue.receive(message)
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
             case messages.BatchMessage():
@@ -171,6 +173,7 @@ class Node:
 
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
+        self._vote_queue.count_votes()
         timer = Timer(self._clock)
         if not self._deferral.defer_step(timer) or self._publish_batch(timer):
             timer = Timer(self._clock)
@@ -196,6 +199,9 @@ class Node:
         has_executed = self._execute(timer)
         self.voter.vote(timer)
         self._report_status(timer)
+        if has_executed:
+            # If a quorum was faster, both votes share one sync, and one write to each peer.
+            self._follow_certificates()
         if self._send_votes() or has_executed or self.dissemination.has_fetched_batches:
             timer.wake_ms = timer.now_ms
             return
@@ -301,8 +307,9 @@ class Node:
             self.store.sync()
             self.stage_times.record_work(Work.SYNC, start_ms)
             self.durable_term = self.simplex.term
+        if output.votes:
+            self._transport.broadcast(*output.votes)
         for vote in output.votes:
-            self._transport.broadcast(vote)
             self.simplex.add_vote(vote)
             is_notarize = vote.statement.kind == VoteKind.NOTARIZE
             self.stage_times.mark(Stage.NOTARIZE_VOTE if is_notarize else Stage.FINALIZE_VOTE)

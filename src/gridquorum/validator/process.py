@@ -109,10 +109,15 @@ class ValidatorProcess:
             self.peer_links.expect_response(peer)
         self.send_to_peer(peer, encode(message))
 
-    def broadcast(self, message: PeerMessage) -> None:
-        frame = encode(message)
+    def broadcast(self, *messages: PeerMessage) -> None:
+        frames = [encode(message) for message in messages]
         for peer in list_peers(self.node.index, self.node.committee.size):
-            self.send_to_peer(peer, frame)
+            if connection := self.peer_links.connections.get(peer):
+                connection.cork()
+            for frame in frames:
+                self.send_to_peer(peer, frame)
+            if connection:
+                connection.uncork()
 
     def _send_to_client(self, client: Client, message: ServerMessage) -> None:
         self.send_to_client(cast(Connection, client), message)
