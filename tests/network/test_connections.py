@@ -71,6 +71,25 @@ def test_frames_arrive_whole_and_in_order_in_both_directions(run):
     run(exchange_frames())
 
 
+@run_in_loop
+async def test_corked_frames_leave_in_order_in_one_record():
+    server = RecordingHandler()
+    _, card = await start_server(server)
+    connection = await connect_member(card)
+    start_bytes = connection.traffic.sent_bytes
+    connection.send(b"ab")
+    connection.send(b"cd")
+    separate_bytes = connection.traffic.sent_bytes - start_bytes
+    connection.cork()
+    connection.send(b"ef")
+    connection.send(b"gh")
+    assert connection.traffic.sent_bytes == start_bytes + separate_bytes
+    connection.uncork()
+    assert connection.traffic.sent_bytes < start_bytes + 2 * separate_bytes
+    connection.send(b"ij")
+    await wait_until(lambda: server.frames == [b"ab", b"cd", b"ef", b"gh", b"ij"])
+
+
 @pytest.mark.parametrize("mismatch", ["TLS key", "district", "wire version", "not a member"])
 @run_in_loop
 async def test_mismatch_is_named_on_the_dialers_side(mismatch, monkeypatch):

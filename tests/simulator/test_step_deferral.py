@@ -1,0 +1,109 @@
+"""Routine messages share a step, and a slow validator skips work, but neither withholds a vote."""
+
+import pytest
+
+from gridquorum.protocol.votes import Statement, Vote, VoteKind
+from gridquorum.validator.deferral import MAX_DEFERRAL_MS
+from gridquorum.validator.messages import Proposal, Status
+from tests.simulator.checkers.progress import wait_until
+from tests.simulator.district import get_key
+
+
+def record_calls(monkeypatch, owner, name):
+    calls, original = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: calls.append(arguments) or original(*arguments))
+    return calls
+
+
+def sign_vote(node, signer, kind, digest=b"d" * 32):
+    statement = Statement(kind, 0, node.simplex.view, digest)
+    return node.committee.sign_vote(statement, signer, get_key("validator", signer))
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    """Validator 1 has just opened a round."""
+    cluster = create_cluster(validator_count=7)
+    node = cluster.hosts[1].node
+    wait_until(cluster, "an open round", 10_000, lambda: node.dissemination.collection)
+    height = node.chain.height
+    while node.chain.height == height:
+        cluster.scheduler.run_for(0.1)
+    node.step()
+    return cluster
+
+
+def test_votes_cause_a_step_only_when_they_complete_a_certificate(cluster, monkeypatch):
+    node = cluster.hosts[1].node
+    steps = record_calls(monkeypatch, node.voter, "vote")
+    for signer in range(2, 7):
+        assert not steps
+        node.receive_from_peer(signer, sign_vote(node, signer, VoteKind.NOTARIZE))
+        node.step()
+    assert len(steps) == 1
+
+
+def test_flood_of_routine_messages_cannot_prolong_a_deferral(cluster, monkeypatch):
+    host = cluster.hosts[1]
+    steps, start_ms = record_calls(monkeypatch, host.node.voter, "vote"), host.clock.get_monotonic_ms()
+    for elapsed_ms in range(int(MAX_DEFERRAL_MS) + 1):
+        monkeypatch.setattr(host.clock, "get_monotonic_ms", lambda offset_ms=elapsed_ms: start_ms + offset_ms)
+        host.node.receive_from_peer(2, Status(0, 0, None, 0, 0, None))
+        wake_ms = host.node.step()
+        assert steps or wake_ms <= start_ms + MAX_DEFERRAL_MS
+    assert len(steps) == 1
+
+
+def test_complaint_is_not_deferred_by_a_later_routine_message(cluster, monkeypatch):
+    node = cluster.hosts[1].node
+    steps = record_calls(monkeypatch, node.voter, "vote")
+    node.receive_from_peer(2, Status(0, 0, node.simplex.term, 0, 0, None))
+    node.receive_from_peer(3, Status(0, 0, None, 0, 0, None))
+    node.step()
+    assert steps
+
+
+def test_notarize_votes_are_not_checked_behind_a_finalization(cluster, monkeypatch):
+    node = cluster.hosts[1].node
+    checks = record_calls(monkeypatch, node.committee, "is_vote_valid")
+    for signer in range(2, 7):
+        for kind in (VoteKind.NOTARIZE, VoteKind.FINALIZE):
+            node.receive_from_peer(signer, sign_vote(node, signer, kind))
+    node.step()
+    assert [vote.statement.kind for (vote,) in checks] == [VoteKind.FINALIZE] * 5
+
+
+def test_forged_votes_do_not_count_and_only_the_first_escapes_the_throttle(cluster, monkeypatch):
+    node = cluster.hosts[1].node
+    checks = record_calls(monkeypatch, node.committee, "is_vote_valid")
+    statement = sign_vote(node, 2, VoteKind.NOTARIZE).statement
+    counts_before_step = []
+    for _ in range(3):
+        node.receive_from_peer(2, Vote(statement, 2, bytes(64)))
+        counts_before_step.append(len(checks))
+        node.step()
+    assert counts_before_step == [0, 2, 3]
+    assert not node.simplex.tally.get_signers(statement)
+
+
+def test_slow_validator_sends_both_votes_after_one_sync(cluster, monkeypatch):
+    """Validator 1 gets the proposal only after the notarization, and no finalize vote."""
+    host, proposals = cluster.hosts[1], []
+    node = host.node
+    receive = node.receive_from_peer
+
+    def filter_message(peer, message):
+        if isinstance(message, Proposal):
+            proposals.append((peer, message))
+        elif not (isinstance(message, Vote) and message.statement.kind == VoteKind.FINALIZE):
+            receive(peer, message)
+
+    monkeypatch.setattr(node, "receive_from_peer", filter_message)
+    while not node.simplex.notarizations:
+        cluster.scheduler.run_for(0.1)
+    syncs = record_calls(monkeypatch, node.store, "sync")
+    broadcasts = record_calls(monkeypatch, host, "broadcast")
+    receive(*proposals[0])
+    node.step()
+    kinds = [[vote.statement.kind for vote in votes] for votes in broadcasts]
+    assert (kinds, len(syncs)) == ([[VoteKind.NOTARIZE, VoteKind.FINALIZE]], 1)
