@@ -1,7 +1,8 @@
 # What the code assumes of its libraries
 
 A review of `network`, `protocol/keys.py`, the local solver's last resort, and the MQTT and HTTP gateways, against
-the libraries' source or manuals. "Read" means that it was not also provoked in a test.
+the libraries' source or manuals, by a model. A second model checked the rows on paho, PyNaCl's bindings and OpenSSL's
+signature check against their source again, and added the disk and zstd. "Read" means that it was not also provoked in a test.
 
 ## MQTT: acknowledged inputs were lost
 
@@ -55,6 +56,14 @@ A PyNaCl that is built against the system's libsodium is outside this pin.
 | 1.3 s is enough to connect | `create_connection` includes the lookup, and uvloop tries addresses in turn | Wrong. With a slow name server, or a first address that drops packets, no attempt ever succeeded. The lookup is now outside the timeout, and each address has its own. |
 | `listen_host = "::"` also accepts IPv4 | uvloop sets `IPV6_V6ONLY` | Wrong, and the default was IPv4 alone. The default is now both. |
 | A connection closes after 4 s without an answer | `tcp_keepalive_timer` compares the user timeout with the whole idle time | A listener's idle connection closes after one lost probe. It costs a redial, so it stays (read). |
+
+## The disk and zstd
+
+| Assumption | Source | Result |
+| --- | --- | --- |
+| A rename is durable only after a sync of its directory | The simulated disk drops unsynced entries | Removing that sync from the log, the manifest or the archive each fails `tests/storage/test_crashes.py` |
+| A failed sync can succeed when retried, without the data | Linux reports a write error once per descriptor | The disk refuses everything after its first error |
+| A zstd stream writer returns all of a flushed chunk | It holds back output beyond `write_size` | Holds: 6,468 random frames around 128 and 256 KiB, with receivers that miss chunks, came back intact |
 
 ## PIQP
 

@@ -1,10 +1,10 @@
 # Safety review
 
-Model-reviewed, by a model that wrote none of the code. It read consensus, recovery, sync, epochs, the log, the
-verifier, and the market's solve and admission against the invariants. It found no fork, no loss of acknowledged
-data, and no way to flag an honest site. That is the result of reading, not a proof.
+Two reviews, each by a model that wrote none of the code that it reviewed; the fixes are the reviewers' own. They
+read consensus, recovery, sync, epochs, the log and the market against the invariants. They found no fork, no loss of
+acknowledged data, and no way to flag an honest site. That is the result of reading, not a proof.
 
-## Fixed
+## First review
 
 Each finding has a test that failed before its fix. The figures are from the 6-site district of `tests/market`.
 
@@ -23,16 +23,71 @@ can now make rounds wait during the grace period; that cost was not measured.
 Rejected: counting at most 250 ms of each block towards the period. With most sites silent a round takes 2 s, so
 the period would have lasted until forced closing.
 
+Its open findings, and what became of them, are in `fault-tail.md`.
+
+## Second review
+
+It followed the work on speed: prediction, vouching, compression, short timeouts and power-of-two steps. Each finding
+has a test that failed before its fix.
+
+| Finding | Effect | Fix |
+| --- | --- | --- |
+| Any member could read a relay's byte count after compression. | A site could confirm a guess of another's bid: 115 bytes for a right one, 919 for a wrong one. | Report bytes before compression. |
+| A relay could evict its reported batch at a censor's successor. | One faulty validator removed each honest leader after one block. | The leader keeps it outside that relay's quota. |
+| Faulty relays showed each validator other spam, and reported all of it. | An honest leader's blocks had 1,024 spam batches and no bid. | Batches beyond a relay's quota come last. |
+| Under overload a relay's queue was first in, first out. | 8 keys within their rate delayed an honest bid by 3.5 s, and rising. | Fair queueing by bytes; the bid leaves within 100 ms. |
+| A leader could delay all bids by 4 rounds, and closing went on without them. | It published 0.035 per kWh instead of 0.223. | See "Delayed bids". |
+| Timeouts followed the execution time, which a leader could raise. | It kept its term with timeouts of 10 s; 30 rounds took 39 s. | See "Padded blocks". |
+
+### Delayed bids
+
+The censorship check needs five blocks, so a leader may commit any bid four rounds late for its whole term. The
+benchmarks had only made a minority late. A missing site is assumed to follow its request, so in a round without bids
+the assumed vectors balance. Closing then began 280 kW from balance, and shrank the steps five times per answer.
+
+The search used the real planners of `benchmarks.rounds`, 4 districts of 20 to 40 sites, and 72 drift solves in which
+all bids are late once, in bursts or always. Percentages are the worst lost opportunity.
+
+| Rule | 72 solves | Mean rounds |
+| --- | --- | --- |
+| Before | 1.13%; 7.3% in the solve that showed the fault, which followed a delayed roll | 18.8 |
+| Convergence is judged by the accepted vectors' imbalance | 1.02%; 0.08% in that solve | 21.5 |
+| **And a level is lowered only when half of the steps have answered it** | 0.07% | 25.8 |
+
+Solves without late bids are unchanged. With 10% of the sites and the energy centre late, the median warm solve of 4
+districts went from 14 to 16 rounds, and the longest from 30 to 37. Delaying the largest sites that stay below half of
+the steps, or all small ones, reached 0.30% in 96 solves. The second rule ends in the last quarter of the timeout, since
+it makes closing up to five times as long.
+
+Not built: replacing a leader as soon as batches of more than f relays are reported. One of those relays is honest, but
+late acknowledgements under overload look the same, and a delay of one round would remain.
+
+### Padded blocks
+
+Most entries execute in 10 to 25 us, but evidence and membership approvals check signatures. At 400 sites a block of
+8,000 copies of one such entry took 0.6 to 1.0 s, and copies pass authentication from the cache. Forged approvals of
+400 meter services took 3.2 s, because followers executed a proposal before anyone had vouched for it. That time was
+the follower's "own work", so each block could be half as slow again as the one before.
+
+| Change | Test in `test_costly_blocks.py`, virtual time | Before | After |
+| --- | --- | --- | --- |
+| Execution counts only for the weight of an honest block | A leader pads 30 rounds | 39 s, in office | 2.8 s, replaced |
+| Such an entry weighs 16 in a relay's budget | A relay sends them at its full rate | The honest leader is replaced | It stays |
+| A batch with a forged entry other than a bid is dropped | A leader proposes one | Executed | Never executed |
+
+Rejected: refusing a key's further entries after an invalid one in the block. Anyone can replay an owner's old
+approval, and would thereby block its new one.
+
 ## Open
 
-- A site that was unheard for the last 13 rounds of a solve gets no grace period in the next. Omitting it there for
-  8 rounds holds it (reproduced in the market alone). A censor lasts about 5 blocks and each successor 3 more, so
-  this takes several faulty leaders in a row.
-- After the grace period, or for up to 6 rounds within it, only the censorship check protects a site. Omissions of 4
-  rounds moved its row by at most 5 kW.
-- By reading only: followers do not enforce the spacing of idle blocks, so a leader can fill half a term with them.
-- By reading only: each validator can end 4 terms at once by claiming to have rejoined. Ten of them can pass the
-  lead to one of their own.
+- A leader that delays all bids keeps its term. In 144 solves of 12 to 60 sites with bids 2 or 4 rounds late, all
+  were published within 0.08% of the optimal cost, but took up to 232 rounds. The lost opportunity was at most 0.9%,
+  except for 2.8% in one cold solve. On slow links such a solve may time out; that was not measured.
+- One padded block can still stall the followers for about a second before its leader is replaced.
+- Faulty relays that get spam reported make an honest leader fetch and serve full blocks. The cost on real links was
+  not measured. Counting reports per validator would not help: 11 large batches fill a block.
+- After the grace period, or for up to 6 rounds within it, only the censorship check protects a site.
+- Each validator can end 4 terms at once by claiming to have rejoined.
 
 ## Wrong guesses
 
@@ -40,8 +95,10 @@ the period would have lasted until forced closing.
   as truncated.
 - A zstd frame of fewer than 4 bytes of content does not break the joining of planes.
 - Reordering a fallback and a change of bounds does not fine a site, since a fallback is checked against the card.
-- The uses of TLS, libsodium, `fdatasync` and `sync_file_range` showed no fault. They were read, not tested against
-  the libraries' sources.
+- A proposal is executed before its time is checked, but that crashes nothing: 13,000 blocks with times up to 2^60 and
+  forged joins, exits, services and readings raised no exception.
+- The shifts that replaced the products with steps cannot overflow. The tightest is a site's saving, at 2^62.6.
+- The cache of verified entries is keyed by a digest of the key, the signature and the payload, so it admits nothing new.
 
 ## Changes to failing tests
 
