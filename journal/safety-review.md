@@ -51,7 +51,7 @@ all bids are late once, in bursts or always. Percentages are the worst lost oppo
 | Rule | 72 solves | Mean rounds |
 | --- | --- | --- |
 | Before | 1.13%; 7.3% in the solve that showed the fault, which followed a delayed roll | 18.8 |
-| Convergence is judged by the accepted vectors' imbalance | 1.02%; 0.08% in that solve | 21.5 |
+| Convergence is judged by the accepted vectors' imbalance | 1.02% | 21.5 |
 | **And a level is lowered only when half of the steps have answered it** | 0.07% | 25.8 |
 
 Solves without late bids are unchanged. With 10% of the sites and the energy centre late, the median warm solve of 4
@@ -64,7 +64,7 @@ late acknowledgements under overload look the same, and a delay of one round wou
 
 ### Padded blocks
 
-Most entries execute in 10 to 25 us, but evidence and membership approvals check signatures. At 400 sites a block of
+Most entries execute in about 20 us, but evidence and membership approvals check signatures. At 400 sites a block of
 8,000 copies of one such entry took 0.6 to 1.0 s, and copies pass authentication from the cache. Forged approvals of
 400 meter services took 3.2 s, because followers executed a proposal before anyone had vouched for it. That time was
 the follower's "own work", so each block could be half as slow again as the one before.
@@ -81,7 +81,7 @@ approval, and would thereby block its new one.
 ## Open
 
 - A leader that delays all bids keeps its term. In 144 solves of 12 to 60 sites with bids 2 or 4 rounds late, all
-  were published within 0.08% of the optimal cost, but took up to 232 rounds. The lost opportunity was at most 0.9%,
+  were published within 0.08% of the optimal cost, but took up to 232 rounds. The lost opportunity was below 1%,
   except for 2.8% in one cold solve. On slow links such a solve may time out; that was not measured.
 - One padded block can still stall the followers for about a second before its leader is replaced.
 - Faulty relays that get spam reported make an honest leader fetch and serve full blocks. The cost on real links was
