@@ -34,5 +34,7 @@ def test_bid_overtakes_the_backlog_of_flooding_keys(key_count, character_count):
         relayed = relay.take_batch(None, Timer(clock), tick)
         if relayed and bid.data in relayed.batch.entry_bytes:
             break
+        # Only the relay's rate holds the flood back, not its window.
+        relay.record_block(SimpleNamespace(entry_indexes={}), ())
     assert relay._queue
     assert now_ms - BID_MS <= TICK_MS

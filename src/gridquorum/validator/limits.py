@@ -98,6 +98,9 @@ class Limits:
         # Four times an even share, for sites that fail over and for meters.
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
         self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
+        # Of entries other than bids. During a stall clients resend each entry through f + 1 relays every few
+        # seconds, and without this window the copies make every later block too slow to get votes.
+        self.max_unfinalized_entries_per_relay = max(2 * site_count // validator_count, 256)
         self.relay_entry_burst = site_count + 256
         # Bids, readings and fallbacks at once, and some of them twice.
         self._max_usual_block_weight = 4 * site_count + 1024

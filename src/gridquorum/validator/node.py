@@ -237,6 +237,7 @@ class Node:
             # A term's first block is empty if its parent was not finalized.
             is_leaders_choice = context.view >= self._term * self.committee.term_length + (not batches)
             self.dissemination.record_block(batches, is_leaders_choice)
+            self.relay.record_block(executed.block, self.dissemination.pool.batches)
             self.proposer.record_block(context)
             self.recovery.record_block(executed.block, finalization)
         self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)

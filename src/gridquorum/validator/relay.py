@@ -1,11 +1,13 @@
 """Collects clients' entries into this validator's batches."""
 
 from collections import defaultdict
+from collections.abc import Container
+from itertools import count
 from operator import attrgetter
 from typing import Final, NamedTuple
 
 from gridquorum import market
-from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import Bid
@@ -35,6 +37,10 @@ class _QueuedEntry(NamedTuple):
     authenticator: bytes
     finish_tag: int
 
+    @property
+    def is_bid(self) -> bool:
+        return isinstance(self.entry.payload, Bid)
+
 
 class RelayedBatch(NamedTuple):
     batch: Batch
@@ -61,6 +67,9 @@ class Relay:
         self._first_bid_ms: float | None = None
         self._latest_rounds: dict[int, tuple[int, int]] = {}
         self._sequence = 0
+        self._max_unfinalized_count = limits.max_unfinalized_entries_per_relay
+        # By batch of this relay that is still in the pool, its entries other than bids.
+        self._unfinalized_counts: dict[Digest, int] = {}
 
     def submit(
         self,
@@ -100,13 +109,13 @@ class Relay:
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
         if not self._queue or not timer.has_passed(self._get_deadline_ms(collection)):
             return None
-        queued = sorted(self._queue.values(), key=attrgetter("finish_tag"))[:MAX_BATCH_ENTRY_COUNT]
+        sendable = self._list_sendable()
+        queued = sendable[:MAX_BATCH_ENTRY_COUNT]
         del queued[self._budget.count_affordable([item.entry for item in queued], tick) :]
         for item in queued:
-            del self._queue[item.entry.digest]
-            self._queued_counts[item.charged_key] -= 1
-            self._virtual_time = item.finish_tag
-        if self._queue:
+            self._dequeue(item)
+            self._virtual_time = max(self._virtual_time, item.finish_tag)
+        if len(queued) < len(sendable):
             is_throttled = len(queued) < MAX_BATCH_ENTRY_COUNT
             timer.wake_ms = min(timer.wake_ms, timer.now_ms + (TICK_MS if is_throttled else 0))
         else:
@@ -118,7 +127,29 @@ class Relay:
         forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
         batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
         self._budget.charge(batch.entries)
+        self._unfinalized_counts[batch.digest] = sum(not item.is_bid for item in queued)
         return RelayedBatch(batch, [item.authenticator for item in queued])
+
+    def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:
+        """`pooled_digests` are those of the batches that remain in the pool after this finalized block."""
+        counts = self._unfinalized_counts
+        self._unfinalized_counts = {digest: counts[digest] for digest in counts if digest in pooled_digests}
+        for item in list(self._queue.values()):
+            # Another relay has committed it, and its client gets the receipt from that block.
+            if not item.is_bid and item.entry.digest in block.entry_indexes:
+                self._dequeue(item)
+
+    def _list_sendable(self) -> list[_QueuedEntry]:
+        """Return, in fair order, all bids and the other entries that fit the window."""
+        free_count, positions = self._max_unfinalized_count - sum(self._unfinalized_counts.values()), count()
+        if free_count <= 0 and self._first_bid_ms is None:
+            return []
+        queued = sorted(self._queue.values(), key=attrgetter("finish_tag"))
+        return [item for item in queued if item.is_bid or next(positions) < free_count]
+
+    def _dequeue(self, item: _QueuedEntry) -> None:
+        del self._queue[item.entry.digest]
+        self._queued_counts[item.charged_key] -= 1
 
     def _get_deadline_ms(self, collection: Collection | None) -> float:
         if collection is None:
