@@ -16,9 +16,8 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.generator import generate_scenario
-from gridquorum.simulation.launcher.checkpoint import CHECKPOINT_FILE_NAME
 from gridquorum.simulation.launcher.options import RunOptions
-from gridquorum.simulation.launcher.output import REPORT_FILE_NAME, VALIDATORS
+from gridquorum.simulation.launcher.output import CHECKPOINT_FILE_NAME, REPORT_FILE_NAME, VALIDATORS
 from gridquorum.simulation.progress import PrintingListener
 from gridquorum.simulation.report import MINUTE_MS
 from gridquorum.simulation.scenario import load_scenario

@@ -12,11 +12,11 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import InputError
+from gridquorum.simulation.launcher.output import CHECKPOINT_FILE_NAME
 from gridquorum.simulation.physics.district import PhysicalState
 from gridquorum.simulation.report import EventReport, FlagReport, IntervalReport, SolveReport
 from gridquorum.simulation.site_setup import PlannerStates
 
-CHECKPOINT_FILE_NAME: Final = "checkpoint.bin"
 # Covers the wall-clock time that a solve can add to `end_time_ms`.
 RESUME_DELAY_MS: Final = 120_000
 

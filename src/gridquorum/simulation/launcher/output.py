@@ -22,11 +22,11 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.founding import DistrictKeys
-from gridquorum.simulation.launcher.checkpoint import CHECKPOINT_FILE_NAME
 from gridquorum.simulation.report import Report
 from gridquorum.simulation.scenario import Scenario
 
 REPORT_FILE_NAME: Final = "report.json"
+CHECKPOINT_FILE_NAME: Final = "checkpoint.bin"
 SCHEDULES: Final = "schedules"
 PRICES: Final = "prices"
 TABLE_KINDS: Final = (SCHEDULES, PRICES)
