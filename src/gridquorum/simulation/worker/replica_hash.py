@@ -8,19 +8,22 @@ from gridquorum.client import Reader, ReadError
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import encode
 from gridquorum.simulation.control import HashReplica, ReplicaHash
+from gridquorum.validator.client_links import CLIENT_LIMITS
 
-# Enough to hide a round trip, and far below a validator's send buffer.
-CONCURRENT_READ_COUNT: Final = 8
+# Enough to hide a round trip.
+MAX_CONCURRENT_READ_COUNT: Final = 8
 # A validator that restored a snapshot serves older blocks only once it has fetched them.
 BACKFILL_TIMEOUT_S: Final = 60.0
 RETRY_DELAY_S: Final = 0.25
 
 
-async def hash_replica(reader: Reader, request: HashReplica) -> ReplicaHash:
+async def hash_replica(reader: Reader, request: HashReplica, max_block_bytes: int) -> ReplicaHash:
+    # A validator closes a connection whose unread answers exceed its send buffer.
+    read_count = min(max(CLIENT_LIMITS.max_send_buffer_size // max_block_bytes, 1), MAX_CONCURRENT_READ_COUNT)
     content, result = sha256(), ReplicaHash()
     all_heights = range(request.height, 0, -request.spacing)[::-1]
-    for start in range(0, len(all_heights), CONCURRENT_READ_COUNT):
-        heights = all_heights[start : start + CONCURRENT_READ_COUNT]
+    for start in range(0, len(all_heights), read_count):
+        heights = all_heights[start : start + read_count]
         try:
             reads = await asyncio.gather(*(_read_height(reader, request.validator, h) for h in heights))
         except ReadError as error:

@@ -25,6 +25,7 @@ from gridquorum.simulation.worker.replica_hash import hash_replica
 from gridquorum.simulation.worker.simulated_site import RecordingCore, SimulatedSite
 from gridquorum.site.agent import PREPARATION_DELAY_S
 from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.runtime import tune_runtime
 
 AUDIT_READ_TIMEOUT_S: Final = 30.0
@@ -129,8 +130,9 @@ class SiteHost(ControlledProcess):
                 return control.ProjectedStates(by_site)
             case control.HashReplica():
                 reader = Reader(self._verifier, SigningKey(self._setup.auditor_seed), AUDIT_READ_TIMEOUT_S)
+                limits = Limits(len(self._setup.genesis.sites), self._verifier.committee.size)
                 try:
-                    return await hash_replica(reader, request)
+                    return await hash_replica(reader, request, limits.max_block_bytes)
                 finally:
                     reader.close()
         return None
