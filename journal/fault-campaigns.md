@@ -106,3 +106,42 @@ passed every check.
 Faults from outside, during solves of 100 rounds, on a3e2164: power loss on all 31 machines twice, and network partitions of
 21/10, 20/11 and 15/16. All checks held, among them 446,720 receipts. The next block came at most 5.4 s after a partition began to heal, and
 7.1 s after the restart began; how much of that is replay since the last snapshot was not measured.
+
+## Gaps in the checker
+
+A second reader compared the checker with each stated promise.
+
+| Gap | Change |
+| --- | --- |
+| No campaign had lying sites, and nothing judged "rejected at commit" | `lying`, and the checks `admitted`, `caught` and `blameless` |
+| A district that skipped its quarter-hourly solves would have passed | `rolling` |
+| Each retry of an infeasible solve got 60 s of its own | It is timed from the first attempt |
+| A receipt could take any time, as long as it came | 60 s, from when the entry is first in its signer's queue |
+
+- **The receipt's limit cannot run from the reading's time.** After the three-hour halt each meter has 180 readings
+  queued and saves one per block. The backlog took about two minutes, in which three solves were published. A real
+  district's idle blocks are slower than the launcher's.
+- **The first full-size `lying` run failed `signed` on 18 held rows** of five liars. The market had clipped them to the
+  cap after three missed promises, which is the documented rule; the checker did not know it. Accepting any row
+  that is nearer to 0 would have been simplest. The checker instead computes the cap from the readings on the ledger, and
+  all 18 rows match it to the watt. With 48 sites the run had not reached a cap.
+- **The district with `f + 1` equivocators once did not fork**, at a load of 50, with the fault starting in the middle of
+  a solve. The cause was not traced. Starting it in an idle period made one run in 12 wait two minutes: the launcher
+  waited for the validator on the other branch to catch up, and no block came to show it the fork. Starting it just
+  before a solve, without that wait, forked in 22 of 22 runs within 14 s.
+
+## The flood test had become weaker
+
+To stop it failing when a solve was shorter than a flood's start-up, the flood was started earlier and given 5 s more
+to lose a connection (486a967, ee4c2a9). The test of strictness was a mutant validator that stops reading on a bad frame
+instead of closing the connection.
+
+| Version of the test | The mutant |
+| --- | --- |
+| 7e87000 | Fails |
+| With the earlier start and the wait | Passes: the flooder's own kernel gives up after 4 s, which counted as a refusal |
+| Only a connection that is closed within 2 s counts, and both counts restart with the solve | Fails on three kinds |
+
+Separately, since frames were compressed (8c16bc9) the flooder had closed each of its connections as a validator on the
+first compressed frame. That counted as a refusal too, and cut the validators' floods into short pieces. With connections
+that last, the solve under a flood of batches took 6.1 s instead of 2.6 s, though with lying sites in the second run.
