@@ -29,6 +29,7 @@ AttackMode = Literal[
     "last_moment",
     "force_grace",
     "join_in_turn",
+    "pause_closing",
     "false_cost",
     "phantom_ahead",
     "collude",

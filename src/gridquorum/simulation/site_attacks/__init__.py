@@ -31,6 +31,7 @@ ADVERSARY_BY_MODE: Final[dict[AttackMode, type[SiteAdversary]]] = {
     "last_moment": timing.LastMoment,
     "force_grace": timing.ForceGrace,
     "join_in_turn": firm_bids.JoinInTurn,
+    "pause_closing": timing.PauseClosing,
     "false_cost": manipulation.FalseCost,
     "phantom_ahead": manipulation.PhantomAhead,
     "collude": manipulation.Collude,

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.site_attacks.base import Outgoing, Round, SiteAdversary
 from gridquorum.site.agent_core import AgentCore
@@ -18,6 +19,16 @@ class JoinClosing(SiteAdversary):
 class LeaveClosing(SiteAdversary):
     def replace_bid(self, current: Round) -> list[Outgoing]:
         return [] if current.solve.is_closing else [Outgoing(current.honest_entry)]
+
+
+class PauseClosing(SiteAdversary):
+    """During closing, answers just often enough to be waited for. The event's sites form two phases."""
+
+    def replace_bid(self, current: Round) -> list[Outgoing]:
+        position = self.event.sites.index(self.core.planner.specification.id)
+        phase = position % 2 * MAX_LATE_ROUND_COUNT // 2
+        is_due = current.solve.round % MAX_LATE_ROUND_COUNT == phase
+        return [Outgoing(current.honest_entry)] if is_due or not current.solve.is_closing else []
 
 
 class LastMoment(SiteAdversary):
