@@ -116,6 +116,9 @@ class _Run:
         fleet.send_site_clocks()
         if checkpoint is None:
             await self._prepare_first_solve()
+        else:
+            # The events that were in force start again next, and a crash would stall the sites' start-up.
+            await self._wait_until(self._are_sites_connected, "the sites to connect")
         self._listener.handle_message(
             f"{options.validator_count} validators, and {len(scenario.sites):,} sites in "
             f"{fleet.site_host_count} processes, were ready after {self._get_wall_seconds():.1f} s"
@@ -205,6 +208,10 @@ class _Run:
             status.is_serving and status.connected_peer_count == count - 1 for status in statuses
         )
         return ready_count == count and len(fleet.site_hosts) == fleet.site_host_count
+
+    async def _are_sites_connected(self) -> bool:
+        statuses = (await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)).values()
+        return not any(status.unconnected_site_count for status in statuses)
 
     async def _are_sites_ready(self) -> bool:
         statuses = (await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)).values()
