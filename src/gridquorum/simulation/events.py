@@ -28,14 +28,14 @@ AttackMode = Literal[
     "leave_closing",
     "last_moment",
     "force_grace",
-    "join_in_turn",
-    "pause_closing",
     "false_cost",
     "phantom_ahead",
     "collude",
     "false_fallback",
     "flip_bounds",
     "request_flood",
+    "join_in_turn",
+    "pause_closing",
 ]
 ValidatorFaultMode = Literal[
     "crash",

@@ -30,14 +30,14 @@ ADVERSARY_BY_MODE: Final[dict[AttackMode, type[SiteAdversary]]] = {
     "leave_closing": timing.LeaveClosing,
     "last_moment": timing.LastMoment,
     "force_grace": timing.ForceGrace,
-    "join_in_turn": firm_bids.JoinInTurn,
-    "pause_closing": timing.PauseClosing,
     "false_cost": manipulation.FalseCost,
     "phantom_ahead": manipulation.PhantomAhead,
     "collude": manipulation.Collude,
     "false_fallback": declarations.FalseFallback,
     "flip_bounds": declarations.FlipBounds,
     "request_flood": declarations.RequestFlood,
+    "join_in_turn": firm_bids.JoinInTurn,
+    "pause_closing": timing.PauseClosing,
 }
 
 
