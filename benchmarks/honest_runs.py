@@ -54,6 +54,8 @@ class HonestRun:
         """Each value is 0 or empty if its condition did not occur."""
         scenario, loads_kw = self.scenario, self._factory_loads_kw
         errors = np.ma.masked_invalid(self._meter_errors)
+        # The true power is sampled once per interval, so a few samples do not show a meter's gain.
+        errors = errors[:, errors.count(0) >= HORIZON // 2]
         gain_errors = np.ma.median(errors, 0)
         end = scenario.start + datetime.timedelta(minutes=15 * len(loads_kw))
         start_offset, end_offset = (
