@@ -2,10 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec import structs
 from msgspec.structs import replace
 
+from gridquorum import market
 from gridquorum.market import conduct
 from gridquorum.market.history import record_interval
+from gridquorum.market.lifecycle import _open_solve
 from gridquorum.market.trading_limits import compute_limits
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.genesis import Bounds
@@ -184,6 +187,18 @@ def test_far_higher_draw_inside_the_range_is_held_only_beside_a_violator(
         assert district.run_solve(create_bids).failure is None
         assert (district.get_schedule_w()[SITE, 0] == 300_000).all()
         assert SITE not in district.state.accounts.penalties_micros
+
+
+def test_unproven_suspect_does_not_make_a_retry_hold_a_higher_draw():
+    district = create_radial_district()
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
+    district.open_solve()
+    task = structs.replace(district.state.solve.task, suspects=(3,))
+    block = market.BlockInput(district.height, district.term, district.time_ms, False, ())
+    district.state = _open_solve(district.state, block, task)
+    district.commit(closes_round=False)
+    end = district.run_solve()
+    assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
 
 
 def test_violator_does_not_make_a_retry_restore_withdrawn_supply():

@@ -16,6 +16,7 @@ from gridquorum.market.conduct import DRAW, SUPPLY, record_violators
 from gridquorum.market.positions import convert_prices
 from gridquorum.market.solve import Solve
 from gridquorum.market.state import State
+from gridquorum.market.suspects import find_proven_violators
 from gridquorum.market.trading_limits import TradingLimits
 from gridquorum.protocol.outcome import Flag, Reason
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, QWH_PER_KWH, Int64Array
@@ -54,9 +55,7 @@ def charge_quarantine(state: State) -> State:
 def reclaim_price_gains(state: State, solve: Solve, prices: Int64Array) -> State:
     """Charge each violator what the balanced solve's trades gain it over the last clean plan's prices."""
     plan_start, register, conduct = solve.task.first_interval, solve.register, state.conduct
-    is_violator = register.violation_counts > 0
-    suspects = list(solve.task.suspects)
-    is_violator[suspects] = conduct.uncovered_end_intervals[suspects] >= plan_start
+    is_violator = find_proven_violators(solve, conduct)
     if conduct.clean_prices is None or not is_violator.any():
         return replace(
             state, conduct=replace(conduct, clean_prices=np.roll(prices, plan_start % HORIZON, -1))

@@ -54,7 +54,8 @@ def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tol
         has_withdrawn[:, None, None], _trim_vectors(power_w, contained_w, pushing_w > 0), contained_w
     )
     # Only beside a proven violator, since a real rise in demand must make a solve fail.
-    is_accomplice = _find_risen_draw(power_w - contained_w, sign, plausible_w) & is_violator.any()
+    has_violator = find_proven_violators(solve, conduct).any()
+    is_accomplice = _find_risen_draw(power_w - contained_w, sign, plausible_w) & has_violator
     is_held = ((power_w - held_w) * sign > 0).any((1, 2)) & (is_disproved | is_limited | is_accomplice)
     is_suspect = is_held | is_implausible.any((1, 2))
     # Otherwise the shortage is real or the shift's, and containing sites would only cost time.
@@ -74,6 +75,13 @@ def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tol
         bool(is_suspect.any() and can_balance and exceeds_shift),
         tuple(named_sites.tolist()),
     )
+
+
+def find_proven_violators(solve: Solve, conduct: Conduct) -> Mask:
+    """A retry contains its suspects like violators, although they may be honest."""
+    is_violator, suspects = solve.register.violation_counts > 0, list(solve.task.suspects)
+    is_violator[suspects] = conduct.uncovered_end_intervals[suspects] >= solve.task.first_interval
+    return is_violator
 
 
 def _find_failing_signs(solve: Solve, tolerance_w: int) -> Int64Array:
