@@ -102,6 +102,8 @@ def test_concurrent_runs_do_not_collide(tmp_path, own_process):
     launchers = [own_process(district.start()) for district in districts]
 
     assert [launcher.wait(TIMEOUT_S) for launcher in launchers] == [0, 0]
+    # A run that is extended must not take its last solve for an interrupted one.
+    assert [len(read_checkpoint(district.output_directory).solves) for district in districts] == [1, 1]
     assert [list_outcomes(district.check_output()) for district in districts] == [[("roll", "published")]] * 2
 
 

@@ -125,6 +125,9 @@ class _Run:
         )
         self._listener.handle_district(district)
         halt = await pacer.run()
+        if halt is None:
+            # Otherwise a run that extends this one would take its last solve for an interrupted one.
+            await self._checkpointer.save(self._clock.get_time_ms(), is_idle=True)
         self._clients.close()
         if self._history_recorder:
             await self._history_recorder.stop_clients()
