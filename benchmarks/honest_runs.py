@@ -1,6 +1,6 @@
 """Counts the flags and limits that honest sites get in long runs across both clock changes.
 
-Run it from the repository's root: python -m benchmarks.honest_runs [--sites 12] [--days 30] [--seeds 1 2]
+Run it from the repository's root: python -m benchmarks.honest_runs [--sites 100] [--days 30] [--seeds 1 2]
 It also prints each innocent condition as the run showed it. It exits with 1 on a flag or a missing condition.
 """
 
@@ -126,7 +126,7 @@ def run_district(site_count, day_count, events_per_day, season, seed):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--sites", type=int, default=12)
+    parser.add_argument("--sites", type=int, default=100)
     parser.add_argument("--days", type=int, default=30)
     parser.add_argument("--events-per-day", type=int, default=24)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2])

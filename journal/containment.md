@@ -55,6 +55,35 @@ No version can publish when a site consistently withdraws supply that the distri
 an outage looks like, and version 1 shows the cost of guessing. Not tried: once a failed solve leaves the old
 schedule in force, the meter shows whether the site delivers what it had claimed it could not.
 
+### Accomplices inside their range
+In the tight district, 40 sites at maximum draw failed 3 solves of 6, which were feasible with all 40 at their last rows.
+21 broke their limit and were held, the energy centre among them. The other 19 have a connection no larger than their plausible
+range, so they broke no rule, and drew 1.2 MW more heat than the others could supply.
+
+| Option | Result |
+| --- | --- |
+| Hold every site that moved towards the imbalance | Not built. That was 219 sites, most of them honest. |
+| Hold the sites whose mean draw rose by an eighth of their range | Not built. A real rise in demand would get a schedule that its site cannot follow, as in version 1. |
+| **The same, only in a solve that has a violator** | 0 failures of 6, after at most 51 rounds. A district without violations is unchanged. |
+
+Attackers that commit no violation avoid this rule, and `join_in_turn` does. They are then exactly sites whose demand rose.
+
+## Keeping a solve open
+A shortage postpones forced closing to round 160, but no attack had come near that: the longest took 83 rounds. Two were
+written for it, and neither breaks a rule. The runs use 40 attackers on the generated district, with two intervals of history.
+
+| Attack | ms per round | Rounds | Published after |
+| --- | --- | --- | --- |
+| `join_in_turn`, the last one making the solve infeasible | 100 | 135 and 165 | 30 s |
+| | 240 | 135 and 13 | 36 s |
+| `pause_closing` | 200 | 105 | 21 s |
+| 38 sites of the first, and the two largest of the second | 250 | 200 | 50 s |
+| | 400 | 146 | 58 s |
+
+Forced closing at half the timeout bounds the first. Nothing bounds the second but the deadline, so together they can time out a
+solve whose rounds take over about 400 ms. Ending all pauses in the last quarter of the timeout was tried: it changed nothing at 250 ms,
+and at 400 ms the solve timed out.
+
 ## Money
 | Rule | Why |
 | --- | --- |

@@ -59,7 +59,7 @@ and lying check meters. The first two rows cover electricity only.
 On fresh seeds 4-6, 3 of 8,943 large liars got an honest site named. Each liar was also far off its schedule, so an
 honest site with the same shape won with a shortfall that explained nothing. A winner now has to explain half of the
 step. One of 3,600 check meters began to lie in the interval of an outage of the same size; no rule separates those.
-Seeds 7-9 then gave the figures in `docs/market.md`.
+Seeds 7-9 were the next fresh ones.
 
 Honest runs with the step test raised no flag: `benchmarks.honest_runs` for 30 days across both clock changes, four
 times with 20 sites and twice with 12.
@@ -86,8 +86,7 @@ names nobody. That gave 0 in 168,000 trials on all five seeds.
 Seeds 31-33 named one in 165,000, for a check meter that was false since the founding. Repeating only that kind of trial
 gave 12 in 30,000: without a step, any older deviation of the right size matches. That test now also has to rule out the
 check meter's shape, which gave 0 in the same trials. Sites with 20% of a feeder that lie from the founding are then named
-within two hours in 51% of the trials instead of 95%, and the rest are held. Seeds 41-43 were used for nothing but the
-figures in `docs/market.md`.
+within two hours in 51% of the trials instead of 95%, and the rest are held. Seeds 41-43 then named no honest site in 153,468 trials.
 
 | Rejected | Why |
 | --- | --- |
@@ -97,6 +96,23 @@ figures in `docs/market.md`.
 | Show part of each deposit as held | The deposit is already frozen, so it would only change a label |
 
 The price is that honest sites are sometimes suspects, though only on a feeder that has a false meter.
+
+## The coincidence that remains
+Seeds 51-53, whose figures are in `docs/market.md`, named an honest site for 2 of 18,000 lying check meters, so the 0 of seeds
+41-43 was luck. In both, a check meter erred by 2% and an honest site's shortfall moved with it, leaving a ninth of the gap
+where a name needs an eighth. To compare rules, 13,171 check meters were made to lie exactly when an honest site left its
+schedule by about as much, beside 1,514 large thieves (seeds 7 and 21).
+
+| While the check meter has the gap's shape too, name a site that leaves | Honest sites named | Thieves named within 2 h |
+| --- | --- | --- |
+| **1/8 of the gap** | 23 | 95.2% |
+| 1/12 | 19 | 94.6% |
+| 1/16 | 14 | 91.1% |
+| Never (from the same trials' scores, not run) | 0 | About 32% |
+
+The thieves that are not named are held as suspects. The best honest match left 1/52, and half of the thieves leave more than
+1/32, so no margin separates them. 1/12 would have cleared the two known cases and little else, and it left a tested thief
+with a tenth of its feeder unnamed. The rule stays, since a name only holds money until a ruling.
 
 ## A false alarm from noise
 The honest run of seed 22 opened `feeder_gap` after 10 days, on the energy centre's feeder. The other seeds' highest scores
