@@ -37,6 +37,7 @@ has a test that failed before its fix.
 | Faulty relays showed each validator other spam, and reported all of it. | An honest leader's blocks had 1,024 spam batches and no bid. | Batches beyond a relay's quota come last. |
 | Under overload a relay's queue was first in, first out. | 8 keys within their rate delayed an honest bid by 3.5 s, and rising. | Fair queueing by bytes; the bid leaves within 100 ms. |
 | A leader could delay all bids by 4 rounds, and closing went on without them. | It published 0.035 per kWh instead of 0.223. | See "Delayed bids". |
+| A retry held sites with a risen draw beside a violator, and an unproven suspect counted as one. | A real rise in demand was held, where the solve should have failed. | Only proven violators count. |
 | Timeouts followed the execution time, which a leader could raise. | It kept its term with timeouts of 10 s; 30 rounds took 39 s. | See "Padded blocks". |
 
 ### Delayed bids
@@ -55,7 +56,8 @@ all bids are late once, in bursts or always. Percentages are the worst lost oppo
 | **And a level is lowered only when half of the steps have answered it** | 0.07% | 25.8 |
 
 Solves without late bids are unchanged. With 10% of the sites and the energy centre late, the median warm solve of 4
-districts went from 14 to 16 rounds, and the longest from 30 to 37. Delaying the largest sites that stay below half of
+districts went from 14 to 16 rounds, and the longest from 30 to 37; in those of `docs/exchange.md`, from 16/22 to 18/31.
+Delaying the largest sites that stay below half of
 the steps, or all small ones, reached 0.30% in 96 solves. The second rule ends in the last quarter of the timeout, since
 it makes closing up to five times as long.
 
@@ -83,6 +85,7 @@ approval, and would thereby block its new one.
 - A leader that delays all bids keeps its term. In 144 solves of 12 to 60 sites with bids 2 or 4 rounds late, all
   were published within 0.08% of the optimal cost, but took up to 232 rounds. The lost opportunity was below 1%,
   except for 2.8% in one cold solve. On slow links such a solve may time out; that was not measured.
+- One proven violator still lets the retry of an infeasible solve hold honest sites whose draw has risen.
 - One padded block can still stall the followers for about a second before its leader is replaced.
 - Faulty relays that get spam reported make an honest leader fetch and serve full blocks. The cost on real links was
   not measured. Counting reports per validator would not help: 11 large batches fill a block.
