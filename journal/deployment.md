@@ -89,3 +89,10 @@ and then change the owner of the files.
 and an override had one silent misread: a space after a password became part of it. Reading the code found a
 second: a client's config ignored unknown keys, so that a site's could serve as one, and a misspelt `fingerprint`
 switched the check off.
+
+## A held site used up its requests
+
+The live test failed once, on two cores, when it began 30 s before a quarter-hour. A held site asked for a re-solve
+every 5 s, up to three times, and no re-solve starts in an interval's last minute. That left three of its six requests
+for four changes of forecast. With the default 60 s between solves, every held site would have lost the same two. The
+ledger keeps a request until a solve starts, so the agent now asks again only after another schedule has held it.

@@ -6,6 +6,7 @@ import io
 import json
 import time
 from contextlib import closing
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -79,6 +80,20 @@ def create_controller(setup, interval):
     if forecasts.forecast is None:
         forecasts.accept("test", create_forecast(START, 0.5), START)
     return Controller(setup, forecasts.forecast, interval)
+
+
+def test_held_site_asks_for_one_solve_per_schedule(setup):
+    def check(site):
+        send_forecast(site)
+        client, request_counts = Mock(height=9, request=None), []
+        with patch.object(site._agent, "client", client):
+            for index, row_height in enumerate((5, 5, 5, 8, 8)):
+                client.row.header.context.height = row_height
+                site._request_hearing(START_MS + 10_000 * index)
+                request_counts.append(client.submit.call_count)
+        return request_counts
+
+    assert run_with_site(setup, check) == [1, 1, 1, 2, 2]
 
 
 def test_last_good_forecast_survives_a_bad_one_and_a_restart(setup):

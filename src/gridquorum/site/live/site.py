@@ -52,6 +52,8 @@ class LiveSite:
         self._input_errors: dict[InputKind, str] = {}
         self._refresh_ms = 0
         self._hearing_request_times_ms: list[int] = []
+        # Of the row that the site held at its last such request; 0 without a row.
+        self._hearing_request_height: int | None = None
         self._listeners: list[asyncio.Event] = []
         self._status: Status | None = None
         self._start_planning()
@@ -198,8 +200,13 @@ class LiveSite:
         has_bid = self._solve_store.read_solve() is not None
         is_heard = has_bid and client.row is not None and not client.row.row.is_held
         is_due = not times_ms or time_ms >= times_ms[-1] + HEARING_REQUEST_SPACING_MS
-        if not is_heard and is_due and len(times_ms) < MAX_HEARING_REQUEST_COUNT_PER_INTERVAL:
+        # The ledger keeps a request until a solve starts, so repeating it only uses up the site's allowance.
+        height = 0 if client.row is None else client.row.header.context.height
+        if is_heard or not is_due or height == self._hearing_request_height:
+            return
+        if len(times_ms) < MAX_HEARING_REQUEST_COUNT_PER_INTERVAL:
             times_ms.append(time_ms)
+            self._hearing_request_height = height
             self._request_solve()
 
     def _notify_listeners(self) -> None:
