@@ -115,3 +115,17 @@ def test_idle_blocks_do_not_shorten_the_timeout_of_the_next_solve(pacemaker):
     timeout_ms = pacemaker.timeout_ms
     finalize_blocks(pacemaker, 450, delay_ms=5.0, work_ms=2.0, closes_round=False)
     assert pacemaker.timeout_ms == timeout_ms > 500.0
+
+
+def test_pause_during_a_block_does_not_stretch_the_timeout():
+    pacemaker = Pacemaker(max_faulty=1)
+    pacemaker.record_block(0, 20, closes_round=True)
+    pacemaker.record_block(600_000, 600_000, closes_round=True)
+    assert pacemaker.timeout_ms < 5000
+
+
+def test_timeout_follows_work_that_stays_long():
+    pacemaker = Pacemaker(max_faulty=1)
+    for number in range(3):
+        pacemaker.record_block(number * 10_000, 10_000, closes_round=True)
+    assert pacemaker.allowance_ms > 10_000

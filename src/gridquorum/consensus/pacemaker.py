@@ -20,6 +20,9 @@ MAX_RECOVERED_SCALE: Final = 4
 # Consecutive punctual blocks that show that the timeouts are long enough.
 HEALTHY_BLOCK_COUNT: Final = 8
 _WORK_DECAY: Final = 0.9
+# A pause of this process during a block counts as work, so a sample is limited by the estimate before it.
+_MAX_WORK_GROWTH: Final = 4
+_MAX_WORK_STEP_MS: Final = 500.0
 
 
 class Pacemaker:
@@ -65,6 +68,7 @@ class Pacemaker:
 
     def record_block(self, now_ms: float, work_ms: float, closes_round: bool) -> None:
         """A block was finalized; this validator spent work_ms executing and syncing it."""
+        work_ms = min(work_ms, _MAX_WORK_GROWTH * self._work_ms + _MAX_WORK_STEP_MS)
         if closes_round:
             self._round_work_ms = max(work_ms, self._round_work_ms * _WORK_DECAY)
         self._work_ms = max(work_ms, self._work_ms * _WORK_DECAY, self._round_work_ms)
