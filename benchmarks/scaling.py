@@ -17,12 +17,14 @@ import typer
 from benchmarks.resolve import check_schedules
 from gridquorum.cli.simulate import exit_with_failure
 from gridquorum.simulation.report import Report
+from gridquorum.validator.stages import Stage
 
 DEFAULT_DISTRICTS = (
     *(f"{site_count}:31" for site_count in (12, 40, 100, 400, 1000, 4000)),
     *(f"400:{validator_count}" for validator_count in (4, 7, 16, 64, 100)),
 )
 DISTRICT_HELP = "SITES:VALIDATORS. Default: 12 to 4,000 sites with 31 validators, and 400 with 4 to 100."
+EXECUTION_STAGES = (Stage.PREDICTION, Stage.EXECUTION)
 HEADER = """\
                   cold  re-solves, s    rounds   round  per validator and round           peak   hosts
    sites    val.     s     p50     max     p50      ms exec ms  CPU ms  out kB   in kB      MB  CPU ms"""
@@ -46,7 +48,11 @@ def format_row(report):
         (max(durations_s), 2),
         (statistics.median(round_counts), 0),
         (1000 * sum(durations_s) / sum(round_counts), 0),
-        (get_median(lambda usage: usage.stage_totals_ms["executed"]) / total_round_count, 1),
+        (
+            get_median(lambda usage: sum(map(usage.stage_totals_ms.get, EXECUTION_STAGES)))
+            / total_round_count,
+            1,
+        ),
         (get_median(lambda usage: 1000 * usage.cpu_seconds) / total_round_count, 1),
         (get_median(lambda usage: usage.sent_bytes / 1000) / total_round_count, 0),
         (get_median(lambda usage: usage.received_bytes / 1000) / total_round_count, 0),

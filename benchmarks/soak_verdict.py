@@ -26,6 +26,7 @@ MAX_RESTART_S = 5
 MAX_WIPE_S = 60
 MIN_AUDIT_SPEED = 500
 NEIGHBOR_ROLL_COUNT = 4
+OUTDATED_REASONS = ("replay", "wrong_solve")
 # The series' medians in the last week may exceed those in the first by these factors. The first day is left
 # out, since buffers and caches fill during it. Wall-clock time also varies with the machine's other load.
 MAX_GROWTH_BY_SERIES = {
@@ -166,12 +167,12 @@ def check_resources(samples):
 
 
 def check_ledger(report):
-    """Every site is honest. A relay that wakes from a pause forwards old entries, which are replays."""
+    """Every site is honest. A relay that wakes from a pause forwards old readings and bids."""
     solves = [solve for solve in report.solves if not solve.is_interrupted]
     problems = [f"solve {solve.solve} failed: {solve.failure}" for solve in solves if solve.failure]
     problems += [f"solve {solve.solve} lacks rows" for solve in solves if solve.missing_row_count]
     problems += [f"an honest party was flagged: {flag}" for flag in report.flags]
-    rejections = [rejection for rejection in report.rejections if rejection.reason != "replay"]
+    rejections = [rejection for rejection in report.rejections if rejection.reason not in OUTDATED_REASONS]
     return problems + [f"an honest entry was rejected: {rejection}" for rejection in rejections]
 
 
