@@ -13,6 +13,40 @@ A round has 400 signed vectors of about 880 bytes, 350 KB in all, and each of 31
 | Erasure-coded block from the leader | About 1 MB | Two extra message delays, and coding on the critical path. |
 | **Relays: each validator broadcasts its 13 sites' bids; the proposal names batches by digest** | *Prototype:* 0.4 MB | Chosen. 30 reads per validator, and even load. |
 
+## Direct sends, measured
+
+The table above came from prototypes outside the product. `benchmarks/direct_sends` (ab2cc8d, removed by 114571f) put both rivals
+into the real validator and site, for runs without faults. At a408247, on an idle 32-vCPU AMD EPYC, the variants alternated:
+
+    DIRECT=all LINK=10,100 PYTHONPATH=benchmarks/direct_sends python -m benchmarks.resolve --solves 0 --seed 21
+
+Each cell has three cold solves of 400 sites in seconds. They took 24 rounds unless a count follows, and every schedule passed
+its check. The slow links are those of `benchmarks/link_model`.
+
+| Link | Relays | Each site to all validators | Each site to the leader |
+| --- | --- | --- | --- |
+| One machine | **2.54 / 2.06 / 1.78** | 2.67 / 2.57 / 2.57 | 3.41 / 3.41 / 3.14 |
+| 10 ms, 100 Mbit/s | **2.23 / 2.20 / 2.20** | 2.90 / 3.37 (27) / 2.83 | 3.49 (26) / 3.54 (27) / 11.95 |
+| 20 ms, 20 Mbit/s | 4.60 (26) / 4.29 / 4.27 | **3.86 / 3.78 / 3.92** | 7.91 (25) / 8.95 (25) / 9.30 (27) |
+
+Per round on one machine. Start-up is included, and is about half of the CPU time in so short a run.
+
+| | Relays | To all | To the leader |
+| --- | --- | --- | --- |
+| The median validator's CPU, ms | 81-107 | 118-128 | 67-74, and 187-209 on the busiest |
+| All site hosts' CPU, ms | 1,250-1,530 | 2,310-2,330 | 1,170-1,260 |
+| The median validator receives, kB | 144 | 405 | 161 |
+| The busiest validator sends, kB | 267-292 | 269-315 | 5,800-5,860 |
+
+- **Relays stay.** Sending to all costs a validator 20 to 40 ms more per round, and needs 12,400 connections instead of 4,400.
+- **Sending to all wins by a tenth at 20 Mbit/s**, which I had not expected. It saves a message delay and the relay's batch delay. But the
+  model limits only what a validator sends, and this design moves the load to what it receives: 405 kB take 162 ms at that rate, a
+  whole round, and bids cannot be compressed on that path. Separate machines were not tried.
+- **The leader's figures on slow links flatter it.** In five of the six runs no validator sent over 0.9 MB a round, so the sites must have
+  changed to other relays early on. In the sixth they stayed, and a round took 0.5 s at 100 Mbit/s.
+- The prototype of sending to all groups the bids into the batches that relays would have made. With a lost or withheld bid the validators
+  would hold different groups, so a real version would also need acknowledgements per bid.
+
 ## Availability
 
 A relay can send its batch to the leader alone. Followers would then fetch it from the leader, which for ten such

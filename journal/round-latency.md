@@ -3,8 +3,8 @@
 ## Problem
 
 The target is 200 forced rounds in 10 s, or 50 ms a round, with 400 sites and 31 validators on 32 cores.
-At a3e2164 they took 13.9 to 15.5 s; the sections from "Slow links" on have the later work, and
-`docs/performance.md` the current figures. Unless a figure says otherwise, it is from an otherwise idle 32-vCPU
+At a3e2164 they took 13.9 to 15.5 s; the sections from "Slow links" on have the later work, the last
+one the current profile and roofline, and `docs/performance.md` the current figures. Unless a figure says otherwise, it is from an otherwise idle 32-vCPU
 AMD EPYC virtual machine, with the versions alternating:
 
     python -m benchmarks.resolve --solves 0 --min-rounds 200 --seed 21
@@ -45,7 +45,7 @@ relay's other bids miss the window. So the delay restarts with each bid, up to 3
 before the relay's own window. The price: sites that trickle bids at half of all relays can hold back the batches
 for 30 ms instead of 10.
 
-## Roofline
+## Roofline at a3e2164
 
 All 32 vCPUs are busy at once, and that slows every operation. These are CPU times; the ranges are over six runs,
 and three for execution.
@@ -78,7 +78,7 @@ Perfect scheduling would still miss the target, and at this utilization it needs
 that out, but 16 of the 27 ms above it would have to go, and no item of those exceeds 3 ms: they are the
 interpreter, TLS and the event loop around some 250 messages and 400 entries.
 
-## Profile
+## Profile at that time
 
 Sampled CPU time in ms per round, before the changes from 3cebd0f on.
 
@@ -185,3 +185,89 @@ schedule was checked.
 - After these changes a validator's 39 ms of CPU on a loaded machine are: execution 10, Ed25519 4.2, receiving batches 4.0, sending 3.4, receiving
   and dispatching frames about 8, the rest of `step` 3.2. The LAN target of 50 ms leaves no room for that beside five message delays,
   two syncs and the sites' own work, on machines that are half as fast.
+
+## Fewer steps, and less work for a slow validator
+
+A trace on separate machines showed that the slowest relay sets each round's pace. It is late because it executed slowly, and it then
+synced and sent two votes, and checked 40, before it served its sites. Three changes followed. Counts are per validator and round.
+
+| Change | Own gain |
+| --- | --- |
+| Routine messages share a step (e93eb6b) | 9 full steps instead of 27, and about 1 ms of CPU; see the next table. |
+| Notarize votes are checked after all input is read (62ab094) | A validator that finds the finalization waiting saves 20 checks. On one machine the mean is 38 to 39.5 checks instead of 40. |
+| If the notarization is waiting, both votes share one sync and one write per peer (62ab094) | Saves a sync and 30 system calls, which take 4 to 7 ms on separate machines. On one machine it applies in 1 to 8% of the rounds. |
+
+Unlike 8b7e4c1, the second change drops no vote that would otherwise be cast. Under `withhold`, `tests.simulator.timing` with 13 validators
+had the same leader changes as before; the first solve took 2.50 to 2.60 s against 2.40 to 2.65 s, and the second 1.26 to 1.32 s against
+1.18 to 1.21 s. With the deferral set to 0, 5 and 10 ms the second took 1.20 to 1.36 s alike.
+
+200 rounds on the idle machine, alternating. In the first run of each of the first two rows, other tenants took CPU time from the host.
+
+| Version | Seconds | The median validator's CPU per round, ms |
+| --- | --- | --- |
+| Before (92bf0c3) | 13.65 / 12.11 / 11.79 | 47.7 / 43.0 / 42.5 |
+| After (a408247) | 16.79 / 11.71 / 11.77 | 47.9 / 41.5 / 41.9 |
+| ... without deferred steps | 12.43 / 12.04 / 11.55 | 43.4 / 43.5 / 42.2 |
+| ... without the throttle's `thread_time` calls, which is unsafe | 12.14 / 11.78 / 11.94 | 41.9 / 41.5 / 42.2 |
+
+**The wall time's gain is inside the range, and the target of 10 s is missed.** I had expected 4 ms from the deferral, from a profile on an
+overloaded machine, where steps took twice as long. The other two changes aim at unequal machines, and were not timed alone there.
+
+### What failed
+
+The replay executes 58 recorded rounds on a busy machine, with the variants alternating eight times. Its figures are the mean over the rounds of
+the fastest repeat, in ms: 1.65 for parsing and authenticating the batches, and 5.25 for the execution.
+
+| Option | Result |
+| --- | --- |
+| One comparison of all tags of a batch | 1.66. The cost is the MACs and the cache misses, not the loop. |
+| Each site's limits encoded once per solve | 5.44 |
+| The convexity allowance only for negative products, in reused buffers | 5.43 |
+| Blocks of 50 or 200 sites instead of 100 | 6.42 and 5.31 |
+| Half of the convexity products on a second thread | 1.62 against 1.66 ms of wall time, on synthetic arrays and a busy machine. numpy releases the GIL for only some 20 us at a time. |
+| No `thread_time` in the throttle | Nothing; see above. py-spy had put up to 20% of its samples there, since the kernel preempts a process in that call. Sample with `ITIMER_PROF` instead. |
+
+Rejected without building:
+
+- **Notarize votes authenticated by TLS alone.** A validator could then vote finalize on a notarization that it cannot show to the others,
+  and with f silent validators they could neither notarize nor nullify that view.
+- **No signature check at the relay.** A bid with a valid MAC for the relay alone would make its whole batch fail everywhere else.
+- **Bids as columns, without an object per entry.** The hash and the MAC remain per entry. The rest is about 7% of a validator's time, for a second
+  path through parsing and admission.
+- **Sends on a second thread.** Each of the 30 writes would wait for the GIL, and it is the receivers that wait for them.
+
+## Why the gap stays
+
+Subtracting a run of 24 rounds from one of 200 removes the start-up. A round then takes 56 ms on one machine, and 36 ms of CPU in each validator
+and 350 ms in all site hosts. That is 46 ms for each of the 32 vCPUs, which are busy for 82% of the time. At that utilization, 10 s need 8 ms
+less per vCPU, since the first 24 rounds take 2 s.
+
+The shares are from `ITIMER_PROF` samples of all 31 validators, over 77 rounds shortly after a408247. The machine was overloaded, so a round had 58 ms of samples;
+the third column scales them to 36 ms, which understates the signatures. The floor is the count times the unit cost on a loaded machine.
+
+| Work per round | Share | ms | Floor, ms |
+| --- | --- | --- | --- |
+| Execution | 24% | 8.8 | 5.8: one numpy pass per operation (`exchange-execution.md`) |
+| Receiving 110 frames: wake-ups, system calls, TLS, decoding, limits | 19% | 6.9 | 2.1 for both ends, without a wake-up (`transport.md`) |
+| Sending as many | 12% | 4.4 | In the row above |
+| 400 entries: decompressing, hashing, parsing, MACs, the pool | 13% | 4.7 | 2.9: the replay's median |
+| 52 signature checks | 9% | 3.1 | 4.7 |
+| The log, without the wait for the disk | 5% | 1.8 | Not computed |
+| Nine steps, the tally, the relay, freeing the old state | 18% | 6.3 | Not computed |
+
+The floors sum to 16 ms, so physics does not rule the target out. But the profile is flat: apart from the signature check, the `write` and the
+loop's `recv`, no line has 2.5% of the samples. The largest excess is in the messages, which cost five times what they do in a tight loop. The likely cause is that each of some
+30 wake-ups a round finds its caches cold; the same replay takes 5.3 ms at best and 10.7 ms at the median on a shared machine. The two designs with other message counts, collected votes and direct sends
+(`dissemination.md`), were both slower here. What remains is compiled code for the frame path and the exchange, which the project excludes.
+
+On separate machines the limit is a chain, not a sum. At 0d558f9, with a 2 ms round trip and syncs of 2 to 8 ms, 200 rounds took 14.1 and 14.6 s:
+
+| Part of a round | ms |
+| --- | --- |
+| Request, the site's step, bid and batch delay | 16 |
+| Waiting for the slowest relay's batch | 18 |
+| Execution, and the proposal | 18 |
+| Two votes, each with a sync, 30 writes, a message delay and 20 checks | 21 |
+
+The second row is the difference between the machines: the same execution took 12 ms on most and 20 to 35 ms on the slowest. Without it a round would take
+about 55 ms, so the target needs equal machines as well as 5 ms less.
