@@ -263,7 +263,9 @@ class Backfill:
         # Otherwise a peer could strip every certificate, leaving no short proof of these heights.
         if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
             self._store.fill_gap(blocks)
-            self._rotation.record_answer(peer, is_useful=True)
+            # A peer that trickles blocks must not stay the only one that is asked.
+            is_complete = blocks[0].block.header.context.height == gap[0] or _is_full_page(blocks)
+            self._rotation.record_answer(peer, is_useful=is_complete)
             self._deadline_ms = 0.0
 
     def _get_expected_digest(self, height: int) -> Digest | None:
