@@ -127,7 +127,8 @@ class Relay:
         forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
         batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
         self._budget.charge(batch.entries)
-        self._unfinalized_counts[batch.digest] = sum(not item.is_bid for item in queued)
+        if entry_count := sum(not item.is_bid for item in queued):
+            self._unfinalized_counts[batch.digest] = entry_count
         return RelayedBatch(batch, [item.authenticator for item in queued])
 
     def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:

@@ -42,6 +42,7 @@ def _create_limits(host):
         "Witnesses._validators": digest_count,
         "Witnesses._digests[]": MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
         "_Candidate.batches": MAX_BLOCK_BATCH_COUNT,
+        "Relay._unfinalized_counts": node.limits.max_unfinalized_entries_per_relay,
         "Relay._queue": 2 * len(node.genesis.sites) * MAX_QUEUED_ENTRIES_PER_KEY,
     }
 
