@@ -18,7 +18,7 @@ from gridquorum.validator.timer import Timer
 
 # A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
 REJOIN_INTERVAL_MS: Final = 600_000
-REJOIN_BURST: Final = 4
+REJOIN_BURST: Final = 8
 
 
 def is_term_drawn(committee: Committee, solve: int, term: int) -> bool:
