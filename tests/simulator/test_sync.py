@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.validator.messages import HistoryResponse, Proposal, SyncResponse
+from gridquorum.validator.messages import HistoryResponse, Proposal, SyncRequest, SyncResponse
 from tests.simulator.adversaries.certificate_hider import CertificateHider
 from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.adversaries.mutator import mutate_value
@@ -41,6 +41,19 @@ def test_sync_peer_that_lies_or_stalls_delays_catching_up_by_seconds(
     wait_until(cluster, "the history", 5000, lambda: store.height >= 60 and not store.get_gap())
     assert cluster.ledger.check_history(host)
     assert bool(cluster.coverage["install_snapshot_calls"]) == (checkpoint_block_count == 8)
+
+
+def test_trickling_peer_does_not_stay_the_source_after_requests_to_the_others_were_lost(create_cluster):
+    cluster = create_cluster(adversaries={3: [TricklingPeer]})
+    host = cluster.hosts[2]
+    host.crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 60)
+    drop_messages(cluster, lambda _, receiver, message: receiver.is_honest and type(message) is SyncRequest)
+    host.boot()
+    cluster.network.connect_all()
+    cluster.scheduler.run_for(2500)
+    heal_network(cluster)
+    wait_until(cluster, "height 60", 5000, lambda: host.node.chain.height >= 60)
 
 
 def test_snapshot_with_any_field_altered_is_refused(create_cluster):
@@ -109,7 +122,9 @@ def test_nullification_missed_before_a_later_one_is_fetched(create_cluster):
 
     def is_dropped(_, receiver, message):
         is_first_term = get_kind(message) == VoteKind.NULLIFY and message.statement.view == 1
-        return type(message) in (Proposal, SyncResponse) or (receiver is laggard and is_first_term)
+        return type(message) in (Proposal, SyncRequest, SyncResponse) or (
+            receiver is laggard and is_first_term
+        )
 
     drop_messages(cluster, is_dropped)
     wait_until(cluster, "term 2", 5000, lambda: laggard.node.simplex.term == 2)

@@ -139,13 +139,15 @@ class CatchUp:
         before, height = self._summarize(), self._chain.height
         try:
             self._apply(response)
-            self._rotation.record_answer(peer, self._summarize() != before)
         finally:
-            is_useful = self._summarize() != before
+            is_useful, new_count = self._summarize() != before, self._chain.height - height
+            is_page_full = new_count > 0 and _is_full_page(response.finalized_blocks[-new_count:])
             if peer == self._rotation.peer:
                 self._record_response(is_useful)
-                new_count = self._chain.height - height
-                self._was_page_full = new_count > 0 and _is_full_page(response.finalized_blocks[-new_count:])
+                self._was_page_full = is_page_full
+        # A peer that trickles blocks must not stay the only one that is asked.
+        has_caught_up = len(self._peers.list_ahead(self._chain.height)) <= self._simplex.committee.max_faulty
+        self._rotation.record_answer(peer, is_useful and (is_page_full or has_caught_up))
         if len(response.certificates) == MAX_SYNC_CERTIFICATE_COUNT:
             self._first_views[peer] = response.certificates[-1].statement.view
 
