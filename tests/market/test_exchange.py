@@ -5,7 +5,13 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from gridquorum.market import closing, exchange, weights
-from gridquorum.market.convexity import HISTORY_LENGTH, Answers, History, derive_answers, find_non_convex
+from gridquorum.market.convexity import (
+    HISTORY_LENGTH,
+    AnswerHistory,
+    Answers,
+    derive_answers,
+    find_non_convex,
+)
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import compute_step_bits, expand_steps
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
@@ -120,7 +126,7 @@ def test_convexity_check_matches_python_integers(bits):
     assert 0 < sum(expected) < 60
     assert find_non_convex(answers, earlier).tolist() == expected
     is_checked = np.ones(60, bool)
-    history = History.create(earlier.power_w).append(earlier, is_checked)
+    history = AnswerHistory.create(earlier.power_w).append(earlier, is_checked)
     width_w = np.abs(answers.power_w.astype(np.int64) - earlier.power_w).max((1, 2))
     assert history.find_violations(answers, is_checked, width_w).tolist() == expected
 
@@ -128,7 +134,7 @@ def test_convexity_check_matches_python_integers(bits):
 def test_history_keeps_each_sites_last_accepted_answers():
     random = np.random.default_rng(3)
     zeros = np.zeros((20, *VECTOR_SHAPE), np.int64)
-    history, accepted_rounds = History.create(zeros), [[] for _ in zeros]
+    history, accepted_rounds = AnswerHistory.create(zeros), [[] for _ in zeros]
     for round_number in range(1, 15):
         is_accepted = random.random(20) < np.linspace(0, 1, 20)
         history = history.append(create_answers(*[zeros + round_number] * 3), is_accepted)

@@ -13,7 +13,7 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.market import state as market_state
 from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.storage.store import Store
-from gridquorum.validator import sync, voter
+from gridquorum.validator import verification, voter
 from gridquorum.validator.authentication import BatchAuthenticator
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
@@ -125,7 +125,7 @@ def vote_from_empty_disk():
 
 @register
 def trust_synced_blocks():
-    return patch.object(sync, "verify_blocks", lambda *_: None)
+    return patch.object(verification, "verify_blocks", lambda *_: None)
 
 
 @register

@@ -84,3 +84,7 @@ def assert_complete(store, height):
     heights = range(1, height + 1)
     assert [store.read_block(index) for index in heights] == [make_finalized(index) for index in heights]
     assert (store.height, store.get_gap()) == (height, None)
+
+
+def read_all_blocks(reader):
+    return [reader.read_block(height) for height in range(1, reader.height + 1)]

@@ -12,6 +12,7 @@ from tests.storage.builders import (
     make_finalized,
     make_state,
     open_store,
+    read_all_blocks,
     run_maintenance,
     run_rounds,
 )
@@ -92,7 +93,7 @@ def test_each_missing_file_is_noticed_and_repaired(disk):
 
 def test_damage_in_the_archive_becomes_a_gap_when_read(disk):
     disk.flip_bit("archive/000000000005-000000000008.blocks", 10)
-    items = list(LedgerReader(disk, DISTRICT).iterate_blocks())
+    items = read_all_blocks(LedgerReader(disk, DISTRICT))
     assert [item.height for item in items if isinstance(item, MissingBlock)] == [5, 6, 7, 8]
     store = open_store(disk)
     assert store.get_gap() is None

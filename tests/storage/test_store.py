@@ -31,6 +31,7 @@ from tests.storage.builders import (
     make_state,
     make_vote,
     open_store,
+    read_all_blocks,
     run_maintenance,
     run_rounds,
 )
@@ -163,7 +164,7 @@ def test_maintenance_and_a_reader_run_beside_a_real_store(tmp_path):
             if future:
                 future.result()
                 store.finish_maintenance_job(job)
-    assert (list(reader.iterate_blocks()), reader.damage) == ([make_finalized(h) for h in (1, 2, 3)], [])
+    assert (read_all_blocks(reader), reader.damage) == ([make_finalized(h) for h in (1, 2, 3)], [])
     disk.close()
     disk = FileDisk(tmp_path)
     assert_complete(open_store(disk), 42)

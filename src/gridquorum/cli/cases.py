@@ -6,13 +6,7 @@ from typing import Annotated, Final, Literal
 
 import typer
 
-from gridquorum.cli.district import (
-    DistrictPath,
-    Fingerprint,
-    find_site,
-    load_credentials,
-    read_members,
-)
+from gridquorum.cli.district import DistrictPath, Fingerprint, find_site, load_credentials, read_members
 from gridquorum.cli.submission import submit_payload
 from gridquorum.cli.times import get_time_ms
 from gridquorum.protocol.errors import InputError

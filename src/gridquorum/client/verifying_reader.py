@@ -11,12 +11,7 @@ from gridquorum.client.verifier import Verifier, verify_site_leaf
 from gridquorum.network import HandshakeError
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Block, Header
-from gridquorum.protocol.client_messages import (
-    Query,
-    ReadResult,
-    find_own_site,
-    get_own_keys,
-)
+from gridquorum.protocol.client_messages import Query, ReadResult, find_own_site, get_own_keys
 from gridquorum.protocol.encoding import PublicKey, decode, decode_vector64
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.errors import DecodeError, VerificationError

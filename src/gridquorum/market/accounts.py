@@ -6,10 +6,11 @@ Its dictionaries are never modified in place, and their order is the same on eve
 from msgspec.structs import replace
 
 from gridquorum.market import drift as drift_rules
+from gridquorum.market.arithmetic import ZERO_PAIR
 from gridquorum.market.cases import Approvals, Cases
 from gridquorum.market.drift import Drift
 from gridquorum.market.drift_detection import record_solve
-from gridquorum.market.history import History, create_history
+from gridquorum.market.history import MeterHistory, create_history
 from gridquorum.market.metering import Meter
 from gridquorum.market.positions import Position, trade_plan
 from gridquorum.market.proposals import OpenProposals
@@ -20,8 +21,6 @@ from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
-
-_ZERO_PAIR = (0,) * MARKET_COUNT
 
 
 class Accounts(Record, frozen=True):
@@ -38,14 +37,14 @@ class Accounts(Record, frozen=True):
     monitors: tuple[tuple[Monitor, ...], ...]
     cases: Cases
     funds: Funds
-    history: History
+    history: MeterHistory
     # By site: what the next bills charge for violations.
     penalties_micros: dict[int, int]
     unsettled_interval: int
     # When that interval is settled even if readings are missing; None until a block has seen its end.
     settlement_deadline_ms: int | None = None
     # They also apply to an interval that no plan has covered.
-    settled_prices_micros_per_kwh: tuple[int, ...] = _ZERO_PAIR
+    settled_prices_micros_per_kwh: tuple[int, ...] = ZERO_PAIR
     bills: BillsReference | None = None
     # Of the district's electricity, and the number of meters that it compares with the grid connection's.
     district_monitor: Monitor = Monitor()
@@ -71,7 +70,7 @@ def create_accounts(topology: Topology) -> Accounts:
 
 def get_draw_w(accounts: Accounts, time_ms: int) -> tuple[int, ...]:
     position = accounts.positions.get(time_ms // INTERVAL_MS)
-    return position.draw_w if position else _ZERO_PAIR
+    return position.draw_w if position else ZERO_PAIR
 
 
 def advance_drift_interval(topology: Topology, accounts: Accounts, time_ms: int) -> Accounts:

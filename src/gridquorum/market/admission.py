@@ -12,7 +12,7 @@ from msgspec import Struct
 from gridquorum.market.arrays import Mask, find_extremes, find_out_of_bounds, stack_vectors
 from gridquorum.market.attendance import MAX_LATE_ROUND_COUNT
 from gridquorum.market.block import Findings
-from gridquorum.market.convexity import Answers, History, derive_answers
+from gridquorum.market.convexity import AnswerHistory, Answers, derive_answers
 from gridquorum.market.exchange import Requests
 from gridquorum.market.trading_limits import TradingLimits
 from gridquorum.protocol.encoding import Digest, encode_vector32
@@ -54,7 +54,7 @@ class Register(Struct, frozen=True):
     answered_rounds: Int64Array
     accepted_rounds: Int64Array
     violation_counts: Int64Array
-    history: History
+    history: AnswerHistory
     rounds: dict[int, RoundRecord]
 
     @classmethod
@@ -63,7 +63,9 @@ class Register(Struct, frozen=True):
     ) -> "Register":
         zeros = np.zeros(len(held_w), np.int64)
         entries = (None,) * len(held_w)
-        return cls(lower_w, upper_w, held_w, limits, entries, zeros, zeros, zeros, History.create(held_w), {})
+        return cls(
+            lower_w, upper_w, held_w, limits, entries, zeros, zeros, zeros, AnswerHistory.create(held_w), {}
+        )
 
     @property
     def answers(self) -> Answers:

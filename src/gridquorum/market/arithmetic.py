@@ -1,27 +1,19 @@
 """Exact integer division of energy and money, and arrays stored as immutable bytes."""
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
 
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 PPM: Final = 1_000_000
+# One value for each market.
+ZERO_PAIR: Final = (0,) * MARKET_COUNT
 
 
-def divide_in_proportion(total: int, weights: Sequence[int]) -> list[int]:
-    """Return shares that sum to `total`, each within 1 of exact. Equal shares if all `weights` are 0."""
-    if not any(weights):
-        weights = [1] * len(weights)
-    weight_sum = sum(weights)
-    shares = []
-    cumulative_weight = allocated = 0
-    for weight in weights:
-        cumulative_weight += weight
-        shares.append(total * cumulative_weight // weight_sum - allocated)
-        allocated += shares[-1]
-    return shares
+def divide_evenly(total: int, count: int) -> list[int]:
+    """Return `count` shares that sum to `total`, each within 1 of exact."""
+    return [total * (index + 1) // count - total * index // count for index in range(count)]
 
 
 def clip_magnitude(value: int, limit: int) -> int:

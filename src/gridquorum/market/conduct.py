@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.history import History, IntervalRecord
+from gridquorum.market.history import IntervalRecord, MeterHistory
 from gridquorum.market.schedule import Plan
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.encoding import Record
@@ -58,7 +58,7 @@ def measure_range(power_w: Int64Array) -> Int64Array:
     return np.stack((-power_w.min(-1), power_w.max(-1)), -1).clip(0)
 
 
-def get_metered_range(history: History) -> Int64Array:
+def get_metered_range(history: MeterHistory) -> Int64Array:
     return np.stack((-history.lowest_w, history.highest_w), -1)
 
 
@@ -66,7 +66,7 @@ def add_margin(topology: Topology, range_w: Int64Array) -> Int64Array:
     return range_w + (range_w * MARGIN_PERCENT + topology.connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
 
 
-def compute_caps_w(topology: Topology, history: History) -> Int64Array:
+def compute_caps_w(topology: Topology, history: MeterHistory) -> Int64Array:
     """Return the range near each site's latest deliveries. It follows a site that recovers."""
     records = history.recent[-MAX_MISS_COUNT:]
     delivered_w = [record.delivered_w * record.is_measured[:, None] for record in records]
@@ -74,7 +74,7 @@ def compute_caps_w(topology: Topology, history: History) -> Int64Array:
     return add_margin(topology, measure_range(np.stack([zeros, *delivered_w], -1)))
 
 
-def count_recent_misses(topology: Topology, history: History) -> Int64Array:
+def count_recent_misses(topology: Topology, history: MeterHistory) -> Int64Array:
     """Count the misses of all recent rows, including those at which a silent site was held."""
     counts = np.zeros_like(topology.connections_w)
     for record in history.recent:
@@ -87,7 +87,7 @@ def record_signers(conduct: Conduct, plan: Plan) -> Conduct:
     return replace(conduct, signers={**conduct.signers, plan.first_interval: plan.rounds > 0})
 
 
-def record_deliveries(topology: Topology, conduct: Conduct, history: History) -> Conduct:
+def record_deliveries(topology: Topology, conduct: Conduct, history: MeterHistory) -> Conduct:
     """Test the promises for the latest settled interval, once."""
     if not history.recent or (record := history.recent[-1]).interval not in conduct.signers:
         return conduct
@@ -127,7 +127,7 @@ def record_suspects(conduct: Conduct, is_suspect: Mask, interval: int) -> Conduc
     return replace(conduct, suspect_end_intervals=end_intervals)
 
 
-def _judge_promises(topology: Topology, history: History, record: IntervalRecord) -> tuple[Mask, Mask]:
+def _judge_promises(topology: Topology, history: MeterHistory, record: IntervalRecord) -> tuple[Mask, Mask]:
     """Return the promises that count, and those of them of which less than half was delivered."""
     promised_w = measure_range(record.promised_w[..., None])
     is_tested = (

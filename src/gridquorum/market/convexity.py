@@ -114,14 +114,14 @@ def _compute_lenient_products(answers: Answers, slots: Sequence[Answers]) -> Int
     return products
 
 
-class History(Struct, frozen=True):
+class AnswerHistory(Struct, frozen=True):
     """Each site's last accepted answers, newest first, and how many of them it has."""
 
     slots: tuple[Answers, ...]
     counts: Int64Array
 
     @classmethod
-    def create(cls, held_w: Int64Array) -> "History":
+    def create(cls, held_w: Int64Array) -> "AnswerHistory":
         """The newest slot has a site's held vector until it has an answer."""
         shape, counts = held_w.shape, np.zeros(len(held_w), np.int64)
         held = Answers(held_w.astype(np.int32), np.zeros(shape, np.int64), np.zeros(shape, np.uint8), counts)
@@ -143,15 +143,15 @@ class History(Struct, frozen=True):
                 )
         return is_violation
 
-    def append(self, answers: Answers, is_accepted: Mask) -> "History":
+    def append(self, answers: Answers, is_accepted: Mask) -> "AnswerHistory":
         """Slots move on without a copy, unless a site that has answers in them is missing."""
         slots = [answers.replace_sites(~is_accepted, self.slots[0])]
         for age in range(1, HISTORY_LENGTH):
             slots.append(
                 self.slots[age - 1].replace_sites(~is_accepted & (self.counts > age), self.slots[age])
             )
-        return History(tuple(slots), self.counts + is_accepted)
+        return AnswerHistory(tuple(slots), self.counts + is_accepted)
 
-    def discard(self, sites: Mask, held_w: Int64Array) -> "History":
-        newest = self.slots[0].replace_sites(sites, History.create(held_w).slots[0])
-        return History((newest, *self.slots[1:]), np.where(sites, 0, self.counts))
+    def discard(self, sites: Mask, held_w: Int64Array) -> "AnswerHistory":
+        newest = self.slots[0].replace_sites(sites, AnswerHistory.create(held_w).slots[0])
+        return AnswerHistory((newest, *self.slots[1:]), np.where(sites, 0, self.counts))

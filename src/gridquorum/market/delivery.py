@@ -8,10 +8,9 @@ from collections.abc import Sequence
 from operator import add, sub
 from typing import NamedTuple
 
+from gridquorum.market.arithmetic import ZERO_PAIR
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, QWH_PER_WH
-
-_ZERO_PAIR = (0,) * MARKET_COUNT
 
 
 class Span(Record, frozen=True):
@@ -63,7 +62,7 @@ class Delivery(NamedTuple):
 
 
 # Of a site that has left.
-NO_DELIVERY = Delivery(_ZERO_PAIR, _ZERO_PAIR, False, False, _ZERO_PAIR, _ZERO_PAIR)
+NO_DELIVERY = Delivery(ZERO_PAIR, ZERO_PAIR, False, False, ZERO_PAIR, ZERO_PAIR)
 
 
 def get_net_wh(steps_wh: Sequence[int]) -> list[int]:
@@ -89,7 +88,7 @@ def settle_usage(
     """Take the oldest unsettled interval out of `usage`."""
     start_ms, end_ms = interval * INTERVAL_MS, (interval + 1) * INTERVAL_MS
     estimate, correction_wh, has_gap = _correct_estimate(usage, start_ms)
-    correction_prices = usage.estimate.prices_micros_per_kwh if usage.estimate else _ZERO_PAIR
+    correction_prices = usage.estimate.prices_micros_per_kwh if usage.estimate else ZERO_PAIR
     steps_wh = [0] * (2 * MARKET_COUNT)
     covered_ms, covered_until_ms, ends_with_reading = 0, start_ms, False
     for span in usage.spans:
@@ -122,7 +121,7 @@ def _estimate_net_wh(scheduled_w: Sequence[int], duration_ms: int) -> tuple[int,
 
 def _correct_estimate(usage: Usage, settled_until_ms: int) -> tuple[Estimate | None, Sequence[int], bool]:
     """Return what remains estimated, measured minus estimated energy, and whether readings skip any time."""
-    estimate, correction_wh, has_gap = usage.estimate, list(_ZERO_PAIR), False
+    estimate, correction_wh, has_gap = usage.estimate, list(ZERO_PAIR), False
     for span in usage.spans:
         if estimate is None or span.start_ms >= settled_until_ms:
             break

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import (
     PPM,
     clip_magnitude,
-    divide_in_proportion,
+    divide_evenly,
     pack_array,
     pack_zeros,
     unpack_array,
@@ -162,7 +162,7 @@ def plan_shift(
     shift_w = np.zeros(VECTOR_SHAPE, np.int64)
     for market, account in enumerate(drift.accounts):
         carried_qwh = account.carried_qwh if abs(account.carried_qwh) >= get_min_drift_qwh(topology) else 0
-        for column, share_qwh in enumerate(divide_in_proportion(carried_qwh, [1] * REPAYMENT_INTERVAL_COUNT)):
+        for column, share_qwh in enumerate(divide_evenly(carried_qwh, REPAYMENT_INTERVAL_COUNT)):
             if position := positions.get(first_interval + column):
                 cap_w = _get_shift_cap_w(topology, position.draw_w[market])
                 shift_w[market, column] = clip_magnitude(position.shift_w[market] - share_qwh, cap_w)

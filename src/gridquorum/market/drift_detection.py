@@ -9,11 +9,11 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arithmetic import PPM, ZERO_PAIR
 from gridquorum.market.positions import Position
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT
+from gridquorum.protocol.units import INTERVAL_MS
 
 # The threshold in mean absolute drifts per interval; 4 are 3.2 standard deviations.
 NOISE_MULTIPLE: Final = 4
@@ -27,7 +27,6 @@ MIN_DRIFT_TOLERANCE_MULTIPLE: Final = 2
 # long before it is too late for one, if this share of the threshold has accrued again.
 FOLLOW_UP_MARGIN_MS: Final = 5_000
 FOLLOW_UP_THRESHOLD_PPM: Final = 250_000
-_ZERO_PAIR: Final = (0,) * MARKET_COUNT
 
 
 class Detector(Record, frozen=True):
@@ -36,13 +35,13 @@ class Detector(Record, frozen=True):
     # By site: metered minus scheduled power between its last two readings, if it has read in this interval.
     site_power_w: dict[int, tuple[int, ...]]
     # The sum of that, now and when the last solve started.
-    power_w: tuple[int, ...] = _ZERO_PAIR
-    planned_power_w: tuple[int, ...] = _ZERO_PAIR
+    power_w: tuple[int, ...] = ZERO_PAIR
+    planned_power_w: tuple[int, ...] = ZERO_PAIR
     # Counted since the last solve started.
-    fresh_qwh: tuple[int, ...] = _ZERO_PAIR
+    fresh_qwh: tuple[int, ...] = ZERO_PAIR
     # The running mean of an interval's absolute drift.
-    noise_qwh: tuple[int, ...] = _ZERO_PAIR
-    threshold_qwh: tuple[int, ...] = _ZERO_PAIR
+    noise_qwh: tuple[int, ...] = ZERO_PAIR
+    threshold_qwh: tuple[int, ...] = ZERO_PAIR
     next_trigger_ms: int = 0
 
 
@@ -81,7 +80,7 @@ def update_threshold(
     return replace(
         detector,
         site_power_w={},
-        power_w=_ZERO_PAIR,
+        power_w=ZERO_PAIR,
         noise_qwh=tuple(noise_qwh),
         threshold_qwh=tuple(threshold_qwh),
     )
@@ -116,5 +115,5 @@ def record_solve(topology: Topology, detector: Detector, time_ms: int) -> Detect
     if trigger_ms is not None and trigger_ms <= time_ms:
         next_trigger_ms = max(next_trigger_ms, time_ms) + topology.parameters.drift_solve_spacing_ms
     return replace(
-        detector, planned_power_w=detector.power_w, fresh_qwh=_ZERO_PAIR, next_trigger_ms=next_trigger_ms
+        detector, planned_power_w=detector.power_w, fresh_qwh=ZERO_PAIR, next_trigger_ms=next_trigger_ms
     )

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from gridquorum.market.accounts import Accounts
 from gridquorum.market.arithmetic import pack_array, pack_zeros, unpack_array
 from gridquorum.market.conduct import Conduct
-from gridquorum.market.history import History, IntervalRecord
+from gridquorum.market.history import IntervalRecord, MeterHistory
 from gridquorum.market.metering import Meter
 from gridquorum.market.reconciliation import Monitor
 from gridquorum.market.standing import Standing
@@ -98,8 +98,8 @@ def _extend_monitor(monitor: Monitor, column_count: int) -> Monitor:
     )
 
 
-def _extend_history(history: History) -> History:
-    return History(
+def _extend_history(history: MeterHistory) -> MeterHistory:
+    return MeterHistory(
         history.packed_lowest_w + _ZERO_ROW,
         history.packed_highest_w + _ZERO_ROW,
         history.packed_measured_counts + pack_zeros(1),

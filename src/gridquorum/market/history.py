@@ -35,7 +35,7 @@ class IntervalRecord(Record, frozen=True):
         return np.frombuffer(self.packed_is_measured, np.bool_)
 
 
-class History(Record, frozen=True):
+class MeterHistory(Record, frozen=True):
     packed_lowest_w: bytes
     packed_highest_w: bytes
     packed_measured_counts: bytes
@@ -58,21 +58,21 @@ class History(Record, frozen=True):
         return unpack_array(self.packed_measured_counts)
 
 
-def create_history(site_count: int) -> History:
+def create_history(site_count: int) -> MeterHistory:
     zeros = pack_zeros(site_count * MARKET_COUNT)
-    return History(zeros, zeros, pack_zeros(site_count))
+    return MeterHistory(zeros, zeros, pack_zeros(site_count))
 
 
 def record_interval(
-    history: History,
+    history: MeterHistory,
     interval: int,
     promised_w: Int64Array,
     delivered_w: Int64Array,
     is_measured: NDArray[np.bool_],
-) -> History:
+) -> MeterHistory:
     record = IntervalRecord(interval, pack_array(promised_w), pack_array(delivered_w), is_measured.tobytes())
     measured_w = delivered_w * is_measured[:, None]
-    return History(
+    return MeterHistory(
         pack_array(np.minimum(history.lowest_w, measured_w)),
         pack_array(np.maximum(history.highest_w, measured_w)),
         pack_array(history.measured_counts + is_measured),

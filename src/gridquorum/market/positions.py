@@ -9,14 +9,7 @@ from gridquorum.market.schedule import Plan
 from gridquorum.market.topology import Topology
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import (
-    ELECTRICITY,
-    HORIZON,
-    MARKET_COUNT,
-    PRICE_BITS,
-    QWH_PER_KWH,
-    Int64Array,
-)
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_BITS, QWH_PER_KWH, Int64Array
 
 
 class Position(Record, frozen=True):

@@ -76,7 +76,9 @@ class Listener:
     def admit(self, connection: "_AcceptedConnection", key: PublicKey | None) -> None:
         grant = None if key is None else self._authorize(key)
         if key is None or grant is None:
-            cause = "the signature is invalid" if key is None else f"key {key.hex()} is not a member's"
+            cause = "the signature is invalid"
+            if key is not None:
+                cause = f"key {key.hex()} is not a member's, or this validator has no seat"
             connection.send(encode(Verdict(cause)))
             connection.close(cause)
             return

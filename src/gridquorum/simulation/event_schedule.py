@@ -1,7 +1,7 @@
 """When a scenario's events begin and end in a run that has only simulated time."""
 
 from gridquorum.protocol.outcome import Outcome
-from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import MINUTE_MS
 from gridquorum.simulation.events import Event
 from gridquorum.simulation.scenario import Scenario
 
@@ -10,7 +10,7 @@ class EventSchedule:
     """`duration_seconds` counts simulated seconds, since such a run has no wall clock."""
 
     def __init__(self, scenario: Scenario) -> None:
-        self._start_ms = scenario.start_interval * INTERVAL_MS
+        self._scenario = scenario
         self.active_events: list[Event] = []
         self._awaiting_round: list[Event] = []
         # The time of each start (True) and end (False) that is known.
@@ -22,7 +22,7 @@ class EventSchedule:
         if event.at_minute is None:
             self._awaiting_round.append(event)
         else:
-            self._changes.append((self._start_ms + round(event.at_minute * MINUTE_MS), True, event))
+            self._changes.append((self._scenario.convert_minute_to_ms(event.at_minute), True, event))
 
     def get_next_time_ms(self) -> int | None:
         return min((time_ms for time_ms, _, _ in self._changes), default=None)

@@ -9,14 +9,7 @@ from msgspec import structs
 
 from gridquorum.market.exchange import MAX_PRICE
 from gridquorum.protocol.encoding import hash_record
-from gridquorum.protocol.genesis import (
-    FeederCard,
-    Genesis,
-    MeterCard,
-    SiteCard,
-    ValidatorCard,
-    sign_card,
-)
+from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard, sign_card
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64Array

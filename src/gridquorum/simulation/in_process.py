@@ -14,7 +14,7 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import DocumentKind, Flag, Reason, Request, ScheduleRow, SolveEnd
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.event_schedule import EventSchedule
 from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
 from gridquorum.simulation.founding import found_district
@@ -79,7 +79,7 @@ class InProcessDistrict:
 
     def run_until(self, minute: float) -> None:
         """Run until `minute` after the scenario's start, and on to the end of a solve that is open then."""
-        end_ms = self._scenario.start_interval * INTERVAL_MS + round(minute * MINUTE_MS)
+        end_ms = self._scenario.convert_minute_to_ms(minute)
         while self.time_ms < end_ms or market.get_open_round(self.state) is not None:
             self.time_ms = self._choose_block_time_ms(end_ms)
             entries = [reading.entry for reading in self.physics.advance(self.time_ms)]

@@ -10,7 +10,7 @@ from gridquorum.config.identifiers import check_site_identity
 from gridquorum.config.times import Timestamp, load_timezone
 from gridquorum.config.toml_files import read_toml, suggest_name
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.site.device_file import is_grid_connection
 from gridquorum.site.forecast import Forecast
@@ -44,6 +44,10 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     def start_interval(self) -> int:
         """The first interval of the first plan."""
         return int(self.start.timestamp()) // INTERVAL_SECONDS
+
+    def convert_minute_to_ms(self, minute: float) -> int:
+        """Return the Unix time that is `minute` minutes after `start`."""
+        return self.start_interval * INTERVAL_MS + round(minute * MINUTE_MS)
 
 
 class Scenario(ScenarioFile, frozen=True, kw_only=True):

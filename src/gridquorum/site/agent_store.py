@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, Protocol
 
+from gridquorum.config.durable_files import sync_directory
 from gridquorum.protocol.errors import InputError
 
 _VALUE_SIZE: Final = 8
@@ -74,11 +75,7 @@ class FileSolveStore:
             file.write(2 * _encode_slot(0).ljust(_SLOT_SIZE, b"\0"))
             file.flush()
             os.fsync(file.fileno())
-        directory = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(directory)
-        finally:
-            os.close(directory)
+        sync_directory(path.parent)
         return cls(path)
 
     def read_solve(self) -> int | None:

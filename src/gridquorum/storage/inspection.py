@@ -1,6 +1,5 @@
 """Reads a copied or live data directory without locking or changing it."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 from gridquorum.protocol.blocks import FinalizedBlock
@@ -47,11 +46,6 @@ class LedgerReader:
     @property
     def history(self) -> History:
         return self._replay.history
-
-    def iterate_blocks(self, first_height: int = 1) -> Iterator[FinalizedBlock | MissingBlock]:
-        """One item for each height up to self.height."""
-        for height in range(first_height, self.height + 1):
-            yield self.read_block(height)
 
     def read_block(self, height: int) -> FinalizedBlock | MissingBlock:
         while True:

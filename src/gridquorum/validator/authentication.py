@@ -23,7 +23,7 @@ from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
-from gridquorum.validator.limits import BoundedMap
+from gridquorum.validator.bounded_map import BoundedMap
 
 # A reading and a bid, and as many again for check meters and entries that are slow to commit.
 VERIFIED_ENTRIES_PER_SITE: Final = 4

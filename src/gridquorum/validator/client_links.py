@@ -9,11 +9,11 @@ from gridquorum import network
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ServerMessage, Update
 from gridquorum.protocol.encoding import PublicKey, encode
-from gridquorum.validator.limits import Budget
 from gridquorum.validator.node import Node
 from gridquorum.validator.reads import may_read_blocks
 from gridquorum.validator.stepper import Stepper
 from gridquorum.validator.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttle
+from gridquorum.validator.token_bucket import TokenBucket
 
 CLIENT_LIMITS: Final = network.Limits(
     MAX_CLIENT_MESSAGE_SIZE, bytes_per_second=2 << 20, frames_per_second=4000, max_send_buffer_size=16 << 20
@@ -40,7 +40,7 @@ class ClientLinks:
         self._receive = receive
         self._compressor = network.Compressor(PROOF_HISTORY_BYTES)
         self._throttles = defaultdict[PublicKey, Throttle](lambda: Throttle(CLIENT_CPU_SHARE))
-        self._idle_budget = Budget(IDLE_CPU_SHARE, CPU_BURST_S)
+        self._idle_budget = TokenBucket(IDLE_CPU_SHARE, CPU_BURST_S)
 
     def authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
         return (CLIENT_LIMITS, self) if self._node.recovery.has_seat and self._is_member(key) else None

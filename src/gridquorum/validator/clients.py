@@ -25,9 +25,9 @@ from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
+from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
-from gridquorum.validator.limits import BoundedMap
 from gridquorum.validator.reads import answer_read, read_handovers
 from gridquorum.validator.relay import Relay
 from gridquorum.validator.timer import Timer

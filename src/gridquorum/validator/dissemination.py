@@ -19,8 +19,9 @@ from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.authentication import BatchAuthenticator
+from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.collection import Collection
-from gridquorum.validator.limits import BoundedMap, Limits
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.pool import (

@@ -1,18 +1,15 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
 from bisect import bisect_right
-from collections import OrderedDict
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from itertools import accumulate
-from typing import Final, Generic, TypeVar
+from typing import Final
 
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import VoteEvidence
-
-KeyT = TypeVar("KeyT", bound=Hashable)
-ValueT = TypeVar("ValueT")
+from gridquorum.validator.token_bucket import TokenBucket
 
 # Budgets refill by one tick per finalized block and per TICK_MS, so they follow the pace of the rounds.
 TICK_MS: Final = 100
@@ -24,45 +21,6 @@ _COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal)
 _COSTLY_ENTRY_WEIGHT: Final = 16
 
 
-class Budget:
-    """A token bucket over any increasing clock."""
-
-    def __init__(self, rate: float, capacity: float) -> None:
-        self._rate = rate
-        self._capacity = capacity
-        self._level = capacity
-        self._updated = float("-inf")
-
-    def get_level(self, now: float) -> float:
-        if now > self._updated:
-            self._level = min(self._level + (now - self._updated) * self._rate, self._capacity)
-            self._updated = now
-        return self._level
-
-    def try_spend(self, amount: float, now: float) -> bool:
-        if self.get_level(now) < amount:
-            return False
-        self._level -= amount
-        return True
-
-    def charge(self, amount: float) -> None:
-        """Spend an amount that was not known in advance; the level may become negative."""
-        self._level -= amount
-
-
-class BoundedMap(OrderedDict[KeyT, ValueT], Generic[KeyT, ValueT]):
-    """A dict whose put evicts the oldest item beyond a capacity."""
-
-    def __init__(self, capacity: int) -> None:
-        super().__init__()
-        self._capacity = capacity
-
-    def put(self, key: KeyT, value: ValueT) -> None:
-        self[key] = value
-        if len(self) > self._capacity:
-            self.popitem(last=False)
-
-
 def get_entry_weight(entry: Entry) -> int:
     return _COSTLY_ENTRY_WEIGHT if type(entry.payload) in _COSTLY_PAYLOAD_TYPES else 1
 
@@ -70,7 +28,7 @@ def get_entry_weight(entry: Entry) -> int:
 class RelayBudget:
     """Limits a relay's entries, whose weight stands for CPU time, and their bytes, which fill blocks."""
 
-    def __init__(self, entries: Budget, size: Budget) -> None:
+    def __init__(self, entries: TokenBucket, size: TokenBucket) -> None:
         self._entries = entries
         self._size = size
 
@@ -126,6 +84,6 @@ class Limits:
 
     def create_relay_budget(self, burst_factor: int) -> RelayBudget:
         return RelayBudget(
-            Budget(self.relay_entries_per_tick, burst_factor * self.relay_entry_burst),
-            Budget(self.relay_bytes_per_tick, burst_factor * self.max_pool_bytes_per_relay / 2),
+            TokenBucket(self.relay_entries_per_tick, burst_factor * self.relay_entry_burst),
+            TokenBucket(self.relay_bytes_per_tick, burst_factor * self.max_pool_bytes_per_relay / 2),
         )

@@ -21,6 +21,7 @@ from gridquorum.protocol.votes import Certificate, Committee, Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.authentication import BatchAuthenticator
+from gridquorum.validator.backfill import Backfill
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import Client, ClientService
 from gridquorum.validator.deferral import StepDeferral
@@ -36,7 +37,7 @@ from gridquorum.validator.relay import Relay
 from gridquorum.validator.serving import PeerService
 from gridquorum.validator.speculation import Speculator, TimeAnnouncer
 from gridquorum.validator.stages import Stage, StageTimes, Work
-from gridquorum.validator.sync import Backfill, CatchUp
+from gridquorum.validator.sync import CatchUp
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.vote_queue import VoteQueue
 from gridquorum.validator.voter import Voter

@@ -11,10 +11,10 @@ from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
-from gridquorum.validator.limits import Budget
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.proposals import Proposer
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.token_bucket import TokenBucket
 
 # A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
 REJOIN_INTERVAL_MS: Final = 600_000
@@ -48,8 +48,8 @@ class Oversight:
         self._peers = peers
         self._pacemaker = pacemaker
         self._proposer = proposer
-        self._rejoin_budgets: defaultdict[int, Budget] = defaultdict(
-            lambda: Budget(1 / REJOIN_INTERVAL_MS, REJOIN_BURST)
+        self._rejoin_budgets: defaultdict[int, TokenBucket] = defaultdict(
+            lambda: TokenBucket(1 / REJOIN_INTERVAL_MS, REJOIN_BURST)
         )
         self._rejoin_term = -1
         self._reputation = Reputation(simplex.committee.size, simplex.committee.max_faulty)

@@ -11,7 +11,8 @@ from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, BoundedMap, Limits
+from gridquorum.validator.bounded_map import BoundedMap
+from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, Limits
 
 MAX_WITNESSED_DIGESTS_PER_VALIDATOR: Final = 8 * MAX_BLOCK_BATCH_COUNT
 WITNESS_BLOCK_COUNT: Final = 32

@@ -12,8 +12,9 @@ from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import Bid
 from gridquorum.validator.collection import SLACK_MS, Collection
-from gridquorum.validator.limits import TICK_MS, Budget, Limits, get_entry_weight
+from gridquorum.validator.limits import TICK_MS, Limits, get_entry_weight
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.token_bucket import TokenBucket
 
 # How long an entry waits for others to share its batch.
 BATCH_DELAY_MS: Final = 10.0
@@ -55,8 +56,8 @@ class Relay:
         self._index = index
         self._district = district
         self._budget = limits.create_relay_budget(burst_factor=1)
-        self._key_budgets: defaultdict[PublicKey, Budget] = defaultdict(
-            lambda: Budget(ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY)
+        self._key_budgets: defaultdict[PublicKey, TokenBucket] = defaultdict(
+            lambda: TokenBucket(ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY)
         )
         self._queue: dict[Digest, _QueuedEntry] = {}
         self._queued_counts: defaultdict[PublicKey, int] = defaultdict(int)

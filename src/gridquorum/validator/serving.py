@@ -7,8 +7,9 @@ from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
-from gridquorum.validator.limits import Budget, Limits
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.sync_server import answer_history_request, answer_sync_request, estimate_size
+from gridquorum.validator.token_bucket import TokenBucket
 
 # What one peer may fetch. Catching up needs more than a block per tick.
 SERVED_BLOCKS_PER_TICK: Final = 0.5
@@ -35,7 +36,7 @@ class PeerService:
         self._transport = transport
         rate = SERVED_BLOCKS_PER_TICK * limits.max_block_bytes
         burst = SERVED_BLOCK_BURST * limits.max_block_bytes
-        self._budgets = [Budget(rate, burst) for _ in range(simplex.committee.size)]
+        self._budgets = [TokenBucket(rate, burst) for _ in range(simplex.committee.size)]
 
     def serve(self, peer: int, request: PeerRequest, tick: float) -> bool:
         """Return whether the peer's budget allowed an answer."""

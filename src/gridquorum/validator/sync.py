@@ -1,56 +1,28 @@
 """Fetches what this validator lacks from one peer at a time, trusting nothing that it cannot prove."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from itertools import takewhile
 from typing import Final
 
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
-from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import VerificationError
-from gridquorum.protocol.proofs import is_finalization_of
-from gridquorum.protocol.votes import Certificate, Committee
-from gridquorum.storage.store import Store
+from gridquorum.protocol.votes import Certificate
+from gridquorum.validator import verification
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.messages import (
     MAX_SYNC_CERTIFICATE_COUNT,
     MAX_SYNC_DIGEST_COUNT,
-    HistoryRequest,
-    HistoryResponse,
     PeerTransport,
     SyncRequest,
     SyncResponse,
 )
 from gridquorum.validator.peer_rotation import PeerRotation
 from gridquorum.validator.peers import Peers
-from gridquorum.validator.sync_server import TARGET_RESPONSE_BYTES, estimate_size
 from gridquorum.validator.timer import Timer
 
 MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
-HISTORY_TIMEOUT_MS: Final = 2000.0
-
-
-def verify_blocks(blocks: Sequence[FinalizedBlock], epochs: Epochs) -> None:
-    """Check that the blocks are linked, and that their bodies and certificates match their headers."""
-    for index, finalized in enumerate(blocks):
-        header = finalized.block.header
-        if index and header.context.parent_digest != blocks[index - 1].block.header.digest:
-            raise VerificationError(
-                f"the block at height {header.context.height} is not linked to its parent"
-            )
-        committee = epochs.get_committee(header)
-        if finalized.certificate is None and header.context.height in epochs.handover_heights:
-            raise VerificationError(f"the handover at height {header.context.height} has no certificate")
-        if finalized.certificate and not is_finalization_of(finalized.certificate, header, committee):
-            raise VerificationError(f"the certificate at height {header.context.height} is invalid")
-        if not finalized.block.matches_header():
-            raise VerificationError(f"the body at height {header.context.height} does not match its header")
-
-
-def _is_full_page(blocks: Sequence[FinalizedBlock]) -> bool:
-    return estimate_size(finalized.block for finalized in blocks) >= TARGET_RESPONSE_BYTES
 
 
 class CatchUp:
@@ -141,7 +113,7 @@ class CatchUp:
             self._apply(response)
         finally:
             is_useful, new_count = self._summarize() != before, self._chain.height - height
-            is_page_full = new_count > 0 and _is_full_page(response.finalized_blocks[-new_count:])
+            is_page_full = new_count > 0 and verification.is_full_page(response.finalized_blocks[-new_count:])
             if peer == self._rotation.peer:
                 self._record_response(is_useful)
                 self._was_page_full = is_page_full
@@ -177,7 +149,7 @@ class CatchUp:
         blocks = tuple(takewhile(lambda item: item.block.header.context.epoch <= epoch, blocks))
         if not blocks or blocks[-1].certificate is None or (is_jump and snapshot is None):
             raise VerificationError(f"the blocks from height {first_height} cannot be proved final")
-        verify_blocks(blocks, epochs)
+        verification.verify_blocks(blocks, epochs)
         if is_jump and snapshot is not None:
             if not all(finalized.matches_header() for finalized in blocks):
                 raise VerificationError(f"a document from height {first_height} on is invalid")
@@ -213,65 +185,3 @@ class CatchUp:
             targets.append(simplex.notarizations[view].statement.block_digest)
         missing_digests = dict.fromkeys(filter(None, map(self._chain.find_missing_digest, targets)))
         return tuple(missing_digests)[:MAX_SYNC_DIGEST_COUNT]
-
-
-class Backfill:
-    """Blocks that a snapshot skipped or the disk damaged, checked against their child's hash."""
-
-    def __init__(
-        self,
-        nonce: Digest,
-        committee: Committee,
-        chain: Chain,
-        store: Store,
-        peers: Peers,
-        transport: PeerTransport,
-    ) -> None:
-        self._chain = chain
-        self._store = store
-        self._peers = peers
-        self._transport = transport
-        self._rotation = PeerRotation(nonce, committee)
-        self._deadline_ms = 0.0
-        self._asked_peers: set[int] = set()
-
-    def step(self, timer: Timer) -> None:
-        # Fetching is faster than sealing, so the log would otherwise grow with the gap.
-        gap = None if self._store.is_sealing else self._store.get_gap()
-        if gap and timer.has_passed(self._deadline_ms) and (candidates := self._peers.list_connected()):
-            # One peer would serve a long history only at the rate of its budgets for this validator.
-            peer = self._rotation.select(candidates, keep_current=False)
-            self._asked_peers.add(peer)
-            self._deadline_ms = timer.now_ms + HISTORY_TIMEOUT_MS
-            # Damage shows only on reading, and a gap that grew meanwhile would void the response.
-            while self._store.read_block(gap.stop) is None and gap.stop in (self._store.get_gap() or ()):
-                gap = range(gap.start, gap.stop + 1)
-            self._transport.send(peer, HistoryRequest(gap[0], gap[-1]))
-
-    def receive(self, peer: int, response: HistoryResponse) -> None:
-        gap = self._store.get_gap()
-        if peer not in self._asked_peers or not gap:
-            return
-        self._asked_peers.remove(peer)
-        blocks = [item for item in response.finalized_blocks if item.block.header.context.height in gap]
-        if not blocks or blocks[-1].block.header.digest != self._get_expected_digest(gap[-1]):
-            return
-        # While damage keeps the tip below the gap, the gap's committee may be unknown.
-        if blocks[-1].block.header.context.epoch > self._chain.epochs.committee.epoch:
-            return
-        verify_blocks(blocks, self._chain.epochs)
-        if not all(finalized.matches_header() for finalized in blocks):
-            raise VerificationError(f"a document up to height {gap[-1]} is invalid")
-        # Otherwise a peer could strip every certificate, leaving no short proof of these heights.
-        if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
-            self._store.fill_gap(blocks)
-            # A peer that trickles blocks must not stay the only one that is asked.
-            is_complete = blocks[0].block.header.context.height == gap[0] or _is_full_page(blocks)
-            self._rotation.record_answer(peer, is_useful=is_complete)
-            self._deadline_ms = 0.0
-
-    def _get_expected_digest(self, height: int) -> Digest | None:
-        if height == self._chain.height:
-            return self._chain.tip.header.digest
-        child = self._store.read_header(height + 1)
-        return child.context.parent_digest if child else None

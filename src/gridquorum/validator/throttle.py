@@ -7,7 +7,7 @@ import time
 from typing import Final
 
 from gridquorum.network import Connection
-from gridquorum.validator.limits import Budget
+from gridquorum.validator.token_bucket import TokenBucket
 
 # Shared equally by the peers, so f of them can take half of a core. An honest one needs a third of its share.
 ALL_PEERS_CPU_SHARE: Final = 1.5
@@ -22,7 +22,7 @@ class Throttle:
 
     def __init__(self, cpu_share: float) -> None:
         self._cpu_share = cpu_share
-        self._budget = Budget(cpu_share, CPU_BURST_S)
+        self._budget = TokenBucket(cpu_share, CPU_BURST_S)
 
     def charge(self, connection: Connection, frame: bytes, start_cpu_s: float, weight: float = 1.0) -> None:
         """Charge the time since `start_cpu_s`, of `time.thread_time`, which leaves out preemption."""

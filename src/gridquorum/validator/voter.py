@@ -9,10 +9,11 @@ from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import BlockId, Simplex
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
 from gridquorum.protocol.votes import Statement, VoteKind
+from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.execution import ExecutedBlock
-from gridquorum.validator.limits import BoundedMap, Limits
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import Proposal
 from gridquorum.validator.pool import PooledBatch
 from gridquorum.validator.proposals import MAX_CLOCK_SKEW_MS, IdleSpacing

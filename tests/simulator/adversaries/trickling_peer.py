@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
+from gridquorum.validator.backfill import HISTORY_TIMEOUT_MS
 from gridquorum.validator.messages import HistoryResponse, SyncResponse
-from gridquorum.validator.sync import HISTORY_TIMEOUT_MS
 from tests.simulator.adversaries.base import Adversary
 
 SYNC_DELAY_MS = 250.0

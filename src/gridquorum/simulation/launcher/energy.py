@@ -10,11 +10,19 @@ from gridquorum.client import Schedule
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HEAT,
+    HORIZON,
+    HOUR_MS,
+    INTERVAL_MS,
+    MARKET_COUNT,
+    Int64Array,
+)
 from gridquorum.simulation.launcher.output import Output
 from gridquorum.simulation.report import IntervalReport, MarketEnergy
 
-_KWH_PER_W: Final = INTERVAL_MS / 3_600_000 / 1000
+_KWH_PER_W: Final = INTERVAL_MS / HOUR_MS / 1000
 
 
 class _Planned(NamedTuple):

@@ -15,12 +15,7 @@ from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.founding import District, found_district
 from gridquorum.simulation.launcher.checkpoint import Checkpoint
 from gridquorum.simulation.launcher.options import RunOptions
-from gridquorum.simulation.launcher.remote import (
-    VALIDATOR_REPLY_TIMEOUT_S,
-    Remote,
-    ResultT,
-    collect_results,
-)
+from gridquorum.simulation.launcher.remote import VALIDATOR_REPLY_TIMEOUT_S, Remote, ResultT, collect_results
 from gridquorum.simulation.launcher.validator_slot import ValidatorSlot
 from gridquorum.simulation.launcher.workers import Workers
 from gridquorum.simulation.scenario import Scenario

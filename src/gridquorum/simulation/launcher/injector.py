@@ -6,7 +6,7 @@ from typing import Final
 
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import MINUTE_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
@@ -15,11 +15,9 @@ from gridquorum.simulation.history import FaultEnd, FaultStart, History
 from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.launcher.meter_feed import MeterFeed
 from gridquorum.simulation.launcher.options import RunListener
-from gridquorum.simulation.launcher.validator_slot import PROCESS_FAULT_MODES
 from gridquorum.simulation.physics.meters import STEP_REPORT_DELAYS_MS
 from gridquorum.simulation.report import EventReport, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
 from gridquorum.validator.node import NodeStatus
 
 MAX_NORMAL_LAG_BLOCK_COUNT: Final = 2
@@ -33,9 +31,6 @@ def is_caught_up(status: NodeStatus, height: int) -> bool:
 def check_events(scenario: Scenario, validator_count: int) -> None:
     for number, event in enumerate(scenario.events, start=1):
         location = f"event {number} ({event.type_name})"
-        modes = (*PROCESS_FAULT_MODES, *FAULT_BY_MODE)
-        if isinstance(event, ValidatorFault) and event.mode not in modes:
-            raise InputError(f"{location}: the simulator does not support `mode` = {event.mode!r}")
         if isinstance(event, ValidatorFault):
             needed_count = max(event.validators) + 1 if event.validators else event.count or 0
             if needed_count > validator_count:
@@ -76,7 +71,7 @@ class Injector:
             if event.at_minute is None:
                 self._round_triggers[index] = (event.at_solve or 0, event.at_round or 0)
             else:
-                self._start_times_ms[index] = self._convert_minute(event.at_minute)
+                self._start_times_ms[index] = self._scenario.convert_minute_to_ms(event.at_minute)
 
     @property
     def will_fault_end_in_wall_time(self) -> bool:
@@ -92,7 +87,7 @@ class Injector:
         for index, report in enumerate(reports):
             if report.start_minute is not None:
                 self._round_triggers.pop(index, None)
-                self._start_times_ms[index] = self._convert_minute(report.start_minute)
+                self._start_times_ms[index] = self._scenario.convert_minute_to_ms(report.start_minute)
             if report.end_minute is not None:
                 del self._start_times_ms[index]
 
@@ -143,9 +138,6 @@ class Injector:
             task.cancel()
         self._round_triggers.clear()
         self._remaining_solve_counts.clear()
-
-    def _convert_minute(self, minute: float) -> int:
-        return self._scenario.start_interval * INTERVAL_MS + round(minute * MINUTE_MS)
 
     def _start(self, index: int, time_ms: int) -> None:
         event = self._active[index] = self._scenario.events[index]

@@ -1,4 +1,4 @@
-"""The `site_attack` modes that change what a site signs. The others act on meters, in physics.py."""
+"""The `site_attack` modes that change what a site signs. The others act on meters, in physics/district.py."""
 
 from typing import Final
 

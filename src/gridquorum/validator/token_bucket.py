@@ -1,0 +1,25 @@
+"""A rate limit whose clock and unit the caller chooses."""
+
+
+class TokenBucket:
+    def __init__(self, rate: float, capacity: float) -> None:
+        self._rate = rate
+        self._capacity = capacity
+        self._level = capacity
+        self._updated = float("-inf")
+
+    def get_level(self, now: float) -> float:
+        if now > self._updated:
+            self._level = min(self._level + (now - self._updated) * self._rate, self._capacity)
+            self._updated = now
+        return self._level
+
+    def try_spend(self, amount: float, now: float) -> bool:
+        if self.get_level(now) < amount:
+            return False
+        self._level -= amount
+        return True
+
+    def charge(self, amount: float) -> None:
+        """Spend an amount that was not known in advance; the level may become negative."""
+        self._level -= amount
