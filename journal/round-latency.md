@@ -36,7 +36,7 @@ solves of about 70 rounds on the idle machine, in ms per round, with one setting
 | Tags checked in one loop (0413cc1) | Replay: 0.74 to 0.71 ms, within the noise. Kept because it is shorter. |
 | No convexity check between a site's equal vectors (5103283) | Not measured alone. A third of the sites repeat their vector from the second round on, and the whole check took 1.9 ms per site host. |
 | Reported batches looked up once per step (8b15cca) | Not measured alone; at most the 0.5 ms that the loop took. |
-| Collector tuning (`validator/runtime.py`) | Replay: parsing and execution 10.3 to 9.3 ms. Invisible in short runs: 76.4 / 72.3 / 70.5 without it, 84.5 / 73.1 / 69.8 with it. |
+| Collector tuning (`validator/hosting/runtime.py`) | Replay: parsing and execution 10.3 to 9.3 ms. Invisible in short runs: 76.4 / 72.3 / 70.5 without it, 84.5 / 73.1 / 69.8 with it. |
 
 **The batch delay** was the largest gain of these, and the CPU profile did not show it. Counting the ledger's
 batches did: 52 a round instead of 31, because a relay's 13 bids arrive over more than 10 ms on a busy machine.

@@ -13,8 +13,8 @@ from gridquorum.network import SystemClock
 from gridquorum.protocol.errors import ServiceError
 from gridquorum.storage import disk
 from gridquorum.storage.store import Store
-from gridquorum.validator import service
-from gridquorum.validator.config import load_validator_setup
+from gridquorum.validator.hosting import service
+from gridquorum.validator.hosting.config import load_validator_setup
 from tests.deployment.founders import VALIDATOR_CONFIG, run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
 from tests.storage.builders import SMALL_LIMITS, run_rounds

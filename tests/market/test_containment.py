@@ -6,10 +6,10 @@ from msgspec import structs
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.market import conduct
-from gridquorum.market.history import record_interval
-from gridquorum.market.lifecycle import _open_solve
-from gridquorum.market.trading_limits import compute_limits
+from gridquorum.market.admm.lifecycle import _open_solve
+from gridquorum.market.containment import conduct
+from gridquorum.market.containment.history import record_interval
+from gridquorum.market.containment.trading_limits import compute_limits
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Reason

@@ -5,7 +5,7 @@ import pytest
 
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.validator.clients import FAILOVER_ROUND_COUNT
-from gridquorum.validator.proposals import MAX_CLOCK_SKEW_MS
+from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS
 from tests.market.district import District
 from tests.market.test_solve import compute_max_price_error
 

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market import regression
 from gridquorum.market.arithmetic import unpack_array
+from gridquorum.market.meters import regression
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import encode_vector32

@@ -6,8 +6,8 @@ from gridquorum.network import SystemClock
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.payloads import Bid
+from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 from gridquorum.validator.messages import BatchMessage
-from gridquorum.validator.process import ValidatorProcess, initialize_data_directory
 from tests.network.support import run_in_loop, wait_until
 from tests.network.test_connections import LIMITS, RecordingHandler, connect_member, start_server
 from tests.simulator.cluster import Settings

@@ -6,8 +6,8 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from gridquorum.protocol.errors import InputError
-from gridquorum.site import profile_table
-from gridquorum.site.profile_cells import find_decimal_mark, parse_number
+from gridquorum.site.inputs import profile_table
+from gridquorum.site.inputs.profile_cells import find_decimal_mark, parse_number
 from tests.scenario.builders import (
     START,
     build_document,

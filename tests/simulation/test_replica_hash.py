@@ -8,7 +8,7 @@ import pytest
 
 from gridquorum.simulation.control import HashReplica
 from gridquorum.simulation.worker import replica_hash
-from gridquorum.validator.client_links import CLIENT_LIMITS
+from gridquorum.validator.hosting.client_links import CLIENT_LIMITS
 from gridquorum.validator.limits import Limits
 
 

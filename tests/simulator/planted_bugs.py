@@ -13,12 +13,13 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.market import state as market_state
 from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.storage.store import Store
-from gridquorum.validator import verification, voter
-from gridquorum.validator.authentication import BatchAuthenticator
+from gridquorum.validator.batches.authentication import BatchAuthenticator
+from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.catch_up import verification
 from gridquorum.validator.chain import Chain
-from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.node import Node
-from gridquorum.validator.recovery import Recovery
+from gridquorum.validator.voting import voter
+from gridquorum.validator.voting.recovery import Recovery
 
 PLANTED_BUGS = {}
 

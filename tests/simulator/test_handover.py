@@ -11,7 +11,7 @@ from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Statement, VoteKind
 from gridquorum.storage.store import StoreLimits
-from gridquorum.validator.voter import Voter
+from gridquorum.validator.voting.voter import Voter
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_progress, wait_until
 from tests.simulator.district import get_key
 from tests.simulator.handover import Replacement, drop_handover_finalize_votes, run_handover_seed

@@ -3,11 +3,11 @@
 from collections import Counter
 
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MIN_TIMEOUT_MS
-from gridquorum.validator.dissemination import MAX_FETCHED_ENTRIES_PER_STEP
+from gridquorum.validator.batches.dissemination import MAX_FETCHED_ENTRIES_PER_STEP
 from gridquorum.validator.messages import Status
-from gridquorum.validator.oversight import is_term_drawn
-from gridquorum.validator.proposals import IDLE_BLOCK_BURST
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.voting.oversight import is_term_drawn
+from gridquorum.validator.voting.proposals import IDLE_BLOCK_BURST
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.idle_spammer import IdleSpammer
 from tests.simulator.adversaries.silent import Silent

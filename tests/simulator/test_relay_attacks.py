@@ -3,8 +3,8 @@
 import pytest
 
 from gridquorum.protocol.votes import Vote, VoteKind
-from gridquorum.validator import pool
-from gridquorum.validator.dissemination import MAX_FETCH_COUNT
+from gridquorum.validator.batches import pool
+from gridquorum.validator.batches.dissemination import MAX_FETCH_COUNT
 from gridquorum.validator.messages import BatchRequest, Omission
 from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.mac_splitter import MacSplitter

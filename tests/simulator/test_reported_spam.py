@@ -1,6 +1,7 @@
 """Faulty relays show each validator other batches and report them all, so that the leader fetches them."""
 
-from gridquorum.validator import dissemination, limits
+from gridquorum.validator import limits
+from gridquorum.validator.batches import dissemination
 from gridquorum.validator.messages import Omission
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import wait_until

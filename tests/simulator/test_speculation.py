@@ -8,7 +8,7 @@ from msgspec import structs
 from gridquorum.protocol.blocks import Context
 from gridquorum.validator import chain
 from gridquorum.validator.messages import Proposal
-from gridquorum.validator.speculation import MAX_TIME_ERROR_MS, MISS_COST, TimeAnnouncer
+from gridquorum.validator.voting.speculation import MAX_TIME_ERROR_MS, MISS_COST, TimeAnnouncer
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import wait_until
 

@@ -2,8 +2,8 @@
 
 import pytest
 
+from gridquorum.validator.batches.pool import MAX_BATCHES_PER_RELAY
 from gridquorum.validator.messages import BatchMessage, Omission
-from gridquorum.validator.pool import MAX_BATCHES_PER_RELAY
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.scripting import run_to_height

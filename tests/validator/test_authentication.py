@@ -4,7 +4,7 @@ from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import SolveRequest
-from gridquorum.validator.authentication import BatchAuthenticator
+from gridquorum.validator.batches.authentication import BatchAuthenticator
 
 DISTRICT = bytes(32)
 

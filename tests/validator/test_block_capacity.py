@@ -10,10 +10,10 @@ from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.dissemination import Dissemination
+from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import BatchMessage
-from gridquorum.validator.relay import Relay
 from gridquorum.validator.timer import Timer
 from tests.market.district import District
 

@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from gridquorum.validator.peer_rotation import PeerRotation
+from gridquorum.validator.catch_up.peer_rotation import PeerRotation
 
 COMMITTEE = SimpleNamespace(size=31, max_faulty=10)
 PEERS = range(1, 31)

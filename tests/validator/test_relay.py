@@ -5,9 +5,9 @@ from types import SimpleNamespace
 import pytest
 
 from gridquorum import market
-from gridquorum.validator.collection import SLACK_MS, Collection
+from gridquorum.validator.batches.collection import SLACK_MS, Collection
+from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import Limits
-from gridquorum.validator.relay import Relay
 from gridquorum.validator.timer import Timer
 from tests.market.district import District
 

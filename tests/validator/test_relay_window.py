@@ -9,8 +9,8 @@ from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
+from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
-from gridquorum.validator.relay import Relay
 from gridquorum.validator.timer import Timer
 
 DISTRICT = bytes(32)

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from gridquorum.validator.throttle import CPU_BURST_S, Throttle
+from gridquorum.validator.hosting.throttle import CPU_BURST_S, Throttle
 
 
 def test_reading_pauses_until_the_debt_is_repaid(monkeypatch):

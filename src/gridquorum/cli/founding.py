@@ -67,7 +67,7 @@ def run_site_card(
     """Make owner.key, bidding.key and a site's card: its id, feeder, connection limits and meter."""
     from gridquorum.config.cards import read_meter_card
     from gridquorum.config.key_files import KeyRole, ensure_key_file
-    from gridquorum.site.device_file import create_site_card, read_device_file
+    from gridquorum.site.inputs.device_file import create_site_card, read_device_file
 
     site, meter = read_device_file(devices_path), read_meter_card(meter_card_path)
     owner, bidding = ensure_key_file(directory, KeyRole.OWNER), ensure_key_file(directory, KeyRole.BIDDING)

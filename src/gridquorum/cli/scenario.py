@@ -31,7 +31,7 @@ def run_check(
 ) -> None:
     """Check a scenario. Exit 0 if it is valid, or 2 with the file, the line or site, and the cause."""
     from gridquorum.simulation.scenario import load_scenario
-    from gridquorum.site.profiles import format_interval
+    from gridquorum.site.inputs.profiles import format_interval
 
     scenario = load_scenario(directory)
     print_warnings(scenario.warnings)

@@ -32,8 +32,8 @@ def run_init(
 ) -> None:
     """Create the data directory, once per signing key. After a lost disk, use `run` alone."""
     from gridquorum.config.genesis_file import format_fingerprint
-    from gridquorum.validator.config import load_validator_setup
-    from gridquorum.validator.service import initialize_validator
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import initialize_validator
 
     members = None
     if owner_key_path is not None:
@@ -47,8 +47,8 @@ def run_init(
 @app.command("run")
 def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Run until SIGTERM or SIGINT."""
-    from gridquorum.validator.config import load_validator_setup
-    from gridquorum.validator.service import run_validator
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import run_validator
 
     async def load_and_run() -> None:
         await run_validator(load_validator_setup(config_path))
@@ -65,8 +65,8 @@ def run_status(
     """Ask the validator on this machine. Exit 0 if it is healthy, or 1 with each problem and its cure."""
     import msgspec
 
-    from gridquorum.validator.config import load_validator_setup
-    from gridquorum.validator.service import query_health
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import query_health
 
     directory, deadline_s = load_validator_setup(config_path).data_directory, time.monotonic() + wait_s
     while True:
@@ -98,8 +98,8 @@ def run_disk(config_path: ConfigPath) -> None:
     from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
     from gridquorum.storage.disk import FileDisk
     from gridquorum.storage.inspection import measure_disk_usage
-    from gridquorum.validator.config import load_validator_setup
-    from gridquorum.validator.service import explain_storage_errors
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import explain_storage_errors
 
     setup = load_validator_setup(config_path)
     with explain_storage_errors(setup.data_directory):
@@ -154,8 +154,8 @@ def run_restore_segments(
 def _open_data_directory(config_path: Path) -> Iterator[tuple["FileDisk", "Genesis"]]:
     """Without the directory's lock, so that the validator may keep running."""
     from gridquorum.storage.disk import FileDisk
-    from gridquorum.validator.config import load_validator_setup
-    from gridquorum.validator.service import explain_storage_errors
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import explain_storage_errors
 
     setup = load_validator_setup(config_path)
     with (

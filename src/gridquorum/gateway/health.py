@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 from gridquorum.client import Reader, ReadError
 from gridquorum.protocol.client_messages import StatusReport
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.health import MAX_HEALTHY_LAG_BLOCK_COUNT
+from gridquorum.validator.hosting.health import MAX_HEALTHY_LAG_BLOCK_COUNT
 
 POLL_INTERVAL_S: Final = 1.0
 STATUS_TIMEOUT_S: Final = 2.0

@@ -1,7 +1,7 @@
 """The replicated state machine: admission, exchange, metering, demand response and settlement."""
 
 from gridquorum.market.block import BlockInput
-from gridquorum.market.roster import Roster
+from gridquorum.market.members.roster import Roster
 from gridquorum.market.state import State, create_state, encode_state, restore_state
 from gridquorum.market.transition import (
     OpenRound,

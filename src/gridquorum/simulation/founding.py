@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.exchange import MAX_PRICE
+from gridquorum.market.admm.exchange import MAX_PRICE
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard, sign_card
 from gridquorum.protocol.keys import SigningKey
@@ -16,7 +16,7 @@ from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64A
 from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.device_file import create_site_card, is_grid_connection
+from gridquorum.site.inputs.device_file import create_site_card, is_grid_connection
 from gridquorum.site.specification import SiteSpecification
 
 # Forecast errors can take a site past its connection limit, and its meter must still measure that.

@@ -14,7 +14,7 @@ from gridquorum.simulation.founding import District
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.devices.model import State
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.input_checks import list_column_names
+from gridquorum.site.inputs.input_checks import list_column_names
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import SiteSpecification
 

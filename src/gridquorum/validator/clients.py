@@ -25,11 +25,11 @@ from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
+from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.reads import answer_read, read_handovers
-from gridquorum.validator.relay import Relay
 from gridquorum.validator.timer import Timer
 
 # A standby gives a site's relay this long to deliver a schedule.

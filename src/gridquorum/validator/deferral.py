@@ -9,10 +9,10 @@ from typing import Final
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.client_messages import ClientMessage, Submit
 from gridquorum.protocol.votes import Vote, VoteKind
-from gridquorum.validator.dissemination import Dissemination
+from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, PeerMessage, Status
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.voter import Voter
+from gridquorum.validator.voting.voter import Voter
 
 # Below collection.SLACK_MS, so a batch that shortens the window is seen before that window ends.
 MAX_DEFERRAL_MS: Final = 10.0

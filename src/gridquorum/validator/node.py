@@ -20,27 +20,27 @@ from gridquorum.protocol.payloads import VoteEvidence
 from gridquorum.protocol.votes import Certificate, Committee, Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
-from gridquorum.validator.authentication import BatchAuthenticator
-from gridquorum.validator.backfill import Backfill
+from gridquorum.validator.batches.authentication import BatchAuthenticator
+from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.batches.relay import Relay
+from gridquorum.validator.catch_up.backfill import Backfill
+from gridquorum.validator.catch_up.serving import PeerService
+from gridquorum.validator.catch_up.sync import CatchUp
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import Client, ClientService
 from gridquorum.validator.deferral import StepDeferral
-from gridquorum.validator.dissemination import Dissemination
 from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.messages import PeerMessage, PeerTransport
-from gridquorum.validator.oversight import Oversight
 from gridquorum.validator.peers import Peers
-from gridquorum.validator.proposals import Proposer
-from gridquorum.validator.recovery import Recovery, select_records
-from gridquorum.validator.relay import Relay
-from gridquorum.validator.serving import PeerService
-from gridquorum.validator.speculation import Speculator, TimeAnnouncer
 from gridquorum.validator.stages import Stage, StageTimes, Work
-from gridquorum.validator.sync import CatchUp
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.vote_queue import VoteQueue
-from gridquorum.validator.voter import Voter
+from gridquorum.validator.voting.oversight import Oversight
+from gridquorum.validator.voting.proposals import Proposer
+from gridquorum.validator.voting.recovery import Recovery, select_records
+from gridquorum.validator.voting.speculation import Speculator, TimeAnnouncer
+from gridquorum.validator.voting.voter import Voter
 
 
 class NodeStatus(NamedTuple):

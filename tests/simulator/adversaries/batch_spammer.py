@@ -2,8 +2,8 @@
 
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.protocol.votes import Vote
+from gridquorum.validator.batches.pool import MAX_BATCHES_PER_RELAY
 from gridquorum.validator.messages import Acknowledgement, Proposal
-from gridquorum.validator.pool import MAX_BATCHES_PER_RELAY
 from tests.simulator.adversaries.base import Adversary
 
 

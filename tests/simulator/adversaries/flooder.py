@@ -8,7 +8,7 @@ from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator import messages
-from gridquorum.validator.sync_server import answer_sync_request
+from gridquorum.validator.catch_up.sync_server import answer_sync_request
 from tests.simulator.adversaries.base import Adversary
 
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gridquorum.validator.backfill import HISTORY_TIMEOUT_MS
+from gridquorum.validator.catch_up.backfill import HISTORY_TIMEOUT_MS
 from gridquorum.validator.messages import HistoryResponse, SyncResponse
 from tests.simulator.adversaries.base import Adversary
 

@@ -9,10 +9,14 @@ from types import SimpleNamespace
 
 from gridquorum.consensus.tally import MAX_VOTES_PER_SIGNER
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
+from gridquorum.validator.batches.pool import (
+    MAX_BATCHES_PER_RELAY,
+    MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
+    PooledBatch,
+)
+from gridquorum.validator.batches.relay import MAX_QUEUED_ENTRIES_PER_KEY
 from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import MAX_ABANDONED_BLOCK_COUNT
-from gridquorum.validator.pool import MAX_BATCHES_PER_RELAY, MAX_WITNESSED_DIGESTS_PER_VALIDATOR, PooledBatch
-from gridquorum.validator.relay import MAX_QUEUED_ENTRIES_PER_KEY
 from tests.simulator.checkers import CheckError
 
 MIN_DEFAULT_LIMIT = 40

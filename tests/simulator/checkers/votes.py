@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.validator.proposals import MAX_CLOCK_SKEW_MS
+from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS
 from tests.simulator.checkers import CheckError
 
 

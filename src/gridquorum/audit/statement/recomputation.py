@@ -8,11 +8,8 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records, Trade
-from gridquorum.market.cases import Cases
-from gridquorum.market.delivery import NO_DELIVERY, Delivery, Span, Usage, add_span, settle_usage
-from gridquorum.market.positions import Position, trade_plan
-from gridquorum.market.schedule import Plan
-from gridquorum.market.settlement import (
+from gridquorum.market.billing.positions import Position, trade_plan
+from gridquorum.market.billing.settlement import (
     LOSS_RATE_MARKETS,
     SettlementInput,
     compute_share_micros,
@@ -20,7 +17,10 @@ from gridquorum.market.settlement import (
     create_funds,
     settle_interval,
 )
-from gridquorum.market.topology import Topology
+from gridquorum.market.containment.cases import Cases
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.meters.delivery import NO_DELIVERY, Delivery, Span, Usage, add_span, settle_usage
+from gridquorum.market.schedule import Plan
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.members import Members

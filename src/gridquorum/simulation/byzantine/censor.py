@@ -12,8 +12,8 @@ from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.payloads import Bid
 from gridquorum.simulation.byzantine.colluder import Colluder
 from gridquorum.simulation.worker.message_fault import FaultContext
+from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.messages import Acknowledgement, Omission, PeerMessage
-from gridquorum.validator.pool import PooledBatch
 
 
 class Censor(Colluder):

@@ -14,7 +14,7 @@ from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.votes import Vote
 from gridquorum.simulation.byzantine.colluder import Colluder
 from gridquorum.simulation.worker.message_fault import FaultContext
-from gridquorum.validator.collection import Collection
+from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.messages import PeerMessage, Proposal
 from gridquorum.validator.timer import Timer
 

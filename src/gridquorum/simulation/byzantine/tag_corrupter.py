@@ -16,8 +16,8 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
 from gridquorum.simulation.byzantine.colluder import Colluder
 from gridquorum.simulation.worker.message_fault import FaultContext
-from gridquorum.validator.collection import Collection
-from gridquorum.validator.relay import RelayedBatch
+from gridquorum.validator.batches.collection import Collection
+from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.timer import Timer
 
 # Rare enough that the sites keep this relay, so that their forged bids reach the publication check.

@@ -15,7 +15,7 @@ from gridquorum.protocol.units import HORIZON, MARKETS
 from gridquorum.simulation.generator.devices import DeviceGenerator
 from gridquorum.site import specification as spec
 from gridquorum.site.forecast import FloatArray
-from gridquorum.site.input_limits import list_power_ranges
+from gridquorum.site.inputs.input_limits import list_power_ranges
 
 SITES_PER_FEEDER = 20
 STANDBY_FACTORY_SHARE = 0.15

@@ -17,7 +17,7 @@ from gridquorum.simulation.generator.district import generate_sites
 from gridquorum.simulation.generator.profiles import generate_profiles
 from gridquorum.simulation.scenario import SCENARIO_FILE_NAME, ScenarioFile
 from gridquorum.site.forecast import FloatArray
-from gridquorum.site.input_checks import list_column_names
+from gridquorum.site.inputs.input_checks import list_column_names
 
 PROFILE_FILE_NAME = "profiles.csv"
 MIN_SITE_COUNT = 4

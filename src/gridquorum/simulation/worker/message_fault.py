@@ -7,7 +7,7 @@ from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import ServerMessage
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.simulation import control
-from gridquorum.validator.process import ValidatorProcess
+from gridquorum.validator.hosting.process import ValidatorProcess
 
 
 class FaultContext(NamedTuple):

@@ -8,7 +8,7 @@ from gridquorum.client import Reader, ReadError
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import encode
 from gridquorum.simulation.control import HashReplica, ReplicaHash
-from gridquorum.validator.client_links import CLIENT_LIMITS
+from gridquorum.validator.hosting.client_links import CLIENT_LIMITS
 
 # Enough to hide a round trip.
 MAX_CONCURRENT_READ_COUNT: Final = 8

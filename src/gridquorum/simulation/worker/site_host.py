@@ -25,8 +25,8 @@ from gridquorum.simulation.worker.replica_hash import hash_replica
 from gridquorum.simulation.worker.simulated_site import RecordingCore, SimulatedSite
 from gridquorum.site.agent import PREPARATION_DELAY_S
 from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
+from gridquorum.validator.hosting.runtime import tune_runtime
 from gridquorum.validator.limits import Limits
-from gridquorum.validator.runtime import tune_runtime
 
 AUDIT_READ_TIMEOUT_S: Final = 30.0
 TIMER_MARGIN_S: Final = 0.005

@@ -16,7 +16,7 @@ from gridquorum.simulation.worker.controlled import ControlledProcess, measure_u
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
 from gridquorum.simulation.worker.phase_trigger import PhaseTrigger
 from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
-from gridquorum.validator.process import ValidatorProcess, initialize_data_directory
+from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 
 T = TypeVar("T")
 

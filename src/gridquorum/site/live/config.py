@@ -22,7 +22,12 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
-from gridquorum.site.device_file import create_bounds, is_grid_connection, list_device_names, read_device_file
+from gridquorum.site.inputs.device_file import (
+    create_bounds,
+    is_grid_connection,
+    list_device_names,
+    read_device_file,
+)
 from gridquorum.site.specification import SiteSpecification
 
 Port = Annotated[int, Meta(ge=1, le=65535)]

@@ -13,11 +13,11 @@ from gridquorum.config.versioned_files import encode_versioned_file, read_versio
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON
 from gridquorum.site.forecast import FloatArray, Forecast
-from gridquorum.site.input_checks import SiteChecker, list_column_names
+from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
+from gridquorum.site.inputs.profiles import Profiles, read_profiles
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.planner import SitePlanner
-from gridquorum.site.profiles import Profiles, read_profiles
 from gridquorum.site.specification import SiteSpecification, ThermalZone
 
 MAX_STORED_INTERVAL_COUNT: Final = 14 * HORIZON

@@ -1,0 +1,270 @@
+"""Decides which bids of a block enter the exchange, and contains the sites that break the rules.
+
+Anyone can replay or garble an entry, so only a fresh, correctly signed violation counts against a site.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+import numpy as np
+from msgspec import Struct
+
+from gridquorum.market.admm.attendance import MAX_LATE_ROUND_COUNT
+from gridquorum.market.admm.convexity import AnswerHistory, Answers, derive_answers
+from gridquorum.market.admm.exchange import Requests
+from gridquorum.market.arrays import Mask, find_extremes, find_out_of_bounds, stack_vectors
+from gridquorum.market.block import Findings
+from gridquorum.market.containment.trading_limits import TradingLimits
+from gridquorum.protocol.encoding import Digest, encode_vector32
+from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.units import VECTOR_SHAPE, Int32Array, Int64Array
+
+MAX_VIOLATION_COUNT: Final = 3
+_ZERO_VECTOR: Final = encode_vector32(np.zeros(VECTOR_SHAPE, np.int32))
+
+
+class Submission(Struct, frozen=True, gc=False):
+    """A bid with its site's key."""
+
+    entry_index: int
+    entry: Entry
+    bid: Bid
+
+
+class RoundRecord(Struct, frozen=True):
+    """A round that bids may still answer: its requests, and each site's first bid for it."""
+
+    requests: Requests
+    # Not parsed, which would keep each vector twice.
+    entries: dict[int, bytes]
+
+
+class Register(Struct, frozen=True):
+    """The bids of one solve. Arrays are by site, and a round number of 0 means never."""
+
+    lower_w: Int64Array
+    upper_w: Int64Array
+    held_w: Int64Array
+    limits: TradingLimits
+    # The entry of the last accepted vector; None while the site is at its held vector.
+    entries: tuple[Entry | None, ...]
+    # The round that the last accepted vector answers, and the round whose block held it.
+    answered_rounds: Int64Array
+    accepted_rounds: Int64Array
+    violation_counts: Int64Array
+    history: AnswerHistory
+    rounds: dict[int, RoundRecord]
+
+    @classmethod
+    def create(
+        cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: TradingLimits
+    ) -> "Register":
+        zeros = np.zeros(len(held_w), np.int64)
+        entries = (None,) * len(held_w)
+        return cls(
+            lower_w, upper_w, held_w, limits, entries, zeros, zeros, zeros, AnswerHistory.create(held_w), {}
+        )
+
+    @property
+    def answers(self) -> Answers:
+        """Each site's last accepted answer, or else its held vector."""
+        return self.history.slots[0]
+
+    @property
+    def is_contained(self) -> Mask:
+        return self.violation_counts >= MAX_VIOLATION_COUNT
+
+
+def is_round_answerable(bid_round: int, open_round: int) -> bool:
+    return max(open_round - MAX_LATE_ROUND_COUNT, 1) <= bid_round <= open_round
+
+
+class Admission:
+    """Builds the register that follows one round, without changing the one before it."""
+
+    def __init__(
+        self, register: Register, round_number: int, is_closing: bool, district: Digest, findings: Findings
+    ) -> None:
+        self._register = register
+        self._round = round_number
+        self._is_closing = is_closing
+        self._district = district
+        self._findings = findings
+        self._discarded_sites: list[int] = []
+        self._entries = list(register.entries)
+        self._answered_rounds = register.answered_rounds.copy()
+        self._accepted_rounds = register.accepted_rounds.copy()
+        self._violation_counts: list[int] = register.violation_counts.tolist()
+        self._history = register.history
+        self._rounds = register.rounds
+
+    def admit(
+        self, submissions: Sequence[Submission], requests: Requests, heard_rounds: Int64Array
+    ) -> Int64Array:
+        """Accept each site's newest bid if it is valid. Return heard_rounds with this block's bids."""
+        self._rounds = {
+            number: record
+            for number, record in self._rounds.items()
+            if is_round_answerable(number, self._round)
+        } | {self._round: RoundRecord(requests, {})}
+        heard: list[int] = heard_rounds.tolist()
+        newest = self._select_newest(submissions, heard)
+        for site in np.flatnonzero(np.array(self._violation_counts) >= MAX_VIOLATION_COUNT).tolist():
+            if site in newest:
+                self._reject(newest.pop(site), Reason.CONTAINED)
+        if newest:
+            self._check_vectors(newest)
+        return np.array(heard, np.int64)
+
+    def contain_forgers(self, sites: Iterable[int]) -> None:
+        """Hold sites that had an entry with an invalid signature authenticated."""
+        for site in sites:
+            self._findings.flag(site, Reason.BAD_SIGNATURE)
+            self._violation_counts[site] = MAX_VIOLATION_COUNT
+            self._discard_vector(site)
+
+    def build_register(self) -> Register:
+        register, history = self._register, self._history
+        if self._discarded_sites:
+            history = history.discard(
+                np.isin(np.arange(len(self._entries)), self._discarded_sites), register.held_w
+            )
+        return Register(
+            register.lower_w,
+            register.upper_w,
+            register.held_w,
+            register.limits,
+            tuple(self._entries),
+            self._answered_rounds,
+            self._accepted_rounds,
+            np.array(self._violation_counts, np.int64),
+            history,
+            self._rounds,
+        )
+
+    def _select_newest(self, submissions: Sequence[Submission], heard: list[int]) -> dict[int, Submission]:
+        newest: dict[int, Submission] = {}
+        copied_rounds = {self._round}
+        for submission in submissions:
+            site, number = submission.bid.site, submission.bid.round
+            record = self._rounds.get(number)
+            if record is None:
+                self._reject(submission, Reason.REPLAY if 0 < number <= heard[site] else Reason.WRONG_ROUND)
+            elif first := record.entries.get(site):
+                self._reject_repeat(submission, parse_entry(first))
+            else:
+                if number not in copied_rounds:
+                    copied_rounds.add(number)
+                    record = self._rounds[number] = RoundRecord(record.requests, dict(record.entries))
+                record.entries[site] = submission.entry.data
+                if number < heard[site]:
+                    self._reject(submission, Reason.SUPERSEDED)
+                    continue
+                if site in newest:
+                    self._reject(newest[site], Reason.SUPERSEDED)
+                newest[site], heard[site] = submission, number
+        return newest
+
+    def _reject_repeat(self, submission: Submission, first: Entry) -> None:
+        if submission.bid == first.payload:
+            self._reject(submission, Reason.DUPLICATE)
+        else:
+            self._count_violation(submission, Reason.EQUIVOCATION, MAX_VIOLATION_COUNT, first)
+
+    def _check_vectors(self, candidates: dict[int, Submission]) -> None:
+        """Works on arrays of all sites, because gathering and scattering rows would cost more."""
+        register, site_count = self._register, len(self._entries)
+        vectors, round_numbers = [_ZERO_VECTOR] * site_count, [0] * site_count
+        has_notice = np.zeros(site_count, np.bool_)
+        for site, candidate in candidates.items():
+            vectors[site], round_numbers[site] = candidate.bid.power_w, candidate.bid.round
+            if candidate.bid.has_notice:
+                has_notice[site] = True
+        power_w, rounds = stack_vectors(vectors), np.array(round_numbers, np.int64)
+        answers = self._derive_answers(power_w, rounds)
+        is_candidate = rounds > 0
+        extremes_w = find_extremes(power_w)
+        is_out_of_bounds = find_out_of_bounds(extremes_w, register.lower_w, register.upper_w)
+        is_beyond_limit, is_unannounced = register.limits.find_violations(extremes_w, has_notice)
+        is_valid = is_candidate & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
+        width_w = (register.upper_w - register.lower_w).max((1, 2))
+        is_non_convex = self._history.find_violations(answers, is_valid, width_w)
+        is_valid &= ~is_non_convex & ((register.accepted_rounds > 0) | (not self._is_closing))
+        for site in np.flatnonzero(is_valid).tolist():
+            self._entries[site] = candidates[site].entry
+        self._answered_rounds[is_valid] = rounds[is_valid]
+        self._accepted_rounds[is_valid] = self._round
+        self._history = self._history.append(answers, is_valid)
+        for site in np.flatnonzero(is_candidate & ~is_valid).tolist():
+            if is_out_of_bounds[site]:
+                self._count_violation(candidates[site], Reason.OUT_OF_BOUNDS, 1)
+            elif is_beyond_limit[site]:
+                self._count_violation(candidates[site], Reason.BEYOND_LIMIT, 1)
+            elif is_unannounced[site]:
+                self._count_violation(candidates[site], Reason.MISSING_NOTICE, 1)
+            elif is_non_convex[site]:
+                self._count_violation(candidates[site], Reason.NON_CONVEX, 1)
+            else:
+                self._reject(candidates[site], Reason.CLOSING)
+
+    def _derive_answers(self, power_w: Int32Array, rounds: Int64Array) -> Answers:
+        """A late vector is read against the requests of the round that it answers."""
+        requests = self._rounds[self._round].requests
+        answers = derive_answers(power_w, requests.reference_w, requests.step_bits, requests.prices)
+        late_rounds = set(rounds.tolist()) - {0, self._round}
+        if late_rounds:
+            answers = answers.copy()
+        for number in late_rounds:
+            sites, requests = rounds == number, self._rounds[number].requests
+            late = derive_answers(
+                power_w[sites], requests.reference_w[sites], requests.step_bits[sites], requests.prices
+            )
+            answers.assign(sites, late)
+        return answers
+
+    def _count_violation(self, submission: Submission, reason: Reason, count: int, *evidence: Entry) -> None:
+        site = submission.bid.site
+        if self._violation_counts[site] >= MAX_VIOLATION_COUNT:
+            self._reject(submission, Reason.CONTAINED)
+        elif not all(entry.is_signature_valid(self._district) for entry in (submission.entry, *evidence)):
+            self._reject(submission, Reason.BAD_SIGNATURE)
+            self.contain_forgers([site])
+        else:
+            self._reject(submission, reason)
+            self._findings.flag(site, reason)
+            self._violation_counts[site] += count
+            # During closing the others could no longer follow a jump to the held vector.
+            if self._violation_counts[site] >= MAX_VIOLATION_COUNT and not self._is_closing:
+                self._discard_vector(site)
+
+    def _discard_vector(self, site: int) -> None:
+        self._discarded_sites.append(site)
+        self._entries[site] = None
+        self._answered_rounds[site] = self._accepted_rounds[site] = 0
+
+    def _reject(self, submission: Submission, reason: Reason) -> None:
+        self._findings.reject(submission.entry_index, submission.bid.site, reason)
+
+
+def reject_forgeries(
+    submissions: Sequence[Submission], district: Digest, findings: Findings
+) -> list[Submission]:
+    """Return the submissions whose signatures are valid."""
+    signed = []
+    for submission in submissions:
+        if submission.entry.is_signature_valid(district):
+            signed.append(submission)
+        else:
+            findings.reject(submission.entry_index, submission.bid.site, Reason.BAD_SIGNATURE)
+    return signed
+
+
+def find_forgers(register: Register, district: Digest) -> list[int]:
+    """Return the sites whose last accepted vector lacks a valid signature."""
+    return [
+        site
+        for site, entry in enumerate(register.entries)
+        if entry is not None and not entry.is_signature_valid(district)
+    ]

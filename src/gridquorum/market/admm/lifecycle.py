@@ -1,0 +1,167 @@
+"""Opens a solve on the state, and turns an ended one into a schedule, a retry or a recorded failure."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import structs
+
+from gridquorum.market.admm.admission import MAX_VIOLATION_COUNT, Register, Submission
+from gridquorum.market.admm.attendance import Attendance
+from gridquorum.market.admm.exchange import start_exchange
+from gridquorum.market.admm.solve import Solve, Task, advance_time, close_round, start_grace
+from gridquorum.market.arrays import stack_bounds
+from gridquorum.market.billing.accounts import plan_target
+from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.containment.cases import get_quarantined_sites
+from gridquorum.market.containment.conduct import record_suspects
+from gridquorum.market.containment.penalties import charge_quarantine, reclaim_price_gains
+from gridquorum.market.containment.suspects import Diagnosis, diagnose_failure
+from gridquorum.market.containment.trading_limits import clip_to_range, compute_limits
+from gridquorum.market.schedule import compute_held_vectors, publish_plan
+from gridquorum.market.state import State
+from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+
+
+def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int64Array) -> State:
+    """Open a solve for the intervals after the block's. The sites' vectors are to sum to shift_w."""
+    first_interval = block.time_ms // INTERVAL_MS + 1
+    task = Task(trigger, first_interval, shift_w, block.time_ms + state.roster.parameters.solve_timeout_ms)
+    state = structs.replace(
+        state, rolled_interval=first_interval, solve_start_ms=block.time_ms, is_solve_requested=False
+    )
+    return _open_solve(state, block, task)
+
+
+def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> State:
+    """Open a solve whose target repays the balancing account's drift."""
+    accounts, shift_w = plan_target(state.roster.topology, state.accounts, block.time_ms)
+    return start_solve(structs.replace(state, accounts=accounts), block, trigger, shift_w)
+
+
+def advance_solve(
+    state: State, block: BlockInput, submissions: Sequence[Submission], findings: Findings
+) -> State:
+    """Apply a block's time and bids to the open solve, if there is one."""
+    solve = state.solve
+    if solve is not None:
+        solve = advance_time(solve, block, state.roster.parameters)
+    open_number = solve.number if solve is not None and solve.failure_cause is None else None
+    current = []
+    for submission in submissions:
+        if submission.bid.solve != open_number:
+            findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_SOLVE)
+        elif not block.closes_round:
+            findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_ROUND)
+        else:
+            current.append(submission)
+    if solve is None:
+        return state
+    if block.closes_round and solve.failure_cause is None:
+        solve = close_round(solve, current, state.roster, findings)
+    if solve.final_prices is not None or solve.failure_cause is not None:
+        return _end_solve(state, solve, block, findings)
+    return structs.replace(state, solve=solve)
+
+
+def _open_solve(state: State, block: BlockInput, task: Task) -> State:
+    parameters = state.roster.parameters
+    lower_w, upper_w = stack_bounds([standing.bounds for standing in state.standings])
+    standing_w, suspects = _compute_standing_vectors(state, task), list(task.suspects)
+    bounds_w = np.concatenate((-lower_w, upper_w), -1)
+    # Unlike a fallback, a published row has been paid for.
+    planned_w = standing_w if state.schedule is None else state.schedule.plan.power_w.astype(np.int64)
+    limits = compute_limits(
+        state.roster.topology, state.accounts, state.conduct, bounds_w, planned_w, task.first_interval - 1
+    )
+    held_w = clip_to_range(standing_w, limits.held_w)
+    if task.held_w is not None:
+        held_w[suspects] = clip_to_range(task.held_w, limits.held_w)[suspects]
+    register = Register.create(lower_w, upper_w, held_w, limits)
+    violation_counts = register.violation_counts.copy()
+    violation_counts[get_quarantined_sites(state.accounts.cases) + suspects] = MAX_VIOLATION_COUNT
+    solve = Solve(
+        number=state.solve_count + 1,
+        task=task,
+        is_cold=state.warm_start is None,
+        exchange=start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval),
+        register=structs.replace(register, violation_counts=violation_counts),
+        attendance=Attendance.create(state.is_site_expected),
+        term=block.term,
+        time_ms=block.time_ms,
+        grace=start_grace(parameters, task, block.time_ms, round_number=1),
+        salts=tuple([standing.salt for standing in state.standings]),
+    )
+    return structs.replace(state, solve=solve, solve_count=solve.number)
+
+
+def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
+    return compute_held_vectors(state.schedule, state.standings, task.first_interval).astype(np.int64)
+
+
+def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
+    task = solve.task
+    named_sites: tuple[int, ...] = ()
+    state = structs.replace(state, solve=None)
+    if solve.failure_cause == FailureCause.INTERRUPTED:
+        state = _restart_after_halt(state, task, block)
+    else:
+        # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
+        state = structs.replace(state, is_site_expected=solve.attendance.heard_rounds > 0)
+    if result := solve.get_result():
+        plan, warm_start = result
+        schedule, document = publish_plan(plan, block.height)
+        findings.documents.insert(0, document)
+        state = structs.replace(state, schedule=schedule, warm_start=warm_start)
+        state = charge_quarantine(reclaim_price_gains(state, solve, plan.prices))
+    elif solve.failure_cause != FailureCause.INTERRUPTED:
+        standing_w = _compute_standing_vectors(state, task)
+        tolerance_w = state.roster.parameters.balance_tolerance_w
+        diagnosis = diagnose_failure(solve, state.conduct, standing_w, tolerance_w)
+        named_sites = diagnosis.named_sites
+        if solve.failure_cause == FailureCause.INFEASIBLE:
+            state = _retry_infeasible(state, solve, diagnosis, block)
+    findings.solve_end = SolveEnd(
+        solve.number,
+        task.trigger,
+        solve.round - 1,
+        solve.submission_count,
+        solve.max_imbalance_w,
+        solve.describe_failure(named_sites),
+        is_retried=state.solve is not None,
+    )
+    return state
+
+
+def _retry_infeasible(state: State, solve: Solve, diagnosis: Diagnosis, block: BlockInput) -> State:
+    """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
+    task = solve.task
+    if diagnosis.is_containable:
+        conduct = record_suspects(state.conduct, diagnosis.is_implausible, task.first_interval - 1)
+        task = structs.replace(
+            task, suspects=(*task.suspects, *diagnosis.held_sites), held_w=diagnosis.held_w
+        )
+        return _open_solve(structs.replace(state, conduct=conduct), block, task)
+    if task.shift_w.any():
+        return _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))
+    return state
+
+
+def _drop_shift(solve: Solve) -> Int64Array:
+    """Keep the other market's shift if the market that failed has one of its own."""
+    failure, shift_w = solve.describe_failure(), solve.task.shift_w.copy()
+    if failure is None or not shift_w[failure.market].any():
+        return np.zeros_like(shift_w)
+    shift_w[failure.market] = 0
+    return shift_w
+
+
+def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
+    if block.time_ms // INTERVAL_MS + 1 == task.first_interval:
+        state = start_solve(state, block, task.trigger, task.shift_w)
+    else:
+        state = start_shifted_solve(state, block, Trigger.ROLL)
+    if solve := state.solve:
+        grace = start_grace(state.roster.parameters, solve.task, block.time_ms, 1, is_connecting=True)
+        state = structs.replace(state, solve=structs.replace(solve, grace=grace))
+    return state

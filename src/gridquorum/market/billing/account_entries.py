@@ -1,0 +1,193 @@
+"""Applies a block's readings, service records, disputes, rulings and approvals of proposals."""
+
+from collections.abc import Callable, Sequence
+from typing import Final
+
+from msgspec.structs import replace
+
+from gridquorum.market.billing.accounts import Accounts, get_draw_w
+from gridquorum.market.containment import cases as case_rules
+from gridquorum.market.members.proposals import approve_proposal
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.meters.drift import count_drift
+from gridquorum.market.meters.metering import MAX_CLOCK_SKEW_MS, Violation, apply_reading, apply_service
+from gridquorum.market.meters.reconciliation import Monitor
+from gridquorum.protocol.cases import Dispute, MeterService, Ruling
+from gridquorum.protocol.changes import Proposal
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.merkle import derive_salt
+from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
+from gridquorum.protocol.payloads import Reading
+
+ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling, Proposal)
+RULE_FORGERY: Final = "meter_forgery"
+# Each record grows the roster document, so further ones for a meter need a quorum of validator owners.
+MAX_OWNER_SERVICE_COUNT: Final = 32
+
+
+def apply_account_entries(
+    topology: Topology, accounts: Accounts, entries: Sequence[tuple[int, Entry]], time_ms: int, height: int
+) -> tuple[Accounts, list[Rejection]]:
+    """Apply correctly signed entries of ACCOUNT_PAYLOAD_TYPES, each given with its index in the block."""
+    rejections, readings = [], []
+    for index, entry in entries:
+        payload, signer = entry.payload, entry.public_key
+        result: Accounts | Reason = accounts
+        if isinstance(payload, Reading):
+            readings.append((index, entry, payload))
+        elif isinstance(payload, MeterService):
+            result = _apply_service(topology, accounts, signer, payload, time_ms, height)
+        elif isinstance(payload, Dispute | Ruling):
+            result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
+        elif isinstance(payload, Proposal):
+            proposals = approve_proposal(topology, accounts.proposals, signer, payload, time_ms)
+            result = proposals if isinstance(proposals, Reason) else replace(accounts, proposals=proposals)
+        if isinstance(result, Reason):
+            rejections.append(Rejection(index, topology.site_by_key.get(signer), result))
+        else:
+            accounts = result
+    if readings:
+        accounts = _apply_readings(topology, accounts, readings, time_ms, height, rejections)
+    return accounts, rejections
+
+
+def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entry, time_ms: int) -> bool:
+    """Whether the entry would change the accounts in a block that is late enough for it."""
+    payload = entry.payload
+    if isinstance(payload, Reading | MeterService):
+        time_ms = max(time_ms, payload.time_ms)
+    if isinstance(payload, Reading) and (index := accounts.meter_by_key.get(entry.public_key)) is not None:
+        meter = accounts.meters[index]
+        return apply_reading(meter, payload, entry.digest, time_ms, 0).meter is not meter
+    changed, rejections = apply_account_entries(topology, accounts, [(0, entry)], time_ms, 0)
+    return not rejections or changed.cases is not accounts.cases
+
+
+def _apply_readings(
+    topology: Topology,
+    accounts: Accounts,
+    readings: list[tuple[int, Entry, Reading]],
+    time_ms: int,
+    height: int,
+    rejections: list[Rejection],
+) -> Accounts:
+    meters, cases, drift = list(accounts.meters), accounts.cases, accounts.drift
+    spans = []
+    # Sorted, so that the leader's order of batches cannot make a reading stale.
+    for index, entry, reading in sorted(readings, key=lambda item: item[2].sequence):
+        meter = accounts.meter_by_key.get(entry.public_key)
+        if meter is None:
+            site = topology.site_by_key.get(entry.public_key)
+            rejections.append(Rejection(index, site, Reason.WRONG_KEY))
+            # The time limits make it fresh: anyone can replay an old forgery.
+            if (
+                site is not None
+                and cases.cleared_ms.get(site, 0) < reading.time_ms <= time_ms + MAX_CLOCK_SKEW_MS
+            ):
+                forgery = Violation(RULE_FORGERY, height, (("entry_index", index),))
+                cases = case_rules.open_case(cases, _create_flag(topology, site, forgery, height))
+            continue
+        meters[meter], reason, span, violation = apply_reading(
+            meters[meter], reading, entry.digest, time_ms, height
+        )
+        if reason is not None:
+            rejections.append(Rejection(index, topology.get_meter_site(meter), reason))
+        elif not meters[meter].secret:
+            meters[meter] = replace(meters[meter], secret=derive_salt(entry.data))
+        if violation:
+            cases = case_rules.open_case(cases, _create_flag(topology, meter, violation, height))
+        if span and topology.is_member_meter(meter):
+            spans.append((meter, span))
+    if spans:
+        flagged_sites, draw_w = case_rules.get_flagged_sites(cases), get_draw_w(accounts, time_ms)
+        drift = count_drift(topology, drift, spans, accounts.positions, flagged_sites, draw_w)
+    return replace(accounts, meters=tuple(meters), cases=cases, drift=drift)
+
+
+def _create_flag(topology: Topology, meter: int, violation: Violation, height: int) -> Flag:
+    site, feeder = topology.get_meter_site(meter), topology.get_meter_feeder(meter)
+    heights = (violation.first_height, height)
+    return Flag(site, violation.rule, None, feeder, violation.numbers, heights, Clearance.RULING)
+
+
+def _apply_service(
+    topology: Topology,
+    accounts: Accounts,
+    signer: PublicKey,
+    service: MeterService,
+    time_ms: int,
+    height: int,
+) -> Accounts | Reason:
+    number, index = service.meter, topology.members.get_meter_index(service.meter)
+    if number >= len(accounts.meters) or index in topology.get_departed_sites(accounts.unsettled_interval):
+        return Reason.WRONG_KEY
+    meter, feeder = accounts.meters[index], topology.get_meter_feeder(index)
+    # The feeder's owner is the independent party. A site without one needs the validators' owners.
+    owners = {
+        topology.get_owner_key(topology.get_meter_site(index), feeder),
+        topology.get_owner_key(None, feeder),
+    }
+    if signer not in owners and signer not in topology.validator_owner_keys:
+        return Reason.WRONG_KEY
+    if service.service_count != meter.service_count:
+        return Reason.REPLAY
+    key = service.card.key
+    ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)
+    if key != meter.card.key and (key in accounts.meter_by_key or key in topology.members.used_keys):
+        return Reason.WRONG_KEY
+    if (
+        any(new_w > founding_w for new_w, founding_w in ratings_w)
+        or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS
+    ):
+        return Reason.OUT_OF_BOUNDS
+    approvals = case_rules.add_approval(accounts.services.get(number, {}), signer, service)
+    if isinstance(approvals, Reason):
+        return approvals
+    supporters = case_rules.list_supporters(approvals, signer)
+    is_agreed = owners <= supporters and meter.service_count < MAX_OWNER_SERVICE_COUNT
+    if not (is_agreed or case_rules.is_quorum(topology, supporters)):
+        return replace(accounts, services={**accounts.services, number: approvals})
+    meters = (*accounts.meters[:index], apply_service(meter, service, height), *accounts.meters[index + 1 :])
+    # Another meter has another gain error.
+    accounts = _change_monitors(
+        accounts,
+        feeder,
+        feeder is None or index >= topology.site_count,
+        lambda monitor: replace(monitor, regression=None, step=None),
+    )
+    return replace(
+        accounts,
+        meters=meters,
+        meter_by_key={installed.card.key: position for position, installed in enumerate(meters)},
+        services={other: pending for other, pending in accounts.services.items() if other != number},
+    )
+
+
+def _apply_case_entry(
+    topology: Topology, accounts: Accounts, signer: PublicKey, payload: Dispute | Ruling, time_ms: int
+) -> Accounts | Reason:
+    if isinstance(payload, Dispute):
+        cases = case_rules.apply_dispute(topology, accounts.cases, signer, payload)
+    else:
+        cases = case_rules.apply_ruling(topology, accounts.cases, signer, payload, time_ms)
+    if isinstance(cases, Reason):
+        return cases
+    if payload.case in cases.open_cases:
+        return replace(accounts, cases=cases)
+    # The ruling has judged the feeder's evidence so far, including the interval in progress.
+    flag = cases.resolutions[-1].flag
+    includes_district = case_rules.has_gap_account(flag) and None in (flag.site, flag.feeder)
+    return _change_monitors(
+        replace(accounts, cases=cases), flag.feeder, includes_district, lambda _: Monitor(is_ruled=True)
+    )
+
+
+def _change_monitors(
+    accounts: Accounts, feeder: int | None, includes_district: bool, change: Callable[[Monitor], Monitor]
+) -> Accounts:
+    monitors = tuple(
+        tuple(map(change, pair)) if index == feeder else pair for index, pair in enumerate(accounts.monitors)
+    )
+    district_monitor = change(accounts.district_monitor) if includes_district else accounts.district_monitor
+    return replace(accounts, monitors=monitors, district_monitor=district_monitor)

@@ -1,0 +1,1 @@
+"""What a site's violations and broken promises cost it: cases, penalties and trading limits."""

@@ -1,0 +1,168 @@
+"""Open flags, their disputes and the rulings that close them."""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import Any, Final
+
+from msgspec.structs import replace
+
+from gridquorum.market.members.topology import Topology
+from gridquorum.protocol.cases import Approval, Dispute, MeterService, Ruling, Verdict
+from gridquorum.protocol.encoding import PublicKey, Record, hash_record
+from gridquorum.protocol.outcome import Clearance, Flag, Reason
+
+RULE_QUARANTINE: Final = "quarantine"
+RULE_DISTRICT_GAP: Final = "district_gap"
+
+Approvals = dict[PublicKey, Approval]
+
+
+class Case(Record, frozen=True):
+    flag: Flag
+    # By owner key.
+    disputes: dict[PublicKey, str]
+    rulings: Approvals
+    # The sites that may have caused a gap whose flag names none. Their money is held, but they have no flag.
+    suspects: tuple[int, ...] = ()
+
+
+class Resolution(Record, frozen=True):
+    """A ruling whose money moves with the next bills."""
+
+    flag: Flag
+    ruling: Ruling
+
+
+class Cases(Record, frozen=True):
+    open_cases: dict[int, Case]
+    # The block time at which a site's latest case was closed. Older evidence opens no new one.
+    cleared_ms: dict[int, int]
+    case_count: int = 0
+    resolutions: tuple[Resolution, ...] = ()
+
+
+def list_flags(cases: Cases) -> list[Flag]:
+    return [case.flag for case in cases.open_cases.values()]
+
+
+def has_gap_account(flag: Flag) -> bool:
+    """Whether the case concerns the gap of `flag.feeder`, or of the district if that is None."""
+    return flag.rule != RULE_QUARANTINE
+
+
+def get_flagged_sites(cases: Cases) -> set[int]:
+    return {flag.site for flag in list_flags(cases) if flag.site is not None}
+
+
+def get_quarantined_sites(cases: Cases) -> list[int]:
+    """Return the sites that every solve holds at their last schedule and fallback."""
+    return [flag.site for flag in list_flags(cases) if flag.rule == RULE_QUARANTINE and flag.site is not None]
+
+
+def quarantine_equivocators(cases: Cases, flags: Iterable[Flag], height: int) -> Cases:
+    """Two signed bids for one round are proof and not statistics, so they outlast their solve."""
+    for flag in flags:
+        if flag.site is not None and flag.rule == Reason.EQUIVOCATION.name.lower():
+            heights = (height, height)
+            cases = open_case(
+                cases, Flag(flag.site, RULE_QUARANTINE, heights=heights, clearance=Clearance.RULING)
+            )
+    return cases
+
+
+def list_changes(before: Cases, after: Cases) -> tuple[list[Flag], tuple[int, ...]]:
+    """Return the new or amended flags, and the numbers of the closed cases."""
+    if before.open_cases is after.open_cases:
+        return [], ()
+    known = set(list_flags(before))
+    closed = tuple(number for number in before.open_cases if number not in after.open_cases)
+    return [flag for flag in list_flags(after) if flag not in known], closed
+
+
+def open_case(cases: Cases, flag: Flag) -> Cases:
+    """Give `flag` a case number. One case per rule and party is open at a time, which bounds their number."""
+    party = (flag.rule, flag.site, flag.feeder)
+    if any((other.rule, other.site, other.feeder) == party for other in list_flags(cases)):
+        return cases
+    number = cases.case_count + 1
+    return replace(_put_case(cases, Case(replace(flag, case=number), {}, {})), case_count=number)
+
+
+def amend_case(cases: Cases, number: int, **changes: Any) -> Cases:
+    return _put_case(cases, replace(cases.open_cases[number], **changes))
+
+
+def close_case(cases: Cases, number: int) -> Cases:
+    return replace(cases, open_cases={key: case for key, case in cases.open_cases.items() if key != number})
+
+
+def apply_dispute(topology: Topology, cases: Cases, signer: PublicKey, dispute: Dispute) -> Cases | Reason:
+    case = cases.open_cases.get(dispute.case)
+    if case is None:
+        return Reason.UNKNOWN_CASE
+    parties = [(case.flag.site, case.flag.feeder), *((site, None) for site in case.suspects)]
+    if all(signer != topology.get_owner_key(*party) for party in parties):
+        return Reason.WRONG_KEY
+    if signer in case.disputes:
+        return Reason.DUPLICATE if case.disputes[signer] == dispute.statement else Reason.REPLAY
+    return _put_case(cases, replace(case, disputes={**case.disputes, signer: dispute.statement}))
+
+
+def apply_ruling(
+    topology: Topology, cases: Cases, signer: PublicKey, ruling: Ruling, time_ms: int
+) -> Cases | Reason:
+    if signer not in topology.validator_owner_keys:
+        return Reason.WRONG_KEY
+    case = cases.open_cases.get(ruling.case)
+    if case is None:
+        return Reason.UNKNOWN_CASE
+    if not _is_ruling_in_scope(topology, case.flag, ruling):
+        return Reason.OUT_OF_BOUNDS
+    rulings = add_approval(case.rulings, signer, ruling)
+    if isinstance(rulings, Reason):
+        return rulings
+    if not is_quorum(topology, list_supporters(rulings, signer)):
+        return _put_case(cases, replace(case, rulings=rulings))
+    site = case.flag.site
+    return replace(
+        close_case(cases, ruling.case),
+        cleared_ms=cases.cleared_ms if site is None else {**cases.cleared_ms, site: time_ms},
+        resolutions=(*cases.resolutions, Resolution(case.flag, ruling)),
+    )
+
+
+def add_approval(
+    approvals: Approvals, signer: PublicKey, proposal: MeterService | Ruling
+) -> Approvals | Reason:
+    approval = Approval(proposal.sequence, hash_record(b"proposal", replace(proposal, sequence=0)))
+    previous = approvals.get(signer)
+    if previous and previous.sequence >= approval.sequence:
+        return Reason.DUPLICATE if previous == approval else Reason.REPLAY
+    return {**approvals, signer: approval}
+
+
+def list_supporters(approvals: Mapping[PublicKey, Approval], signer: PublicKey) -> set[PublicKey]:
+    """Return the signers whose latest proposal equals that of `signer`."""
+    digest = approvals[signer].proposal_digest
+    return {key for key, approval in approvals.items() if approval.proposal_digest == digest}
+
+
+def is_quorum(topology: Topology, signers: Collection[PublicKey]) -> bool:
+    return sum(key in signers for key in topology.validator_owner_keys) >= topology.quorum
+
+
+def _is_ruling_in_scope(topology: Topology, flag: Flag, ruling: Ruling) -> bool:
+    """An inspection may find another site liable than the one that the flag names."""
+    if ruling.liable_site is None:
+        return ruling.verdict != Verdict.SITE_LIABLE and not ruling.penalty_micros
+    if ruling.verdict == Verdict.DISMISSED:
+        return False
+    if not has_gap_account(flag):
+        return ruling.verdict == Verdict.SITE_LIABLE and ruling.liable_site == flag.site
+    # Any site may have tampered with a check meter.
+    if flag.feeder is None or ruling.verdict == Verdict.CHECK_METER_FALSE:
+        return ruling.liable_site < topology.site_count
+    return ruling.liable_site in topology.feeder_sites[flag.feeder]
+
+
+def _put_case(cases: Cases, case: Case) -> Cases:
+    return replace(cases, open_cases={**cases.open_cases, case.flag.case: case})

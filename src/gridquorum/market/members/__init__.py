@@ -1,0 +1,1 @@
+"""The district's members, and the approved changes to them."""

@@ -1,0 +1,38 @@
+"""Collects validator owners' approvals of membership proposals."""
+
+from typing import Final
+
+from gridquorum.market.members.topology import Topology
+from gridquorum.protocol.changes import Proposal
+from gridquorum.protocol.encoding import Digest, PublicKey, Record
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import DAY_MS
+
+MAX_PROPOSAL_DAYS: Final = 30
+# Bounds the state, and lets no owner crowd out another's proposals.
+MAX_OPEN_APPROVALS_PER_OWNER: Final = 64
+
+
+class OpenProposal(Record, frozen=True):
+    proposal: Proposal
+    supporters: tuple[PublicKey, ...]
+
+
+OpenProposals = dict[Digest, OpenProposal]
+
+
+def approve_proposal(
+    topology: Topology, proposals: OpenProposals, signer: PublicKey, proposal: Proposal, time_ms: int
+) -> OpenProposals | Reason:
+    if signer not in topology.validator_owner_keys:
+        return Reason.WRONG_KEY
+    if not time_ms < proposal.expiry_ms <= time_ms + MAX_PROPOSAL_DAYS * DAY_MS:
+        return Reason.OUT_OF_BOUNDS
+    supporters = proposals[proposal.digest].supporters if proposal.digest in proposals else ()
+    if signer in supporters:
+        return Reason.DUPLICATE
+    if sum(signer in item.supporters for item in proposals.values()) >= MAX_OPEN_APPROVALS_PER_OWNER:
+        return Reason.RATE_LIMITED
+    if topology.members.find_change_error(proposal.change) is not None:
+        return Reason.INVALID_CHANGE
+    return {**proposals, proposal.digest: OpenProposal(proposal, (*supporters, signer))}

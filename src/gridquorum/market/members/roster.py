@@ -1,0 +1,40 @@
+"""The district's members, indexed by their keys."""
+
+from collections.abc import Iterable
+
+from gridquorum.market.members.topology import Topology
+from gridquorum.protocol.changes import AppliedChange
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
+
+
+class Roster:
+    def __init__(self, genesis: Genesis, changes: Iterable[AppliedChange] = ()) -> None:
+        self.genesis = genesis
+        self.members = members = Members(genesis, changes)
+        self.district = genesis.fingerprint
+        self.parameters = genesis.parameters
+        self.committee = members.epochs.committee
+        self.topology = Topology(members, self.committee.quorum)
+        self.sites = members.sites
+        # None for a site that has left.
+        self.bidding_keys = tuple(
+            None if site in members.final_intervals else card.bidding_key
+            for site, card in enumerate(self.sites)
+        )
+        self._sites_by_key = {
+            key: site
+            for site, card in enumerate(self.sites)
+            for key in (card.owner_key, card.meter.key, card.bidding_key)
+        }
+
+    def get_site(self, public_key: PublicKey) -> int | None:
+        """Return the site with this bidding, owner or meter key."""
+        return self._sites_by_key.get(public_key)
+
+    def is_member(self, public_key: PublicKey) -> bool:
+        return public_key in self.members.client_keys
+
+    def is_bidding_key(self, site: int, public_key: PublicKey) -> bool:
+        return site < len(self.bidding_keys) and self.bidding_keys[site] == public_key

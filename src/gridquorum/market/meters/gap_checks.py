@@ -1,0 +1,138 @@
+"""Reconciles each feeder and the whole district in a settled interval, and opens cases for the findings.
+
+The district is checked like a feeder without losses. Its check meter is the grid connection's, and its
+members are the feeders' check meters and the sites without a feeder. Heat has no such meter.
+"""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.billing.accounts import Accounts
+from gridquorum.market.containment import cases as case_rules
+from gridquorum.market.containment.cases import RULE_DISTRICT_GAP, Cases
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.meters.delivery import Delivery
+from gridquorum.market.meters.reconciliation import (
+    NET,
+    SCHEDULED,
+    Finding,
+    Monitor,
+    has_unconfirmed_gap,
+    reconcile,
+)
+from gridquorum.protocol.outcome import Clearance, Flag
+from gridquorum.protocol.units import ELECTRICITY, QWH_PER_WH, Int64Array
+
+RULE_FEEDER_GAP: Final = "feeder_gap"
+RULE_FALSE_METER: Final = "false_meter"
+
+
+def check_gaps(
+    topology: Topology,
+    accounts: Accounts,
+    deliveries: Sequence[Delivery],
+    scheduled_w: Int64Array,
+    height: int,
+) -> Accounts:
+    """`deliveries` and `scheduled_w` are by meter."""
+    net_wh, gross_wh, corrections_wh = np.array(
+        [(delivery.net_wh, delivery.gross_wh, delivery.correction_wh) for delivery in deliveries], np.int64
+    ).transpose(1, 0, 2)
+    # A correction belongs to an estimate in a pending sample, and its sign against the flow is unknown.
+    samples = np.stack(
+        (net_wh + corrections_wh, gross_wh + np.abs(corrections_wh), scheduled_w // QWH_PER_WH)
+    )
+    cases, monitors = accounts.cases, []
+    for feeder, pair in enumerate(accounts.monitors):
+        meters = topology.list_feeder_meters(feeder)
+        coverage, updated = _get_coverage(accounts, deliveries, meters), []
+        for market, monitor in enumerate(pair):
+            monitor, finding = reconcile(
+                monitor, samples[:, meters, market], *coverage, height, topology.parameters
+            )
+            updated.append(monitor)
+            if finding:
+                cases = _record_finding(topology, cases, feeder, market, finding, height)
+        monitors.append(tuple(updated))
+    accounts = replace(accounts, cases=cases, monitors=tuple(monitors))
+    if not topology.grid_sites:
+        return accounts
+    return _check_district(topology, accounts, deliveries, samples[..., ELECTRICITY], height)
+
+
+def _get_coverage(accounts: Accounts, deliveries: Sequence[Delivery], meters: list[int]) -> tuple[bool, bool]:
+    """Return whether all `meters` have a reading at the interval's end, and whether any has a gap."""
+    return (
+        not any(accounts.meters[meter].usage.incomplete_count for meter in meters),
+        any(deliveries[meter].has_gap for meter in meters),
+    )
+
+
+def _check_district(
+    topology: Topology, accounts: Accounts, deliveries: Sequence[Delivery], samples: Int64Array, height: int
+) -> Accounts:
+    meters, grid = topology.district_meters, samples[:, topology.grid_sites].sum(1)
+    grid[[NET, SCHEDULED]] *= -1
+    # A site that has joined adds a column.
+    monitor = accounts.district_monitor if accounts.district_meter_count == len(meters) else Monitor()
+    monitor, finding = reconcile(
+        monitor,
+        np.column_stack((samples[:, meters], grid)),
+        *_get_coverage(accounts, deliveries, meters + topology.grid_sites),
+        height,
+        replace(topology.parameters, feeder_loss_ppm=0),
+    )
+    cases = accounts.cases
+    if finding and _is_district_gap_explained(accounts):
+        monitor = Monitor()
+    elif finding:
+        cases = _record_finding(topology, cases, None, ELECTRICITY, finding, height)
+    return replace(accounts, cases=cases, district_monitor=monitor, district_meter_count=len(meters))
+
+
+def _is_district_gap_explained(accounts: Accounts) -> bool:
+    """Whether a check meter is in doubt. A site that reads low behind a true one leaves no district gap."""
+    flags = [flag for flag in case_rules.list_flags(accounts.cases) if flag.feeder is not None]
+    flagged_feeders = {flag.feeder for flag in flags}
+    return any(flag.site is None for flag in flags) or any(
+        has_unconfirmed_gap(pair[ELECTRICITY]) and feeder not in flagged_feeders
+        for feeder, pair in enumerate(accounts.monitors)
+    )
+
+
+def _record_finding(
+    topology: Topology, cases: Cases, feeder: int | None, market: int, finding: Finding, height: int
+) -> Cases:
+    """A feeder, or the district if that is None, has one such case. It names a site once a finding does."""
+    meters = topology.district_meters if feeder is None else topology.feeder_sites[feeder]
+    sites = {position: meter for position, meter in enumerate(meters) if meter < topology.site_count}
+    named, suspects = finding.location
+    site = None if named is None else sites.get(named)
+    gap_rule = RULE_DISTRICT_GAP if feeder is None else RULE_FEEDER_GAP
+    rule, numbers = gap_rule if site is None else RULE_FALSE_METER, (("market", market), *finding.numbers)
+    flag = Flag(site, rule, None, feeder, numbers, (finding.first_height, height), Clearance.RULING)
+    others = [
+        other
+        for other in case_rules.list_flags(cases)
+        if other.feeder == feeder
+        and other.clearance == Clearance.RULING
+        and case_rules.has_gap_account(other)
+    ]
+    known = next((other for other in others if other.rule in (gap_rule, RULE_FALSE_METER)), None)
+    if known is None and site is None and others:
+        return cases
+    if known is None:
+        cases = case_rules.open_case(cases, flag)
+        known = cases.open_cases[cases.case_count].flag
+    if known.site is not None:
+        return cases
+    if site is not None:
+        heights = (min(finding.first_height, *(known.heights or (height,))), height)
+        return case_rules.amend_case(
+            cases, known.case, flag=replace(flag, heights=heights, case=known.case), suspects=()
+        )
+    suspect_sites = tuple(sorted(sites[position] for position in suspects if position in sites))
+    return case_rules.amend_case(cases, known.case, suspects=suspect_sites) if suspect_sites else cases

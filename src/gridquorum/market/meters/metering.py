@@ -1,0 +1,160 @@
+"""Which readings are believed.
+
+A reading is compared with the meter's base, its last believed reading. Every register must have advanced,
+modulo 2^32, by no more than the meter's rating allows. Otherwise the reading is refused and the base kept:
+
+- A register that reads 0 is a known fault of meters, and has no further consequence.
+- One other refused value is a glitch if the next reading continues the base and not that value.
+- Anything else is a rollback. The meter is suspended until a signed service record, because its registers
+  will later pass the base again without having counted the energy between.
+
+Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
+"""
+
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from gridquorum.market.meters.delivery import Span, Usage, add_span
+from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.encoding import Digest, Record
+from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.units import HOUR_MS
+
+# Block time is within 2 s of the validators' clocks, and a meter's clock may be off as well.
+MAX_CLOCK_SKEW_MS: Final = 10_000
+ROUNDING_ALLOWANCE_WH: Final = 2
+RECENT_READING_COUNT: Final = 4
+RULE_ROLLBACK: Final = "meter_rollback"
+RULE_EQUIVOCATION: Final = "meter_equivocation"
+
+
+class Sample(Record, frozen=True):
+    time_ms: int
+    registers_wh: tuple[int, ...]
+    height: int
+
+
+class ChainLink(Record, frozen=True):
+    sequence: int
+    digest: Digest
+    height: int
+
+
+class Meter(Record, frozen=True):
+    card: MeterCard
+    # The latest correctly signed readings, believed or not, and the time of the last.
+    links: tuple[ChainLink, ...] = ()
+    last_time_ms: int = 0
+    base: Sample | None = None
+    # A refused reading that may be the first of a rollback.
+    suspect: Sample | None = None
+    is_suspended: bool = False
+    service_count: int = 0
+    service_height: int = 0
+    usage: Usage = Usage()
+    # From its first accepted reading, whose signature other members cannot read. It salts the bills.
+    secret: bytes = b""
+
+
+class Violation(NamedTuple):
+    rule: str
+    first_height: int
+    numbers: tuple[tuple[str, int], ...]
+
+
+class ReadingResult(NamedTuple):
+    meter: Meter
+    reason: Reason | None = None
+    # The energy since the previous base.
+    span: Span | None = None
+    violation: Violation | None = None
+
+
+def apply_reading(meter: Meter, reading: Reading, digest: Digest, time_ms: int, height: int) -> ReadingResult:
+    """Judge a reading that the meter's key signed, in the block with `time_ms` and `height`."""
+    if any(link.digest == digest for link in meter.links):
+        return ReadingResult(meter, Reason.DUPLICATE)
+    if reading.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
+        return ReadingResult(meter, Reason.FUTURE_READING)
+    if link := _find_conflicting_link(meter, reading):
+        if meter.is_suspended:
+            return ReadingResult(meter, Reason.EQUIVOCATION)
+        violation = Violation(RULE_EQUIVOCATION, link.height, (("sequence", link.sequence),))
+        return ReadingResult(replace(meter, is_suspended=True), Reason.EQUIVOCATION, violation=violation)
+    if reading.time_ms < meter.last_time_ms or (meter.links and reading.sequence < meter.links[-1].sequence):
+        return ReadingResult(meter, Reason.REPLAY)
+    links = (*meter.links[1 - RECENT_READING_COUNT :], ChainLink(reading.sequence, digest, height))
+    meter = replace(meter, links=links, last_time_ms=reading.time_ms)
+    if meter.is_suspended:
+        return ReadingResult(meter, Reason.METER_SUSPENDED)
+    return _judge_registers(meter, Sample(reading.time_ms, reading.registers_wh, height))
+
+
+def apply_service(meter: Meter, service: MeterService, height: int) -> Meter:
+    """Forget the base and the chain. The time from the old base to the new one stays estimated."""
+    return Meter(
+        service.card,
+        last_time_ms=max(service.time_ms, meter.last_time_ms),
+        service_count=meter.service_count + 1,
+        service_height=height,
+        usage=meter.usage,
+        secret=meter.secret,
+    )
+
+
+def _find_conflicting_link(meter: Meter, reading: Reading) -> ChainLink | None:
+    # A reading from before the last one's predecessors may be a replay from before a service record.
+    if reading.time_ms < meter.last_time_ms and meter.service_count:
+        return None
+    for link in meter.links:
+        is_predecessor = link.sequence + 1 == reading.sequence
+        if link.sequence == reading.sequence or (is_predecessor and link.digest != reading.previous_digest):
+            return link
+    return None
+
+
+def _judge_registers(meter: Meter, sample: Sample) -> ReadingResult:
+    base, suspect = meter.base, meter.suspect
+    if base is None:
+        return ReadingResult(replace(meter, base=sample))
+    implausible = _list_implausible_registers(meter.card, base, sample)
+    if implausible and not any(sample.registers_wh[register] for register in implausible):
+        return ReadingResult(meter, Reason.IMPLAUSIBLE_REGISTER)
+    if suspect and (implausible or not _list_implausible_registers(meter.card, suspect, sample)):
+        register = _list_implausible_registers(meter.card, base, suspect)[0]
+        numbers = (
+            ("register", register),
+            ("base_wh", base.registers_wh[register]),
+            ("refused_wh", suspect.registers_wh[register]),
+            ("next_wh", sample.registers_wh[register]),
+        )
+        violation = Violation(RULE_ROLLBACK, base.height, numbers)
+        suspended = replace(meter, is_suspended=True)
+        return ReadingResult(suspended, Reason.IMPLAUSIBLE_REGISTER, violation=violation)
+    if implausible:
+        return ReadingResult(replace(meter, suspect=sample), Reason.IMPLAUSIBLE_REGISTER)
+    if sample.time_ms == base.time_ms:  # The next span will include this step.
+        return ReadingResult(meter)
+    span = Span(base.time_ms, sample.time_ms, _compute_steps_wh(base, sample))
+    return ReadingResult(
+        replace(meter, base=sample, suspect=None, usage=add_span(meter.usage, span)), span=span
+    )
+
+
+def _compute_steps_wh(earlier: Sample, later: Sample) -> tuple[int, ...]:
+    pairs = zip(earlier.registers_wh, later.registers_wh, strict=True)
+    return tuple([(new_wh - old_wh) % REGISTER_MODULUS for old_wh, new_wh in pairs])
+
+
+def _list_implausible_registers(card: MeterCard, earlier: Sample, later: Sample) -> list[int]:
+    elapsed_ms = later.time_ms - earlier.time_ms
+    return [
+        register
+        for register, step_wh in enumerate(_compute_steps_wh(earlier, later))
+        # However long the silence, a step of over half the modulus is a fall and not a wrap.
+        if step_wh >= REGISTER_MODULUS // 2
+        or step_wh > card.rating_w[register // 2] * elapsed_ms // HOUR_MS + ROUNDING_ALLOWANCE_WH
+    ]

@@ -1,0 +1,1 @@
+"""Reads and checks a site's device file and profile files."""

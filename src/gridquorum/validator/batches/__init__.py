@@ -1,0 +1,1 @@
+"""From clients' entries to batches that a quorum holds."""

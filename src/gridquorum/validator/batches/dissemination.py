@@ -1,0 +1,344 @@
+"""Spreads batches, and decides which of them the leader may and must include.
+
+A leader may name a batch that a quorum has acknowledged, so a relay that withholds it from some validators
+delays no block. When a batch stays out of the ledger, each holder tells everyone. With f + 1 such reports an
+honest validator holds the batch and has checked it, so the leader fetches and names it. With a quorum of
+reports the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or relay can
+frame a leader this way, because it takes honest reports that the leader also receives.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence, Set
+from dataclasses import replace
+from operator import attrgetter
+from typing import Final
+
+from gridquorum import market
+from gridquorum.protocol.authenticators import get_tag
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.batches.authentication import BatchAuthenticator
+from gridquorum.validator.batches.collection import Collection
+from gridquorum.validator.batches.pool import (
+    MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
+    BatchPool,
+    PooledBatch,
+    find_bidders,
+    get_batch_size,
+)
+from gridquorum.validator.batches.relay import RelayedBatch
+from gridquorum.validator.bounded_map import BoundedMap
+from gridquorum.validator.limits import Limits
+from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
+from gridquorum.validator.peers import list_peers
+from gridquorum.validator.timer import Timer
+
+# Finalized blocks without a batch, after which it is reported; then the leader is; or else it is dropped.
+REPORT_BLOCK_COUNT: Final = 2
+CENSORSHIP_BLOCK_COUNT: Final = 3
+EXPIRY_BLOCK_COUNT: Final = 8
+# Per reported batch and block. During a long halt, reports outlive their batches in every pool.
+MAX_FETCH_COUNT: Final = 3
+# A faulty leader can name any number of signatures, and checking them must not delay its timeout.
+MAX_FETCHED_ENTRIES_PER_STEP: Final = 512
+# Without an open round, acknowledgements wait this long to share a message.
+ACKNOWLEDGEMENT_DELAY_MS: Final = 2.0
+
+
+class Dissemination:
+    def __init__(
+        self,
+        committee: Committee,
+        index: int,
+        limits: Limits,
+        authenticator: BatchAuthenticator,
+        transport: PeerTransport,
+    ) -> None:
+        self.pool = BatchPool(committee, limits)
+        self.collection: Collection | None = None
+        self._committee = committee
+        self._index = index
+        self._limits = limits
+        self._authenticator = authenticator
+        self._transport = transport
+        # Twice a relay's own burst, since its clock of ticks differs from this validator's.
+        self._budgets = [limits.create_relay_budget(burst_factor=2) for _ in range(committee.size)]
+        # A relay can evict its own batches from the pool at will, but must not undo what they were used for:
+        # the MACs that passed, by relay and for more than its burst, and the batches of the own proposal.
+        self._authentic_digests: defaultdict[int, BoundedMap[Digest, None]] = defaultdict(
+            lambda: BoundedMap(4 * limits.relay_entry_burst)
+        )
+        self._proposed_batches: dict[Digest, PooledBatch] = {}
+        # With whether each came from its relay.
+        self._fetched_messages: dict[Digest, tuple[BatchMessage, bool]] = {}
+        self._unacknowledged: list[Digest] = []
+        self._acknowledgement_deadline_ms = 0.0
+        self._vouched_view = 0
+        self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
+        self._fetch_counts: BoundedMap[Digest, int] = BoundedMap(
+            committee.size * MAX_WITNESSED_DIGESTS_PER_VALIDATOR
+        )
+        # Batches that a quorum has reported, with the blocks that have omitted them since.
+        self._obligations: dict[Digest, int] = {}
+
+    @property
+    def has_obligations(self) -> bool:
+        return bool(self._obligations)
+
+    @property
+    def has_fetched_batches(self) -> bool:
+        return bool(self._fetched_messages)
+
+    @property
+    def is_leader_censoring(self) -> bool:
+        return any(count >= CENSORSHIP_BLOCK_COUNT for count in self._obligations.values())
+
+    def publish(self, relayed: RelayedBatch, state: market.State, now_ms: float) -> None:
+        for peer in list_peers(self._index, self._committee.size):
+            tags = b"".join([get_tag(authenticator, peer) for authenticator in relayed.authenticators])
+            self._transport.send(peer, BatchMessage(relayed.batch, tags))
+        self._add(relayed.batch, self._index, True, state, now_ms)
+
+    def receive(
+        self, sender: int, message: BatchMessage, state: market.State, now_ms: float, tick: float
+    ) -> None:
+        budget = self._budgets[sender]
+        has_budget = budget.has_credit(tick)
+        if not (has_budget or self._request_times_ms):
+            return
+        batch = message.batch
+        is_pushed = has_budget and batch.relay == sender
+        is_requested = self._request_times_ms.pop(batch.digest, None) is not None
+        if has_budget and not is_requested:
+            budget.charge(batch.entries)
+        if is_requested:
+            self._fetched_messages[batch.digest] = (message, is_pushed)
+        elif is_pushed and not self.pool.is_known(batch.digest):
+            self._authenticate(message, sender, is_pushed, state, now_ms)
+
+    def add_fetched(self, state: market.State, now_ms: float) -> None:
+        """Check fetched batches as this validator's own work.
+
+        On arrival their signatures would count against the sender, so a relay that withholds its batches
+        could have the leader throttled.
+        """
+        entry_count = 0
+        while self._fetched_messages and entry_count < MAX_FETCHED_ENTRIES_PER_STEP:
+            message, is_pushed = self._fetched_messages.pop(next(iter(self._fetched_messages)))
+            entry_count += len(message.batch.entry_bytes)
+            if message.batch.digest not in self.pool.batches:
+                self._authenticate(message, None, is_pushed, state, now_ms)
+
+    def is_vouched_for(self, batches: Sequence[PooledBatch], view: int, voters: Set[int]) -> bool:
+        """Whether an honest validator has authenticated each batch of a proposal. `voters` vouch for all.
+
+        A validator that cannot tell by itself says which of them it has authenticated, since each batch may
+        have convinced other validators, and then too few could vote first.
+        """
+        doubted_digests = [pooled.batch.digest for pooled in batches if not pooled.is_authentic]
+        acknowledgements, max_faulty = self.pool.acknowledgements, self._committee.max_faulty
+        if all(len(acknowledgements.get_validators(key) | voters) > max_faulty for key in doubted_digests):
+            return True
+        if self._vouched_view < view:
+            self._vouched_view = view
+            digests = tuple(pooled.batch.digest for pooled in batches if pooled.is_authentic)
+            self._transport.broadcast(Acknowledgement(digests))
+        return False
+
+    def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> bool:
+        """Return whether any of the digests was due to be requested."""
+        due_digests = tuple(
+            digest
+            for digest in digests
+            if digest not in self._fetched_messages
+            and (
+                digest not in self._request_times_ms
+                or timer.has_passed(self._request_times_ms[digest] + retry_ms)
+            )
+        )
+        for digest in due_digests:
+            self._request_times_ms.put(digest, timer.now_ms)
+        for peer in peers if due_digests else ():
+            self._transport.send(peer, BatchRequest(due_digests))
+        return bool(due_digests)
+
+    def retain_proposed(self, batches: Iterable[PooledBatch]) -> None:
+        self._proposed_batches = {pooled.batch.digest: pooled for pooled in batches}
+
+    def serve(self, peer: int, request: BatchRequest) -> int:
+        """Send the requested batches, and return their size."""
+        available = self._proposed_batches | self.pool.batches
+        held = [available[digest] for digest in dict.fromkeys(request.digests) if digest in available]
+        for pooled in held:
+            self._transport.send(peer, BatchMessage(pooled.batch))
+        return sum(pooled.size for pooled in held)
+
+    def resend(self, peer: int, leader: int) -> None:
+        """Repeat what a peer missed while it was disconnected."""
+        for pooled in self.pool.batches.values():
+            if pooled.source == self._index:
+                self._transport.send(peer, BatchMessage(pooled.batch))
+        reported_digests = self.pool.omissions.get_digests(self._index)
+        if reported := [digest for digest in self.pool.batches if digest in reported_digests]:
+            self._transport.send(peer, Omission(tuple(reported[:MAX_BLOCK_BATCH_COUNT])))
+        if peer == leader:
+            self._repeat_acknowledgements()
+
+    def start_term(self) -> None:
+        # A request that the previous leader has ignored must not delay the one to its successor.
+        self._request_times_ms.clear()
+        self._fetched_messages.clear()
+        self._fetch_counts.clear()
+        # Every successor has received the same reports, so one block shows whether it censors too.
+        self._obligations = {
+            digest: min(count, CENSORSHIP_BLOCK_COUNT - 1) for digest, count in self._obligations.items()
+        }
+        self._repeat_acknowledgements()
+
+    def record_block(self, batches: Sequence[Batch], is_leaders_choice: bool) -> None:
+        self.pool.record_block(batches)
+        self._fetched_messages.clear()
+        self._request_times_ms.clear()
+        self._fetch_counts.clear()
+        for digest, pooled in list(self.pool.batches.items()):
+            if pooled.omission_count >= EXPIRY_BLOCK_COUNT and digest not in self.pool.omissions.attested:
+                self.pool.remove(digest)
+        self._obligations = {
+            key: count + is_leaders_choice
+            for key, count in self._obligations.items()
+            if key in self.pool.batches
+        }
+
+    def open_round(self, open_round: market.OpenRound | None, now_ms: float) -> None:
+        if open_round is None:
+            self.collection = None
+        elif self.collection is None or self.collection.round_id != (open_round.solve, open_round.round):
+            self.collection = Collection(open_round, now_ms)
+            for pooled in self.pool.batches.values():
+                self.collection.add(pooled, now_ms)
+
+    def acknowledge(self, leader: int, timer: Timer) -> None:
+        """During a round, one message covers all its batches; otherwise the leader would receive n^2."""
+        if not self._unacknowledged:
+            return
+        if self.collection is None:
+            is_due = timer.has_passed(self._acknowledgement_deadline_ms)
+        else:
+            is_due = not self.collection.missing_sites or timer.has_passed(self.collection.window_end_ms)
+        if is_due:
+            digests = tuple(self.pool.select_unincluded(self._unacknowledged[:MAX_BLOCK_BATCH_COUNT]))
+            del self._unacknowledged[:MAX_BLOCK_BATCH_COUNT]
+            if leader == self._index:
+                self.pool.acknowledgements.add(leader, digests)
+            elif digests:
+                self._transport.send(leader, Acknowledgement(digests))
+
+    def report_omissions(self, idle_since_ms: float | None, timeout_ms: float, timer: Timer) -> None:
+        """idle_since_ms is when the leader became free to propose an idle block, if it is."""
+        overdue, reported_digests = [], self.pool.omissions.get_digests(self._index)
+        for digest, pooled in self.pool.batches.items():
+            if digest in reported_digests:
+                if len(self.pool.omissions.get_validators(digest)) >= self._committee.quorum:
+                    self._obligations.setdefault(digest, 0)
+            elif pooled.has_valid_signatures is not False and (
+                pooled.omission_count >= REPORT_BLOCK_COUNT
+                or (
+                    idle_since_ms is not None
+                    and timer.has_passed(max(idle_since_ms, pooled.arrival_ms) + timeout_ms)
+                )
+            ):
+                if pooled.has_valid_signatures is None:
+                    pooled.has_valid_signatures = self._check_signatures(pooled)
+                if pooled.has_valid_signatures:
+                    overdue.append(digest)
+        if overdue := overdue[:MAX_BLOCK_BATCH_COUNT]:
+            self.pool.omissions.add(self._index, overdue)
+            self._transport.broadcast(Omission(tuple(overdue)))
+            timer.wake_ms = timer.now_ms
+
+    def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
+        for digest in self.pool.omissions.attested:
+            # Its relay could evict it just before the proposal, and followers would take that for censorship.
+            if (pooled := self.pool.batches.get(digest)) and pooled.source not in (None, self._index):
+                self.pool.remove(digest)
+                self.pool.add(replace(pooled, source=None))
+            fetch_count = self._fetch_counts.get(digest, 0)
+            if digest not in self.pool.batches and fetch_count < MAX_FETCH_COUNT:
+                reporters = sorted(self.pool.omissions.get_validators(digest) - {self._index})
+                if self.request([digest], reporters, retry_ms, timer):
+                    self._fetch_counts.put(digest, fetch_count + 1)
+
+    def select_batches(self) -> list[PooledBatch]:
+        """What the leader can name now; reported batches have priority."""
+        return self._fill_block(self.pool.omissions.attested | self.pool.acknowledgements.attested)
+
+    def predict_batches(self) -> list[PooledBatch]:
+        """What the leader will name if every validator holds the same batches as this one."""
+        return self._fill_block(self.pool.batches)
+
+    def _fill_block(self, digests: Iterable[Digest]) -> list[PooledBatch]:
+        selected, size = [], 0
+        for pooled in self._sort_by_quota(digests):
+            if size + pooled.size <= self._limits.max_block_bytes:
+                selected.append(pooled)
+                size += pooled.size
+        return sorted(selected[:MAX_BLOCK_BATCH_COUNT], key=attrgetter("batch.relay", "batch.sequence"))
+
+    def _authenticate(
+        self, message: BatchMessage, source: int | None, is_pushed: bool, state: market.State, now_ms: float
+    ) -> None:
+        batch = message.batch
+        was_authentic = batch.digest in self._authentic_digests.get(batch.relay, ())
+        is_authentic = was_authentic or self._authenticator.is_authentic(batch, message.tags)
+        if is_authentic and is_pushed:
+            self._authentic_digests[batch.relay].put(batch.digest, None)
+        if not is_authentic and self._authenticator.is_refused_by_all(batch):
+            return
+        # Any other batch that fails is kept, since others may vouch for it and a fetch takes time.
+        pooled = self._add(batch, source, is_authentic, state, now_ms)
+        pooled.tags = message.tags if is_authentic and not was_authentic else None
+        pooled.has_valid_signatures = None if is_authentic else False
+
+    def _sort_by_quota(self, digests: Iterable[Digest]) -> list[PooledBatch]:
+        """A relay can have other batches reported by each validator, so those beyond one pool come last."""
+        limits, within_quota, beyond_quota = self._limits, list[PooledBatch](), list[PooledBatch]()
+        counts, sizes = Counter[int](), Counter[int]()
+        for pooled in map(self.pool.batches.get, digests):
+            if pooled and pooled.is_authentic:
+                relay = pooled.batch.relay
+                counts[relay] += 1
+                sizes[relay] += pooled.size
+                is_within_quota = (
+                    counts[relay] <= limits.max_pool_batches_per_relay
+                    and sizes[relay] <= limits.max_pool_bytes_per_relay
+                )
+                (within_quota if is_within_quota else beyond_quota).append(pooled)
+        return within_quota + beyond_quota
+
+    def _add(
+        self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float
+    ) -> PooledBatch:
+        pooled = PooledBatch(
+            batch, source, get_batch_size(batch), is_authentic, find_bidders(batch, state), now_ms
+        )
+        self.pool.add(pooled)
+        if self.collection:
+            self.collection.add(pooled, now_ms)
+        if is_authentic:
+            if not self._unacknowledged:
+                self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
+            self._unacknowledged.append(batch.digest)
+            # A validator that is rejoining acknowledges nothing, while batches leave the pool.
+            if len(self._unacknowledged) > len(self.pool.batches):
+                self._repeat_acknowledgements()
+        return pooled
+
+    def _check_signatures(self, pooled: PooledBatch) -> bool:
+        """No throttle counts this work against the relay, so it does not repeat what was done on arrival."""
+        if pooled.tags is None:
+            return self._authenticator.is_authentic(pooled.batch)
+        return self._authenticator.are_tagged_entries_signed(pooled.batch, pooled.tags)
+
+    def _repeat_acknowledgements(self) -> None:
+        self._unacknowledged = [digest for digest, pooled in self.pool.batches.items() if pooled.is_authentic]

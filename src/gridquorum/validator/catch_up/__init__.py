@@ -1,0 +1,1 @@
+"""Fetching missing blocks, batches and snapshots, and serving them to peers."""

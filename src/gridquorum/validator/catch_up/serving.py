@@ -1,0 +1,62 @@
+"""Answers peers' requests for batches and blocks, within a budget per peer."""
+
+from typing import Final
+
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.storage.store import Store
+from gridquorum.validator import messages
+from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.catch_up.sync_server import (
+    answer_history_request,
+    answer_sync_request,
+    estimate_size,
+)
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.limits import Limits
+from gridquorum.validator.token_bucket import TokenBucket
+
+# What one peer may fetch. Catching up needs more than a block per tick.
+SERVED_BLOCKS_PER_TICK: Final = 0.5
+SERVED_BLOCK_BURST: Final = 4
+MIN_REQUEST_COST_BYTES: Final = 16 * 1024
+
+PeerRequest = messages.BatchRequest | messages.SyncRequest | messages.HistoryRequest
+
+
+class PeerService:
+    def __init__(
+        self,
+        simplex: Simplex,
+        chain: Chain,
+        store: Store,
+        dissemination: Dissemination,
+        limits: Limits,
+        transport: messages.PeerTransport,
+    ) -> None:
+        self._simplex = simplex
+        self._chain = chain
+        self._store = store
+        self._dissemination = dissemination
+        self._transport = transport
+        rate = SERVED_BLOCKS_PER_TICK * limits.max_block_bytes
+        burst = SERVED_BLOCK_BURST * limits.max_block_bytes
+        self._budgets = [TokenBucket(rate, burst) for _ in range(simplex.committee.size)]
+
+    def serve(self, peer: int, request: PeerRequest, tick: float) -> bool:
+        """Return whether the peer's budget allowed an answer."""
+        budget = self._budgets[peer]
+        if not budget.try_spend(MIN_REQUEST_COST_BYTES, tick):
+            return False
+        response: messages.SyncResponse | messages.HistoryResponse
+        if isinstance(request, messages.BatchRequest):
+            budget.charge(self._dissemination.serve(peer, request))
+            return True
+        if isinstance(request, messages.SyncRequest):
+            snapshot_lag = self._chain.tip.state.roster.parameters.checkpoint_block_count
+            response = answer_sync_request(request, self._simplex, self._chain, self._store, snapshot_lag)
+            budget.charge(len(response.snapshot or b"") + estimate_size(response.blocks))
+        else:
+            response = answer_history_request(request, self._store)
+        budget.charge(estimate_size(finalized.block for finalized in response.finalized_blocks))
+        self._transport.send(peer, response)
+        return True

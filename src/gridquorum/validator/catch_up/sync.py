@@ -1,0 +1,187 @@
+"""Fetches what this validator lacks from one peer at a time, trusting nothing that it cannot prove."""
+
+from collections.abc import Callable
+from itertools import takewhile
+from typing import Final
+
+from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.votes import Certificate
+from gridquorum.validator.catch_up import verification
+from gridquorum.validator.catch_up.peer_rotation import PeerRotation
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.messages import (
+    MAX_SYNC_CERTIFICATE_COUNT,
+    MAX_SYNC_DIGEST_COUNT,
+    PeerTransport,
+    SyncRequest,
+    SyncResponse,
+)
+from gridquorum.validator.peers import Peers
+from gridquorum.validator.timer import Timer
+
+MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
+
+
+class CatchUp:
+    """Certificates, unfinalized blocks, and finalized blocks or a snapshot above the tip."""
+
+    def __init__(
+        self,
+        nonce: Digest,
+        simplex: Simplex,
+        chain: Chain,
+        peers: Peers,
+        pacemaker: Pacemaker,
+        transport: PeerTransport,
+        commit: Callable[[Certificate], None],
+    ) -> None:
+        self._simplex = simplex
+        self._chain = chain
+        self._peers = peers
+        self._pacemaker = pacemaker
+        self._transport = transport
+        self._commit = commit
+        self._rotation = PeerRotation(nonce, simplex.committee)
+        self._position = (0, 0)
+        self._lacking_since_ms: float | None = None
+        self._response_deadline_ms: float | None = None
+        # Peers whose answer is still welcome; a large one may come after its timeout.
+        self._asked_peers: set[int] = set()
+        # Peers that were asked, and so may forward certificates, until they forward an invalid one.
+        self._forwarding_peers: set[int] = set()
+        self._failure_count = 0
+        self._was_useful = self._was_page_full = False
+        # By peer, where its next page of certificates begins.
+        self._first_views: dict[int, int] = {}
+
+    @property
+    def _is_behind(self) -> bool:
+        return self._simplex.finalized != self._chain.tip_id
+
+    def step(self, is_lacking_ancestry: bool, has_proposal: bool, timer: Timer) -> None:
+        simplex, pacemaker = self._simplex, self._pacemaker
+        ahead = self._peers.list_ahead(self._chain.height, simplex.view)
+        # A laggard follows the votes into each new view, which must not postpone its request.
+        position = (self._chain.height, 0 if self._is_behind else simplex.view)
+        missing_digests = self._list_missing_digests()
+        is_certain = bool(missing_digests) or is_lacking_ancestry or len(ahead) > simplex.committee.max_faulty
+        if position != self._position or not (is_certain or ahead):
+            self._position, self._lacking_since_ms, self._failure_count = position, None, 0
+        if not (is_certain or ahead):
+            self._was_useful = False
+            return
+        if self._response_deadline_ms is not None:
+            if not timer.has_passed(self._response_deadline_ms):
+                return
+            self._record_response(is_useful=False)
+        if self._lacking_since_ms is None:
+            self._lacking_since_ms = timer.now_ms
+        # What is lacking is usually on its way; a single peer's claim may be a lie.
+        delay_ms = pacemaker.allowance_ms if is_certain else pacemaker.timeout_ms
+        # Without a proposal, there are no batches under way that a fetched block would duplicate.
+        if is_certain and not has_proposal and not self._failure_count:
+            delay_ms /= 4
+        candidates = [peer for peer in ahead if self._peers.by_index[peer].is_connected]
+        if is_certain and len(candidates) <= simplex.committee.max_faulty:
+            candidates = self._peers.list_connected()
+        is_continuing = self._was_useful and is_certain
+        if candidates and (is_continuing or timer.has_passed(self._lacking_since_ms + delay_ms)):
+            # Peers that withhold their votes would withhold the answer too.
+            if is_certain and not (self._failure_count or is_continuing):
+                candidates = self._peers.list_latest_voters()
+            peer = self._rotation.select(candidates, keep_current=self._was_useful and self._was_page_full)
+            # Slow links need longer for a snapshot, but f stalling peers in a row are no sign of that.
+            factor = 1 + self._failure_count // (simplex.committee.max_faulty + 1)
+            self._response_deadline_ms = timer.now_ms + min(
+                factor * pacemaker.timeout_ms, MAX_RESPONSE_TIMEOUT_MS
+            )
+            timer.has_passed(self._response_deadline_ms)
+            self._asked_peers.add(peer)
+            self._forwarding_peers.add(peer)
+            first_view = max(self._first_views.pop(peer, 0), simplex.finalized.view + 1)
+            self._transport.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
+
+    def receive(self, peer: int, response: SyncResponse) -> None:
+        if peer not in self._asked_peers:
+            return
+        self._asked_peers.remove(peer)
+        before, height = self._summarize(), self._chain.height
+        try:
+            self._apply(response)
+        finally:
+            is_useful, new_count = self._summarize() != before, self._chain.height - height
+            is_page_full = new_count > 0 and verification.is_full_page(response.finalized_blocks[-new_count:])
+            if peer == self._rotation.peer:
+                self._record_response(is_useful)
+                self._was_page_full = is_page_full
+        # A peer that trickles blocks must not stay the only one that is asked.
+        has_caught_up = len(self._peers.list_ahead(self._chain.height)) <= self._simplex.committee.max_faulty
+        self._rotation.record_answer(peer, is_useful and (is_page_full or has_caught_up))
+        if len(response.certificates) == MAX_SYNC_CERTIFICATE_COUNT:
+            self._first_views[peer] = response.certificates[-1].statement.view
+
+    def receive_certificate(self, peer: int, certificate: Certificate) -> None:
+        if peer in self._forwarding_peers and not self._simplex.add_certificate(certificate):
+            self._forwarding_peers.remove(peer)
+
+    def _apply(self, response: SyncResponse) -> None:
+        blocks = response.finalized_blocks
+        if blocks and blocks[-1].block.header.context.height > self._chain.height:
+            self._apply_finalized(response)
+        for certificate in response.certificates:
+            self._simplex.add_certificate(certificate)
+        for block in response.blocks:
+            if block.header.digest in self._list_missing_digests() and block.matches_header():
+                self._chain.add_block(block)
+
+    def _apply_finalized(self, response: SyncResponse) -> None:
+        blocks, snapshot, epochs = response.finalized_blocks, response.snapshot, self._chain.epochs
+        first_height = blocks[0].block.header.context.height
+        is_jump = first_height > self._chain.height + 1
+        if is_jump:
+            epochs = epochs.follow_handovers(response.handovers)
+        # The blocks after a handover are fetched again once it has been executed. Only a prefix is kept:
+        # an unverified first block could otherwise pass an old snapshot off as a jump.
+        epoch = epochs.committee.epoch
+        blocks = tuple(takewhile(lambda item: item.block.header.context.epoch <= epoch, blocks))
+        if not blocks or blocks[-1].certificate is None or (is_jump and snapshot is None):
+            raise VerificationError(f"the blocks from height {first_height} cannot be proved final")
+        verification.verify_blocks(blocks, epochs)
+        if is_jump and snapshot is not None:
+            if not all(finalized.matches_header() for finalized in blocks):
+                raise VerificationError(f"a document from height {first_height} on is invalid")
+            self._chain.install_snapshot(blocks, snapshot)
+        for finalized in blocks:
+            self._chain.add_block(finalized.block)
+            context = finalized.block.header.context
+            # A snapshot of a later epoch is installed before Simplex enters that epoch.
+            is_current = (
+                context.height >= self._chain.height and context.epoch == self._simplex.committee.epoch
+            )
+            if finalized.certificate and is_current:
+                self._simplex.add_verified_certificate(finalized.certificate)
+                self._commit(finalized.certificate)
+
+    def _record_response(self, is_useful: bool) -> None:
+        self._response_deadline_ms = None
+        self._was_useful = is_useful
+        if not is_useful:
+            self._failure_count += 1
+            self._lacking_since_ms = None
+
+    def _summarize(self) -> tuple[object, ...]:
+        simplex = self._simplex
+        certificate_count = len(simplex.notarizations) + len(simplex.nullifications)
+        # A peer could feed a laggard the latest certificates forever and never a block.
+        return (self._chain.height, self._chain.block_count, 0 if self._is_behind else certificate_count)
+
+    def _list_missing_digests(self) -> tuple[Digest, ...]:
+        simplex = self._simplex
+        targets = [simplex.finalized.digest] if simplex.finalized.view > self._chain.tip.context.view else []
+        for view in sorted(simplex.notarizations, reverse=True):
+            targets.append(simplex.notarizations[view].statement.block_digest)
+        missing_digests = dict.fromkeys(filter(None, map(self._chain.find_missing_digest, targets)))
+        return tuple(missing_digests)[:MAX_SYNC_DIGEST_COUNT]

@@ -1,0 +1,87 @@
+"""A validator's connections from clients, and the limits on what each client may send."""
+
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Final
+
+from gridquorum import network
+from gridquorum.network import Connection
+from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ServerMessage, Update
+from gridquorum.protocol.encoding import PublicKey, encode
+from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.hosting.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttle
+from gridquorum.validator.node import Node
+from gridquorum.validator.reads import may_read_blocks
+from gridquorum.validator.token_bucket import TokenBucket
+
+CLIENT_LIMITS: Final = network.Limits(
+    MAX_CLIENT_MESSAGE_SIZE, bytes_per_second=2 << 20, frames_per_second=4000, max_send_buffer_size=16 << 20
+)
+PROOF_HISTORY_BYTES: Final = 16_000
+# Between solves a client may take this many times its share, to read the ledger or a month's statement.
+IDLE_SHARE_FACTOR: Final = 20
+# For all clients but the auditors together, that is limited to this share of a core.
+IDLE_CPU_SHARE: Final = 0.5
+
+
+class ClientLinks:
+    def __init__(
+        self,
+        node: Node,
+        stepper: Stepper,
+        traffic: network.Traffic,
+        receive: Callable[[Connection, bytes], None],
+    ) -> None:
+        self.connections: set[Connection] = set()
+        self._node = node
+        self._stepper = stepper
+        self._traffic = traffic
+        self._receive = receive
+        self._compressor = network.Compressor(PROOF_HISTORY_BYTES)
+        self._throttles = defaultdict[PublicKey, Throttle](lambda: Throttle(CLIENT_CPU_SHARE))
+        self._idle_budget = TokenBucket(IDLE_CPU_SHARE, CPU_BURST_S)
+
+    def authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
+        return (CLIENT_LIMITS, self) if self._node.recovery.has_seat and self._is_member(key) else None
+
+    def close_connections(self) -> None:
+        for connection in list(self.connections):
+            connection.close()
+
+    def close_revoked_connections(self) -> None:
+        for connection in list(self.connections):
+            if not self._is_member(connection.remote_key):
+                self.handle_disconnect(connection)
+                connection.close()
+
+    def send_message(self, connection: Connection, message: ServerMessage) -> None:
+        """Only a round's proof is compressed: a request's compressed size would tell about its site."""
+        prefix_size = len(encode(message.proof)) if isinstance(message, Update) and message.request else 0
+        connection.send(encode(message), self._compressor, prefix_size)
+
+    def handle_connect(self, connection: Connection) -> None:
+        if self._node.recovery.is_ready and self._is_member(connection.remote_key):
+            self.connections.add(connection)
+            connection.traffic = self._traffic
+        else:
+            connection.close()
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        if self._stepper.is_running and connection in self.connections:
+            self._stepper.queue_step()
+            node, key, start_cpu_s = self._node, connection.remote_key, time.thread_time()
+            self._receive(connection, frame)
+            is_discounted = node.dissemination.collection is None and (
+                may_read_blocks(key, node.roster.members)
+                or self._idle_budget.try_spend(time.thread_time() - start_cpu_s, time.monotonic())
+            )
+            weight = 1 / IDLE_SHARE_FACTOR if is_discounted else 1
+            self._throttles[key].charge(connection, frame, start_cpu_s, weight)
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        self.connections.discard(connection)
+        self._node.clients.disconnect(connection)
+
+    def _is_member(self, key: PublicKey) -> bool:
+        return self._node.chain.tip.state.roster.is_member(key)

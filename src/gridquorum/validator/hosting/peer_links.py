@@ -1,0 +1,163 @@
+"""A validator's connections to its peers, and the limits on what each peer may send."""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+from gridquorum import network
+from gridquorum.network import Connection
+from gridquorum.protocol.encoding import PublicKey, get_decoder
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator import messages
+from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.hosting.throttle import ALL_PEERS_CPU_SHARE, Throttle
+from gridquorum.validator.node import Node
+
+PEER_BYTES_PER_SECOND: Final = 128 << 20
+PEER_FRAMES_PER_SECOND: Final = 1000
+# Holds the largest batch. A larger frame is read only from a peer that owes a response.
+MAX_UNREQUESTED_FRAME_BYTES: Final = 2 << 20
+# A peer's requests are ignored while this much is waiting to be sent to it.
+MAX_BACKLOG_BYTES: Final = 2 << 20
+
+_RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
+_REQUEST_TYPES: Final = (messages.SyncRequest, messages.HistoryRequest, messages.BatchRequest)
+
+logger = logging.getLogger(__name__)
+_decode_message: Final = get_decoder(messages.PeerMessage)
+
+
+class PeerLinks:
+    def __init__(
+        self,
+        node: Node,
+        key: SigningKey,
+        committee: Committee,
+        stepper: Stepper,
+        traffic: network.Traffic,
+        receive: Callable[[int, bytes], None],
+    ) -> None:
+        """`receive` gets each frame, and is to pass it to `deliver_frame`."""
+        self.connections: dict[int, Connection] = {}
+        self._node = node
+        self._key = key
+        # The latest known: a successor connects to its own committee while it catches up with earlier ones.
+        self._committee = committee
+        self._stepper = stepper
+        self._traffic = traffic
+        self._receive = receive
+        self._dialers: dict[int, network.Dialer] = {}
+        self._compressor = network.Compressor(node.limits.relay_bytes_per_tick)
+        self._owed_response_counts: Counter[int] = Counter()
+        self._throttles = [Throttle(ALL_PEERS_CPU_SHARE / committee.size) for _ in committee.cards]
+        self._limits = network.Limits(
+            MAX_UNREQUESTED_FRAME_BYTES,
+            PEER_BYTES_PER_SECOND,
+            PEER_FRAMES_PER_SECOND,
+            node.limits.max_peer_frame_bytes,
+            accepts_compression=True,
+        )
+
+    def find_peer(self, key: PublicKey) -> int | None:
+        cards = self._committee.cards
+        return next((peer for peer, card in enumerate(cards) if card.signing_key == key), None)
+
+    def authorize(self, peer: int) -> tuple[network.Limits, network.Handler] | None:
+        """Each pair shares one connection, which the higher index opens."""
+        return (self._limits, _PeerHandler(self, peer)) if peer > self._node.index else None
+
+    def connect_committee(self) -> None:
+        """Dial the peers, and disconnect those that have been replaced."""
+        previous, node = self._committee, self._node
+        committee = self._committee = max(previous, node.committee, key=lambda item: item.epoch)
+        for peer, card in enumerate(committee.cards):
+            if card != previous.cards[peer]:
+                if dialer := self._dialers.pop(peer, None):
+                    dialer.close()
+                if connection := self.connections.pop(peer, None):
+                    connection.close()
+                    node.disconnect_peer(peer)
+            if peer < node.index and peer not in self._dialers:
+                handler = _PeerHandler(self, peer)
+                self._dialers[peer] = network.Dialer(
+                    card, self._key, committee.district, self._limits, handler
+                )
+
+    def close(self) -> None:
+        for dialer in self._dialers.values():
+            dialer.close()
+
+    def expect_response(self, peer: int) -> None:
+        self._set_owed_count(peer, self._owed_response_counts[peer] + 1)
+
+    def send_frame(self, peer: int, frame: bytes) -> None:
+        if connection := self.connections.get(peer):
+            connection.send(frame, self._compressor, messages.get_batch_end(frame))
+
+    def deliver_frame(self, peer: int, frame: bytes) -> None:
+        message = _decode_message(frame)
+        if isinstance(message, _RESPONSE_TYPES):
+            self._set_owed_count(peer, max(self._owed_response_counts[peer] - 1, 0))
+        # A peer that asks without reading would fill a send buffer that is sized for a snapshot.
+        if (
+            isinstance(message, _REQUEST_TYPES)
+            and self.connections[peer].get_unsent_size() > MAX_BACKLOG_BYTES
+        ):
+            return
+        try:
+            self._node.receive_from_peer(peer, message)
+        except VerificationError as error:
+            logger.warning("validator %d sent invalid data: %s", peer, error)
+
+    def add_connection(self, peer: int, connection: Connection) -> None:
+        if previous := self.connections.get(peer):
+            previous.close()
+        self.connections[peer] = connection
+        connection.traffic = self._traffic
+        self._set_owed_count(peer, 0)
+        if self._stepper.is_running:
+            self._node.connect_peer(peer)
+            self._stepper.queue_step()
+
+    def remove_connection(self, peer: int, connection: Connection) -> None:
+        if self.connections.get(peer) is connection:
+            del self.connections[peer]
+            self._node.disconnect_peer(peer)
+            self._stepper.queue_step()
+
+    def receive_frame(self, peer: int, connection: Connection, frame: bytes) -> None:
+        if not self._stepper.is_running:
+            return
+        self._stepper.queue_step()
+        node, is_owing = self._node, self._owed_response_counts[peer]
+        position, start_cpu_s = is_owing and (node.chain.height, node.store.get_gap()), time.thread_time()
+        try:
+            self._receive(peer, frame)
+        finally:
+            # Executing the blocks that this validator asked for is not the peer's cost.
+            if not is_owing or position == (node.chain.height, node.store.get_gap()):
+                self._throttles[peer].charge(connection, frame, start_cpu_s)
+
+    def _set_owed_count(self, peer: int, count: int) -> None:
+        self._owed_response_counts[peer] = count
+        if connection := self.connections.get(peer):
+            max_bytes = self._node.get_max_response_bytes()
+            connection.max_frame_size = max_bytes if count else MAX_UNREQUESTED_FRAME_BYTES
+
+
+class _PeerHandler(NamedTuple):
+    links: PeerLinks
+    peer: int
+
+    def handle_connect(self, connection: Connection) -> None:
+        self.links.add_connection(self.peer, connection)
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        self.links.receive_frame(self.peer, connection, frame)
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        self.links.remove_connection(self.peer, connection)

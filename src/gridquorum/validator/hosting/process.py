@@ -1,0 +1,186 @@
+"""Runs a Node on an event loop, with its disk, its connections and a maintenance thread."""
+
+import asyncio
+import os
+import shutil
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final, cast
+
+from gridquorum import network
+from gridquorum.network import Clock, Connection
+from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, StatusReport, StatusRequest
+from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.votes import Committee
+from gridquorum.storage.disk import FileDisk
+from gridquorum.storage.store import Store
+from gridquorum.validator.clients import Client
+from gridquorum.validator.hosting.client_links import ClientLinks
+from gridquorum.validator.hosting.peer_links import PeerLinks
+from gridquorum.validator.hosting.runtime import tune_runtime
+from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.messages import HistoryRequest, PeerMessage, SyncRequest
+from gridquorum.validator.node import Node, NodeStatus
+from gridquorum.validator.peers import list_peers
+
+MAINTENANCE_POLL_SECONDS: Final = 0.25
+
+_decode_client_message: Final = get_decoder(ClientMessage)
+
+
+@dataclass
+class Statistics:
+    round_count: int
+    # Summed over those rounds.
+    stage_totals_ms: dict[str, float]
+    sent_bytes: int
+    received_bytes: int
+
+
+def initialize_data_directory(genesis: Genesis, data_directory: Path) -> None:
+    """Prepare a validator's first boot. Running on an empty directory means that the disk was lost."""
+    disk = FileDisk(data_directory)
+    Store.create(disk, genesis.fingerprint)
+    disk.close()
+
+
+class ValidatorProcess:
+    def __init__(
+        self,
+        genesis: Genesis,
+        index: int,
+        signing_key: SigningKey,
+        tls_key: SigningKey,
+        data_directory: Path,
+        clock: Clock,
+        listen_host: str,
+        committee: Committee | None = None,
+    ) -> None:
+        """`committee` has this validator's card, and is needed unless the genesis has it."""
+        committee = committee or Committee.from_genesis(genesis)
+        self._data_directory = data_directory
+        self._disk = FileDisk(data_directory)
+        store, nonce = Store.open(self._disk, genesis.fingerprint), os.urandom(DIGEST_SIZE)
+        self.node = node = Node(genesis, index, signing_key, store, clock, self, self._send_to_client, nonce)
+        self._roster = node.chain.tip.state.roster
+        self._address = (listen_host, committee.cards[index].port)
+        self._signing_key = signing_key
+        self._tls_key = tls_key
+        self._traffic = traffic = network.Traffic()
+        self._stepper = stepper = Stepper(self._step, clock)
+        self.peer_links = PeerLinks(node, signing_key, committee, stepper, traffic, self.receive_from_peer)
+        self.client_links = ClientLinks(node, stepper, traffic, self.receive_from_client)
+
+    async def run(self) -> None:
+        """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
+        failure, district = self._stepper.start(), self.node.committee.district
+        listener = await network.listen(*self._address, self._tls_key, district, self._authorize)
+        self.peer_links.connect_committee()
+        tune_runtime()
+        self._stepper.queue_step()
+        try:
+            while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
+                await self._maintain_store()
+            failure.result()
+        finally:
+            self._stepper.stop()
+            listener.close()
+            self.peer_links.close()
+            self._disk.close()
+
+    def get_status(self) -> NodeStatus:
+        return self.node.get_status()
+
+    def get_statistics(self) -> Statistics:
+        stage_times, traffic = self.node.stage_times, self._traffic
+        totals_ms = {str(stage): total_ms for stage, total_ms in stage_times.totals_ms.items()}
+        return Statistics(stage_times.round_count, totals_ms, traffic.sent_bytes, traffic.received_bytes)
+
+    def notify_clock_change(self) -> None:
+        self._stepper.queue_step()
+
+    # The node's transport.
+
+    def send(self, peer: int, message: PeerMessage) -> None:
+        if isinstance(message, (SyncRequest, HistoryRequest)):
+            self.peer_links.expect_response(peer)
+        self.send_to_peer(peer, encode(message))
+
+    def broadcast(self, *messages: PeerMessage) -> None:
+        frames = [encode(message) for message in messages]
+        for peer in list_peers(self.node.index, self.node.committee.size):
+            if connection := self.peer_links.connections.get(peer):
+                connection.cork()
+            for frame in frames:
+                self.send_to_peer(peer, frame)
+            if connection:
+                connection.uncork()
+
+    def _send_to_client(self, client: Client, message: ServerMessage) -> None:
+        self.send_to_client(cast(Connection, client), message)
+
+    # All traffic passes through these four methods, so that a subclass can observe or alter it.
+
+    def send_to_peer(self, peer: int, frame: bytes) -> None:
+        self.peer_links.send_frame(peer, frame)
+
+    def send_to_client(self, connection: Connection, message: ServerMessage) -> None:
+        self.client_links.send_message(connection, message)
+
+    def receive_from_peer(self, peer: int, frame: bytes) -> None:
+        self.peer_links.deliver_frame(peer, frame)
+
+    def receive_from_client(self, connection: Connection, frame: bytes) -> None:
+        message = _decode_client_message(frame)
+        if isinstance(message, StatusRequest):
+            self.send_to_client(connection, self._create_status_report(message.request_id))
+        else:
+            self.node.receive_from_client(connection, message)
+
+    def _create_status_report(self, request_id: int) -> StatusReport:
+        status, disk_usage = self.get_status(), shutil.disk_usage(self._data_directory)
+        statistics = self.get_statistics()
+        return StatusReport(
+            request_id,
+            status.height,
+            status.view,
+            status.leader,
+            status.is_voting,
+            status.connected_peer_count,
+            statistics.round_count,
+            statistics.stage_totals_ms,
+            # Compressed sizes would show a member whether its own entry repeats another site's bid.
+            sent_bytes=self._traffic.sent_frame_bytes,
+            received_bytes=self._traffic.received_frame_bytes,
+            disk_used_bytes=disk_usage.used,
+            disk_free_bytes=disk_usage.free,
+        )
+
+    def _authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
+        peer = self.peer_links.find_peer(key)
+        return self.client_links.authorize(key) if peer is None else self.peer_links.authorize(peer)
+
+    def _step(self) -> float:
+        if not self.node.recovery.is_ready:
+            self.client_links.close_connections()
+        wake_ms = self.node.step()
+        if self._roster is not self.node.chain.tip.state.roster:
+            self._roster = self.node.chain.tip.state.roster
+            self.client_links.close_revoked_connections()
+            self.peer_links.connect_committee()
+        return wake_ms
+
+    async def _maintain_store(self) -> None:
+        # Between solves only: compression would compete with a round for the disk and the interpreter.
+        store = self.node.store
+        if self.node.dissemination.collection is None and (job := store.take_maintenance_job()):
+            await asyncio.to_thread(job.run, self._wait_for_solve_end)
+            store.finish_maintenance_job(job)
+
+    def _wait_for_solve_end(self) -> None:
+        """On the maintenance thread."""
+        while self.node.dissemination.collection is not None and self._stepper.is_running:
+            time.sleep(MAINTENANCE_POLL_SECONDS / 5)

@@ -1,0 +1,134 @@
+"""Decides whether this validator wants the current leader replaced."""
+
+from collections import defaultdict
+from math import isqrt
+from typing import Final
+
+from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, Pacemaker
+from gridquorum.consensus.reputation import Reputation
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.encoding import hash_record
+from gridquorum.protocol.votes import Committee, VoteKind
+from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.peers import Peers
+from gridquorum.validator.timer import Timer
+from gridquorum.validator.token_bucket import TokenBucket
+from gridquorum.validator.voting.proposals import Proposer
+
+# A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
+REJOIN_INTERVAL_MS: Final = 600_000
+REJOIN_BURST: Final = 8
+
+
+def is_term_drawn(committee: Committee, solve: int, term: int) -> bool:
+    """Whether a term is among the one in sqrt(f) that are tried once a solve has been disrupted.
+
+    Skipping a term costs a fraction of a timeout, and no fixed set of f leaders is then tried in full.
+    """
+    digest = hash_record(b"term", (committee.district, solve, term))
+    return int.from_bytes(digest, "big") % max(isqrt(committee.max_faulty), 1) == 0
+
+
+class Oversight:
+    def __init__(
+        self,
+        index: int,
+        simplex: Simplex,
+        chain: Chain,
+        dissemination: Dissemination,
+        peers: Peers,
+        pacemaker: Pacemaker,
+        proposer: Proposer,
+    ) -> None:
+        self._index = index
+        self._simplex = simplex
+        self._chain = chain
+        self._dissemination = dissemination
+        self._peers = peers
+        self._pacemaker = pacemaker
+        self._proposer = proposer
+        self._rejoin_budgets: defaultdict[int, TokenBucket] = defaultdict(
+            lambda: TokenBucket(1 / REJOIN_INTERVAL_MS, REJOIN_BURST)
+        )
+        self._rejoin_term = -1
+        self._reputation = Reputation(simplex.committee.size, simplex.committee.max_faulty)
+        self._term, self._leader = simplex.term, simplex.leader
+        self._is_leader_failing = False
+        # The solve in which a leader that was up has been removed.
+        self._disrupted_solve: int | None = None
+        self._is_term_drawn = True
+
+    def record_voting_floor(self, peer: int, view: int, now_ms: float) -> None:
+        simplex = self._simplex
+        is_waiting = view == simplex.committee.get_next_term_start(simplex.view)
+        if (
+            is_waiting
+            and self._rejoin_term < simplex.term
+            and self._rejoin_budgets[peer].try_spend(1, now_ms)
+        ):
+            self._rejoin_term = simplex.term
+
+    def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
+        simplex, pacemaker = self._simplex, self._pacemaker
+        if simplex.term != self._term:
+            self._end_term(timer)
+        is_leader, self._is_leader_failing = simplex.leader == self._index, False
+        if voting_floor is None or voting_floor > simplex.view:
+            return is_leader
+        if simplex.finalized.view <= self._chain.tip.context.view:
+            self._watch_progress(timer)
+        if simplex.term == self._rejoin_term or self._is_rotation_due() or self._is_leader_skipped():
+            return True
+        if is_leader:
+            return False
+        deadline_ms = pacemaker.get_deadline_ms()
+        self._is_leader_failing = (
+            simplex.term == faulty_term
+            or self._dissemination.is_leader_censoring
+            or (deadline_ms is not None and timer.has_passed(deadline_ms))
+        )
+        return self._is_leader_failing or self._is_leader_down(timer)
+
+    def _end_term(self, timer: Timer) -> None:
+        simplex, collection = self._simplex, self._dissemination.collection
+        self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
+        solve = collection.round_id[0] if collection else None
+        was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
+        if was_removed and not self._is_leader_down(timer):
+            self._disrupted_solve = solve
+        self._term, self._leader = simplex.term, simplex.leader
+        self._is_term_drawn = (
+            solve is None
+            or solve != self._disrupted_solve
+            or is_term_drawn(simplex.committee, solve, self._term)
+        )
+
+    def _is_leader_down(self, timer: Timer) -> bool:
+        return self._leader != self._index and self._peers.is_down(
+            self._leader, self._pacemaker.timeout_ms, timer.now_ms
+        )
+
+    def _is_leader_skipped(self) -> bool:
+        """A complaint that few others share must not stand for a whole term."""
+        is_skipped = not self._is_term_drawn or self._reputation.is_skipped(self._leader, self._term)
+        return is_skipped and not self._is_term_healthy()
+
+    def _is_term_healthy(self) -> bool:
+        first_view = self._term * self._simplex.committee.term_length
+        return self._chain.tip.context.view >= first_view + HEALTHY_BLOCK_COUNT
+
+    def _watch_progress(self, timer: Timer) -> None:
+        if self._dissemination.collection is None:
+            self._pacemaker.end_probation()
+        idle_since_ms = self._proposer.get_idle_since_ms(timer)
+        self._dissemination.report_omissions(idle_since_ms, self._pacemaker.timeout_ms, timer)
+        vote = self._simplex.own_votes.get(VoteKind.NOTARIZE)
+        has_voted = vote is not None and vote.statement.view == self._simplex.view
+        if has_voted or self._proposer.is_block_due(timer):
+            self._pacemaker.expect_block(timer.now_ms)
+
+    def _is_rotation_due(self) -> bool:
+        """Between solves, a leader hands over while the rest of its term could still hold one."""
+        term_length = self._simplex.committee.term_length
+        return self._dissemination.collection is None and 2 * (self._simplex.view % term_length) > term_length

@@ -1,0 +1,226 @@
+"""When a follower votes for a proposal. proposals.py says which blocks a leader may propose."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Final
+
+from gridquorum import market
+from gridquorum.consensus.pacemaker import Pacemaker
+from gridquorum.consensus.simplex import BlockId, Simplex
+from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
+from gridquorum.protocol.votes import Statement, VoteKind
+from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.batches.pool import PooledBatch
+from gridquorum.validator.bounded_map import BoundedMap
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.limits import Limits
+from gridquorum.validator.messages import Proposal
+from gridquorum.validator.timer import Timer
+from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS, IdleSpacing
+
+MAX_PROPOSALS_PER_LEADER: Final = 4
+MIN_FETCH_DELAY_MS: Final = 5.0
+
+
+@dataclass(slots=True)
+class _Candidate:
+    proposal: Proposal
+    arrival_ms: float
+    batches: list[PooledBatch] | None = None
+    executed: ExecutedBlock | None = None
+
+
+class Voter:
+    """Executes proposals, and votes notarize for a valid one of the current view."""
+
+    def __init__(
+        self,
+        simplex: Simplex,
+        chain: Chain,
+        dissemination: Dissemination,
+        pacemaker: Pacemaker,
+        limits: Limits,
+    ) -> None:
+        # The latest term whose leader sent an invalid proposal, or two for one view.
+        self.faulty_term = -1
+        self._simplex = simplex
+        self._chain = chain
+        self._dissemination = dissemination
+        self._pacemaker = pacemaker
+        self._limits = limits
+        # A leader can evict its own candidate, and must not get a second block of that view executed.
+        self._executed_view = 0
+        # Twice the leader's rate and burst, since a leader that has restarted has forgotten its own bucket.
+        self._spacing = IdleSpacing(IDLE_BLOCK_INTERVAL_MS // 2)
+        self._candidates: defaultdict[int, BoundedMap[int, _Candidate]] = defaultdict(
+            lambda: BoundedMap(MAX_PROPOSALS_PER_LEADER)
+        )
+
+    @property
+    def has_proposal(self) -> bool:
+        """For a view after the tip's."""
+        tip_view = self._chain.tip.context.view
+        return any(view > tip_view for view in self._candidates[self._simplex.leader])
+
+    @property
+    def is_undecided(self) -> bool:
+        """Whether a proposal awaits its execution, or this validator's vote."""
+        simplex = self._simplex
+        for view, candidate in self._candidates[simplex.leader].items():
+            if candidate.executed is None or (view == simplex.view and simplex.can_vote(VoteKind.NOTARIZE)):
+                return True
+        return False
+
+    @property
+    def is_lacking_ancestry(self) -> bool:
+        """Whether this validator lacks certificates or blocks that it needs to vote or to propose."""
+        simplex = self._simplex
+        candidates = self._candidates[simplex.leader]
+        if any(view > simplex.view for view in candidates):
+            return True
+        # A later nullification enters a term without those of the terms before it.
+        if (candidate := candidates.get(simplex.view)) is None:
+            return not simplex.list_parents()
+        context = candidate.proposal.context
+        if not simplex.can_extend(BlockId(context.parent_view, context.parent_digest)):
+            return True
+        return candidate.executed is None and self._find_parent(candidate.proposal) is None
+
+    def start_epoch(self) -> None:
+        """Drop the proposals that the previous committee made for later views."""
+        self._candidates.clear()
+
+    def receive(self, sender: int, proposal: Proposal, now_ms: float) -> None:
+        context = proposal.context
+        if (
+            sender != self._simplex.committee.get_leader(context.view)
+            or context.epoch != self._simplex.committee.epoch
+        ):
+            return
+        candidates = self._candidates[sender]
+        if context.view not in candidates:
+            candidates.put(context.view, _Candidate(proposal, now_ms))
+        elif candidates[context.view].proposal != proposal:
+            self._reject(context.view)
+
+    def execute_next(self, timer: Timer) -> ExecutedBlock | None:
+        """Execute one proposal. One of a past view saves fetching its block."""
+        candidates = self._candidates[self._simplex.leader]
+        for view, candidate in list(candidates.items()):
+            if (
+                view <= self._chain.tip.context.view
+                or self._simplex.committee.get_term(view) < self._simplex.term
+            ):
+                del candidates[view]
+            elif self._executed_view < view <= self._simplex.view and self._execute(candidate, timer):
+                self._executed_view = view
+                return candidate.executed
+        return None
+
+    def vote(self, timer: Timer) -> None:
+        simplex = self._simplex
+        candidate = self._candidates[simplex.leader].get(simplex.view)
+        if not (candidate and candidate.executed and simplex.can_vote(VoteKind.NOTARIZE)):
+            return
+        context, digest = candidate.proposal.context, candidate.executed.header.digest
+        parent, batches = BlockId(context.parent_view, context.parent_digest), candidate.batches or []
+        voters = simplex.tally.get_signers(Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest))
+        if (
+            simplex.can_extend(parent)
+            and timer.has_time_passed(context.time_ms - MAX_CLOCK_SKEW_MS)
+            and timer.time_ms <= context.time_ms + MAX_CLOCK_SKEW_MS
+            and self._dissemination.is_vouched_for(batches, context.view, voters)
+            and (not context.closes_round or self._may_close_round(batches, len(voters), timer))
+            and self._chain.resolve(digest)
+        ):
+            self._chain.append_to_log(digest)
+            simplex.notarize(BlockId(context.view, digest), parent)
+
+    def _execute(self, candidate: _Candidate, timer: Timer) -> bool:
+        proposal = candidate.proposal
+        parent = self._find_parent(proposal)
+        if parent is None:
+            return False
+        if not self._is_well_formed(proposal, parent) or self._is_premature(proposal, parent):
+            self._reject(proposal.context.view)
+            return False
+        if self._is_repeated(parent):
+            candidate.executed = parent
+            return True
+        candidate.batches = self._gather_batches(candidate, timer)
+        if candidate.batches is None:
+            return False
+        if sum(pooled.size for pooled in candidate.batches) > self._limits.max_block_bytes:
+            self._reject(proposal.context.view)
+            return False
+        batches = tuple(pooled.batch for pooled in candidate.batches)
+        candidate.executed = self._chain.execute_proposal(parent, proposal.context, batches)
+        return True
+
+    def _find_parent(self, proposal: Proposal) -> ExecutedBlock | None:
+        context = proposal.context
+        if context.parent_digest == self._chain.tip.header.digest:
+            return self._chain.tip
+        parent = BlockId(context.parent_view, context.parent_digest)
+        if self._is_leader_change(proposal) and self._simplex.can_extend(parent):
+            return self._chain.resolve(context.parent_digest)
+        return None
+
+    def _is_repeated(self, parent: ExecutedBlock) -> bool:
+        return parent.state.roster.committee.epoch > self._simplex.committee.epoch
+
+    def _is_well_formed(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
+        context = proposal.context
+        is_round_open = market.get_open_round(parent.state) is not None
+        return (
+            context.height == parent.context.height + 1
+            and (context.parent_view == parent.context.view or self._is_repeated(parent))
+            and context.time_ms > parent.context.time_ms
+            and len(set(proposal.batch_digests)) == len(proposal.batch_digests)
+            and (context.closes_round == is_round_open or self._is_leader_change(proposal))
+        )
+
+    def _is_leader_change(self, proposal: Proposal) -> bool:
+        """A new leader may not know that the parent is finalized, and then it must not close the round."""
+        is_empty = not (proposal.batch_digests or proposal.context.closes_round)
+        return is_empty and self._simplex.committee.is_term_start(proposal.context.view)
+
+    def _is_premature(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
+        """Whether an idle block comes faster than an honest leader's, which would bloat the ledger."""
+        self._spacing.record_block(self._chain.tip.context)
+        context = proposal.context
+        return (
+            not (context.closes_round or self._is_leader_change(proposal))
+            and context.time_ms < self._spacing.next_time_ms
+            and context.time_ms < market.get_due_time_ms(parent.state)
+        )
+
+    def _gather_batches(self, candidate: _Candidate, timer: Timer) -> list[PooledBatch] | None:
+        pool, digests = self._dissemination.pool.batches, candidate.proposal.batch_digests
+        missing_digests = [digest for digest in digests if digest not in pool]
+        if not missing_digests:
+            return [pool[digest] for digest in digests]
+        # On a slow link the relay's own copy is still under way, and a fetch would load the leader's link.
+        # Waiting past the window's end would let a withholding relay make an honest leader late.
+        delay_ms = MIN_FETCH_DELAY_MS
+        if collection := self._dissemination.collection:
+            elapsed_ms = min(candidate.arrival_ms - collection.opened_ms, self._pacemaker.timeout_ms)
+            delay_ms = max(delay_ms, min(elapsed_ms / 2, collection.window_end_ms - candidate.arrival_ms))
+        if timer.has_passed(candidate.arrival_ms + delay_ms):
+            retry_ms = self._pacemaker.timeout_ms / 2
+            self._dissemination.request(missing_digests, [self._simplex.leader], retry_ms, timer)
+        return None
+
+    def _may_close_round(self, batches: list[PooledBatch], vote_count: int, timer: Timer) -> bool:
+        """With f + 1 votes an honest window has passed; relays can prolong this one by withholding bids."""
+        collection = self._dissemination.collection
+        return collection is not None and (
+            vote_count > self._simplex.committee.max_faulty
+            or collection.count_missing(batches) == 0
+            or timer.has_passed(collection.window_end_ms)
+        )
+
+    def _reject(self, view: int) -> None:
+        if self._simplex.committee.get_term(view) == self._simplex.term:
+            self.faulty_term = self._simplex.term
