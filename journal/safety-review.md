@@ -80,6 +80,16 @@ the follower's "own work", so each block could be half as slow again as the one 
 Rejected: refusing a key's further entries after an invalid one in the block. Anyone can replay an owner's old
 approval, and would thereby block its new one.
 
+### From the long sweeps
+
+2,200 seeds with 4 validators passed during the review. Runs of tens of thousands then found three rare faults.
+
+| Finding | Fix |
+| --- | --- |
+| A relay recorded every batch until the next block, without bound during a halt. | It records only those that use its window. |
+| Once one request to each honest peer was lost, a peer that trickled blocks stayed the backfill's only source. Catching up had the same fault, at 4 blocks per second. | Only a full page, or reaching the end, counts as a peer's progress. |
+| After five disk faults in 15 s, the peers refused to end the term for the fifth rejoin. | The burst is 8 instead of 4. That moves the limit and does not remove it, and liars get the same burst. |
+
 ## Open
 
 - A leader that delays all bids keeps its term. In 144 solves of 12 to 60 sites with bids 2 or 4 rounds late, all
@@ -90,7 +100,8 @@ approval, and would thereby block its new one.
 - Faulty relays that get spam reported make an honest leader fetch and serve full blocks. The cost on real links was
   not measured. Counting reports per validator would not help: 11 large batches fill a block.
 - After the grace period, or for up to 6 rounds within it, only the censorship check protects a site.
-- Each validator can end 4 terms at once by claiming to have rejoined.
+- Each validator can end 8 terms at once, and then one per 10 minutes, by claiming to have rejoined. An honest one
+  that loses its disk more often waits that long for its vote.
 
 ## Wrong guesses
 
