@@ -20,7 +20,7 @@ Rounds are median/maximum. Rows marked * rest on 6 districts, the others on 12.
 | Adaptive weights, closing with decay 3/4 (1 of 94 solves missed the cost, at 0.36%) | 48/69 | 22/46 | 16/29 |
 | Adaptive weights, closing with decay 7/8 (all 94 within 0.054%) | 57/77 | 28/45 | 24/35 |
 
-The last row is the first version of `market/admm/exchange.py`, which the tag `baseline` has as `market/admm/exchange.py`.
+The last row is the first version of `market/admm/exchange.py`, which the tag `baseline` has as `exchange.py`.
 
 ## Result
 The integer code with the real planners (`benchmarks/rounds.py`), on districts not used for tuning. Rounds are
