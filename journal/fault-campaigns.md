@@ -145,3 +145,15 @@ instead of closing the connection.
 Separately, since frames were compressed (8c16bc9) the flooder had closed each of its connections as a validator on the
 first compressed frame. That counted as a refusal too, and cut the validators' floods into short pieces. With connections
 that last, the solve under a flood of batches took 6.1 s instead of 2.6 s, though with lying sites in the second run.
+
+## One site stalled the ledger between solves
+
+With the whole district on two cores, `floods` failed in 2 of 2 runs: a site's subscriptions and reads kept blocks away
+for up to 44 s, always between solves. There the clients share half a core more, and that budget was charged in CPU time
+but refilled in wall time. A validator that got under half a core could never use it up, so it never paused the flooder,
+and handled a whole buffer of frames without returning to its event loop. The keys that may read blocks have no such
+budget, and had the same effect at any speed.
+
+The budget is now charged in wall time, and after every 10 ms of this work reading pauses for one iteration of the loop.
+With both changes the run had no stall of 1 s, and took 38 s instead of 132 s; they were not timed apart. The keys that
+may read blocks can still take a validator's spare CPU time between solves, and no campaign floods with them.

@@ -23,6 +23,9 @@ PROOF_HISTORY_BYTES: Final = 16_000
 IDLE_SHARE_FACTOR: Final = 20
 # For all clients but the auditors together, that is limited to this share of a core.
 IDLE_CPU_SHARE: Final = 0.5
+# After this much of such work, reading pauses for one iteration of the event loop, so that the node can step.
+IDLE_SLICE_S: Final = 0.01
+YIELD_PAUSE_S: Final = 0.001
 
 
 class ClientLinks:
@@ -41,6 +44,7 @@ class ClientLinks:
         self._compressor = network.Compressor(PROOF_HISTORY_BYTES)
         self._throttles = defaultdict[PublicKey, Throttle](lambda: Throttle(CLIENT_CPU_SHARE))
         self._idle_budget = TokenBucket(IDLE_CPU_SHARE, CPU_BURST_S)
+        self._idle_slice_s = 0.0
 
     def authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
         return (CLIENT_LIMITS, self) if self._node.recovery.has_seat and self._is_member(key) else None
@@ -70,18 +74,25 @@ class ClientLinks:
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         if self._stepper.is_running and connection in self.connections:
             self._stepper.queue_step()
-            node, key, start_cpu_s = self._node, connection.remote_key, time.thread_time()
+            key, start_s, start_cpu_s = connection.remote_key, time.monotonic(), time.thread_time()
             self._receive(connection, frame)
-            is_discounted = node.dissemination.collection is None and (
-                may_read_blocks(key, node.roster.members)
-                or self._idle_budget.try_spend(time.thread_time() - start_cpu_s, time.monotonic())
-            )
-            weight = 1 / IDLE_SHARE_FACTOR if is_discounted else 1
+            is_idle = self._node.dissemination.collection is None
+            weight = 1 / IDLE_SHARE_FACTOR if is_idle and self._try_discount(connection, start_s) else 1
             self._throttles[key].charge(connection, frame, start_cpu_s, weight)
 
     def handle_disconnect(self, connection: Connection) -> None:
         self.connections.discard(connection)
         self._node.clients.disconnect(connection)
+
+    def _try_discount(self, connection: Connection, start_s: float) -> bool:
+        """By wall time: a process that gets under IDLE_CPU_SHARE of a core could never use up CPU time."""
+        now_s = time.monotonic()
+        self._idle_slice_s += now_s - start_s
+        if self._idle_slice_s >= IDLE_SLICE_S:
+            self._idle_slice_s = 0.0
+            connection.pause_reading(YIELD_PAUSE_S)
+        is_exempt = may_read_blocks(connection.remote_key, self._node.roster.members)
+        return is_exempt or self._idle_budget.try_spend(now_s - start_s, now_s)
 
     def _is_member(self, key: PublicKey) -> bool:
         return self._node.chain.tip.state.roster.is_member(key)
