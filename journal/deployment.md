@@ -83,6 +83,14 @@ They had passed `systemd-analyze verify`. Run under systemd 252, following the g
 A successor's `init` needs the owner key, which the service's user must not read. So the guides run `init` as root,
 and then change the owner of the files.
 
+## On separate machines
+
+At 6a42cd1, seven one-core virtual machines followed the guides: four installed the wheel and three a git URL, and a
+validator and the MQTT site ran under the systemd units. Only cards, the genesis, proposals and one public key travelled.
+The charter set `min_solve_spacing_ms` to 3,000. Each validator was stopped in turn for 12 s, a site joined, its bidding key was
+revoked, and a validator was replaced; then a second one was stopped, so that the quorum needed the successor. All 11 solves
+were published. A new forecast reached the MQTT set-points in 0.5 to 0.8 s, and the successor's ledger passed the audit.
+
 ## Files that people write
 
 299 re-saved variants of the configs, the charter, a device file, profiles, a card, a password file, a measurement
