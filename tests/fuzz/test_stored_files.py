@@ -8,11 +8,13 @@ from pathlib import Path
 from zlib import crc32
 
 import msgspec
+import pytest
 import zstandard
 from hypothesis import given
 from hypothesis import strategies as st
 
 from gridquorum.audit.data_directory import audit_data_directory
+from gridquorum.audit.findings import FaultKind
 from gridquorum.protocol.errors import InputError
 from gridquorum.storage.envelope import unwrap_payload, wrap_payload
 from gridquorum.storage.errors import StorageError
@@ -117,3 +119,22 @@ def test_audit_of_a_crafted_file_reports_a_fault_or_proves_the_true_ledger(prefi
             (Path(directory) / file_name).write_bytes(content)
         result = audit_data_directory(ledger.genesis, Path(directory), [], 1)
         assert result.findings.faults or result.tip in [stored.block.header for stored in ledger.blocks]
+
+
+@pytest.mark.parametrize("archive_block_count", [0, -1])
+def test_manifest_without_a_valid_segment_size_is_reported_as_damage(tmp_path, archive_block_count):
+    genesis, manifest = get_ledger().genesis, get_files()["manifest"]
+    fields = msgspec.msgpack.decode(unwrap_payload(manifest[: len(manifest) // 2], genesis.fingerprint, ""))
+    payload = msgspec.msgpack.encode([archive_block_count, *fields[1:]])
+    write_copy(tmp_path, get_ledger())
+    (tmp_path / "manifest").write_bytes(2 * wrap_payload(payload, genesis.fingerprint))
+    assert audit_data_directory(genesis, tmp_path, [], 1).findings.get_first_fault().kind == FaultKind.DAMAGED
+
+
+def test_archive_index_with_an_unreadable_offset_is_reported_as_damage(tmp_path):
+    genesis, name = get_ledger().genesis, "archive/000000000001-000000000032.blocks"
+    index = msgspec.msgpack.encode([[list(range(1, 33)), *[[-1, 1, 0]] * 3]])
+    index = wrap_payload(index, genesis.fingerprint)
+    write_copy(tmp_path, get_ledger()._replace(blocks=get_ledger().blocks[:BLOCK_COUNT]))
+    (tmp_path / name).write_bytes(index + len(index).to_bytes(4, "little"))
+    assert audit_data_directory(genesis, tmp_path, [], 1).findings.get_first_fault().kind == FaultKind.DAMAGED

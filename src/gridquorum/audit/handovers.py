@@ -10,6 +10,7 @@ from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.proofs import Proof
 from gridquorum.storage.archive import get_segment_heights
+from gridquorum.storage.errors import StorageError
 
 
 def find_epochs(genesis: Genesis, copy: LedgerCopy) -> Epochs:
@@ -25,7 +26,7 @@ def find_epochs(genesis: Genesis, copy: LedgerCopy) -> Epochs:
             return copy.read_block(height).block.header.context.epoch
         return epochs.committee.epoch + 1
 
-    with suppress(FaultError, DecodeError, VerificationError):
+    with suppress(FaultError, DecodeError, StorageError, VerificationError):
         while height := bisect_right(range(1, copy.height + 1), epochs.committee.epoch, key=read_epoch):
             stored = copy.read_block(height)
             header = stored.block.header

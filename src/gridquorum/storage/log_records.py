@@ -1,7 +1,7 @@
 """The log's records about blocks, and the selection of the records that voting still depends on."""
 
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import Digest, Record
+from gridquorum.protocol.encoding import Counter, Digest, Record
 from gridquorum.protocol.votes import Certificate, Vote, VoteKind
 from gridquorum.storage.frames import Location
 
@@ -12,7 +12,7 @@ class BlockRecord(Record, frozen=True):
 
 
 class CommitRecord(Record, frozen=True):
-    height: int
+    height: Counter
     view: int
     block: Location
     batches: Location

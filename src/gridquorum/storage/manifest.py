@@ -1,9 +1,11 @@
 """The manifest: the voting floor, and a summary of the log that lets its older segments be dropped."""
 
 from contextlib import suppress
-from typing import Final
+from typing import Annotated, Final
 
-from gridquorum.protocol.encoding import Digest, Record, decode, encode
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import Counter, Digest, Record, decode, encode
 from gridquorum.protocol.votes import Vote
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.envelope import read_file, replace_file, unwrap_payload, wrap_payload
@@ -13,14 +15,14 @@ MANIFEST_NAME: Final = "manifest"
 
 
 class Manifest(Record, frozen=True):
-    archive_block_count: int
+    archive_block_count: Annotated[int, Meta(ge=1)]
     voting_floor: int | None = None
     # The log from log_start to log_end was durable when this manifest was written.
     log_start: int = 0
     log_end: int = 0
     # Damage before this log position has already reset the voting floor once.
     damage_end: int = 0
-    height: int = 0
+    height: Counter = 0
     tip_view: int = -1
     # HeightSet boundaries of the heights that are not in the archive: those in the log, and the gaps.
     unsealed_heights: tuple[int, ...] = ()
