@@ -95,6 +95,11 @@ The first comparison of bills alone would have been meaningless, because a plan 
 that supplies less also burns less fuel. Valuing all energy at the honest run's prices needs no private costs,
 and by convexity bounds the gain from above.
 
+## Honest runs
+A full-size month takes hours on one core, so its agents were split over four processes that each executed the same blocks.
+At 12 sites that gave the same counts as one process. Before the rule for accomplices, four such months (seeds 77 to 80, 13,224
+solves) and four of 100 sites (seeds 21 and 22) had no flag, penalty, cap, suspect or failed solve. Seed 81 is in `docs/threat-model.md`.
+
 ## Also found
 - An honest fallback that a `BoundsChange` overtook was flagged `out_of_bounds`. A fallback is now checked
   against the connection, and clipped when it is used.
