@@ -157,3 +157,30 @@ budget, and had the same effect at any speed.
 The budget is now charged in wall time, and after every 10 ms of this work reading pauses for one iteration of the loop.
 With both changes the run had no stall of 1 s, and took 38 s instead of 132 s; they were not timed apart. The keys that
 may read blocks can still take a validator's spare CPU time between solves, and no campaign floods with them.
+
+## The last check
+
+A sweep of 70,800 simulator seeds with 4 validators, shortly before the last changes, failed on eight. Sweeps of 1,500
+had found none of them. None was a fork or a lost entry.
+
+| Seeds | Failure | Fix |
+| --- | --- | --- |
+| 5 | A relay recorded each batch until the next finalized block, even one of only bids, so the record grew during a halt | It records only the batches that count against its window (06d9bc7) |
+| 1 | After one lost or stale answer from each honest peer, a peer that sent one block per 1.8 s stayed the only source of history, because each block counted as progress | Only a full page or a closed gap counts (0fedd95), and likewise when catching up (bd9da01) |
+| 2 | A validator that lost its disk repeatedly, five times in the traced seed, had used its budget of rejoins and waited for its vote | The burst is 8 instead of 4 (1e54221). That moves the limit and does not remove it; a liar can now end 8 terms at once. |
+
+The first guess for the last was that a voting floor had been announced before it was durable, since two rejoins came
+without a warning. They were rollbacks to a copy that had no floor.
+
+| Commit | Run, on separate machines | Result |
+| --- | --- | --- |
+| 76576bb | All campaigns but `lying` | Passed; the slowest solve with a quorum took 4.9 s |
+| 7b81749 | `lying floods` | Passed once the checker knew the cap; 6.8 s |
+| d99bcc5 | Network partitions and two power losses | Passed; a block 1.9 s after healing, and 4.5 and 6.7 s after the restarts |
+| 6a42cd1 | 101,000 simulator seeds; all campaigns but `lying`; `lying` | Passed |
+| feeaa80 | The two runs in `docs/promises.md` | Passed |
+
+- **A flood of batches is the slowest case, and varies most**: 4.0 s without lying sites, and 6.1 and 21.5 s with them.
+  The last had 59 rounds, and its cause was not traced.
+- **A restart after power loss takes 4.5 to 7.0 s of the 10 allowed**, against 1.6 to 3.0 s after SIGKILL. It includes
+  starting the worker's interpreter, and its solves were longer; the parts were not timed.
