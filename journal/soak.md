@@ -5,8 +5,8 @@ A validator runs unattended for years, but the longest run so far had covered 8 
 sites under rolling faults with flat memory, time and quality; under 500 MB a day; restart in 5 s and rejoin in 60 s with a
 month of history; an audit 500 times faster than the time that it covers.
 
-All figures are from one 32-core virtual machine whose load average was 25 to 70 from other jobs, so wall times are about
-twice those of an idle machine, and noisy.
+The last section has the final runs. The other figures are from one 32-core virtual machine whose load average was 25 to 70
+from other jobs, so their wall times are about twice those of an idle machine, and noisy.
 
 ## Making a month fit
 A quarter-hour with 4 validators took 3.7 s, which is 3 hours a month. The guess was that the launcher dominated. It does
@@ -18,6 +18,7 @@ the schedule files 0.13 s per solve. No tuning reaches 1.5 s with that workload.
 | --- | --- |
 | One reading per interval, and clock steps of that length | 0.6 s per quarter-hour at a load of 25, 1.2 to 1.9 s at 55. Chosen for the month. It has no drift solves. |
 | Files for 2 solves in 50; replicas compared at 1 height in 50 | Saves 0.13 s and 1.9 MB per solve, and 98% of 4 ms per height. The tip's hash still covers the chain. |
+| The sites on two other machines | 0.87 s per solve instead of 1.09 on one 8-core machine. The validators are then the limit, with a flat profile: signatures 20%, sends to sites 22%, execution 17%. |
 | Freezing the launcher's garbage collector | The schedule files take 129 ms instead of 156. Not kept. |
 
 A simulation also has too few blocks: it skips a minute at a time, whereas a real ledger has a block every 2 s. So
@@ -27,7 +28,7 @@ three runs were needed, none of which is a real month:
 | --- | --- | --- | --- | --- |
 | Month | 4 | Every 15 min | 1,350 | Trends |
 | Day at the real block rate (the pacer's step patched to 4 s) | 4 | Every minute | 41,000 | Bytes, audit, statement, restart |
-| Day | 31 | Every minute | See below | Memory and faults at full size |
+| Day | 31 | Every minute | 7,700 | Memory and faults at full size |
 
 A step of 2 s failed: it needs two blocks, block time allows one, and the run fell back to wall-clock speed.
 
@@ -39,9 +40,23 @@ A step of 2 s failed: it needs two blocks, block time allows one, and the run fe
   equivocation. So each meter skips 100,000 sequence numbers, and the clock resumes past a bound that is written ahead.
 
 The first version waited for every site to reach all its validators, and so hung if the run was interrupted during a fault.
+The next did not wait at all, and its test failed in 3 of 10 runs on a busy machine: the crash that was in force began again at
+once, each later site then waited a second for its turn to connect, and the first solve held the last one. Now the sites
+connect first, and the faults resume afterwards; 12 of 12 runs passed.
 The checkpoint holds the whole report, so its cost per solve grows with the run; that would matter at a year.
 
 ## What the runs found
+The first month was interrupted on day 25, after 2,409 solves that were all published. A validator's memory was 178 MB from day 8
+on, with a peak of 221 MB. A day at 31 validators was interrupted at noon, at a peak of 182 MB.
+
+- **The faults missed the solves.** They began 120 ms after the hour, but a roll starts 3 s after it. Reading the log showed
+  that. Since they begin and end during a roll, the next item appeared in the first day at 31 validators.
+- **A paused validator took 108 s to catch up**, once in 40 pauses. The timeouts follow a validator's own work on a block,
+  by the monotonic clock, so a pause during an execution or a sync counts as work, and the timeout becomes six times the
+  pause. I inferred this cause from the code and from the factor; the run had no trace. A sample is now limited to four
+  times the estimate plus 500 ms. CPU time would have left out slow syncs and a busy machine, which the timeout must cover.
+- **A relay that wakes from a pause forwards its sites' old bids**, which are rejected as `wrong_solve` and count against
+  nobody. The verdict first took them for a failure, and now accepts them, like replayed readings.
 - **The log grew with the backfill.** Two minutes after a wipe on day 13 the log held 1.3 GB. The unfinished range at the
   tip pins the log for up to 38 minutes, and everything that the backfill writes comes after it. With a real month that
   is up to the whole uncompressed history, and a restart reads all of it. The tip's range is now sealed unfinished once
@@ -76,3 +91,50 @@ and 20 times its server part from a validator, whose clients get 5% of a core. T
 `fdatasync`, `sync_file_range`, `rename` and zstandard are used as documented, with one exception: on macOS `fsync` leaves data
 in the drive's cache, so it now uses `F_FULLFSYNC` (not run). A symbolic link to `/dev/full` gives a real `ENOSPC`, and one to
 `/dev/null` a real `fdatasync` error, without privileges.
+
+## The final runs
+These ran on 8-core virtual machines. In the months the sites had two such machines of their own.
+
+### A month
+`python -m benchmarks.soak DIRECTORY --reading-seconds 900 --seed 6` at about 4a54774, in one piece: 3,173 solves in 44,874 blocks
+and 50 minutes, with 102 faults. No solve failed, and nobody was flagged. **The soak's verdict was a failure**, for the two reasons below.
+
+| Median | Days 2 to 8 | Days 24 to 30 |
+| --- | --- | --- |
+| Re-solve, s (overall p99 1.11, maximum 1.96) | 0.43 | 0.51 |
+| Rounds | 8 | 8 |
+| A validator's CPU per round, ms | 64.8 | 65.6 |
+| Memory of the validator that never restarted, MB (peak of any: 228) | 159 | **196** |
+| A site host's memory, MB | 199 | **226** |
+| The launcher's memory, MB | 144 | 150 |
+| Cost gap, % (largest of 63: 0.016) | 0.0027 | 0.0027 |
+| Mean charge of the stores, % (single days range from 2 to 92) | 36 | 26 |
+| Mean zone temperature, °C | 7.6 | 7.5 |
+
+- **Memory grew by more than the 10% that the soak allows.** The validator's rose in steps, on days 4, 8 and 22, and was flat
+  between them. That looks like the allocator's high-water mark, and the interrupted month stayed at 178 MB for 17 days. But no heap
+  was examined, so a slow leak is not excluded. If it were linear, a validator would reach 300 MB in its third month.
+- **The replicas were not all compared.** Three were identical, one of them wiped on day 19. The fourth was wiped on day 29
+  and was still fetching: a segment takes 30 to 40 s, so a month takes over 20 minutes, and the comparison waits 60 s for its lowest
+  height. Comparing downwards, in the order of the backfill, would make that a timeout per step.
+
+The audit was clean: 11.5 million signatures in 161 s, 16,000 times faster than the month.
+
+| Return from | Count | Votes after, median / worst, s | A round of that solve, against a healthy one |
+| --- | --- | --- | --- |
+| Pause | 31 | 2.0 / 2.4 | |
+| Partition | 31 | 1.1 / 1.7 | |
+| Crash | 31 | 2.5 / 3.9 | 1.02, and 1.02 in the next four rolls |
+| Wipe | 9 | 2.9 / 4.4 | 1.04, and 1.02 in the next four rolls |
+
+A simulated validator is forked, so a real one adds 0.3 s of imports. These solves end before the validator is back.
+`benchmarks.recovery` covers a whole return, but with a short history: 1.001 after a crash and 1.016 after a wipe, three times each.
+
+### A day with 31 validators
+`--days 1 --validators 31 --fault-hours 2 --sample-spacing 10 --seed 72` at 6a42cd1, with everything on one 8-core machine. All 129
+solves were published (p50 2.4 s, p99 6.8 s), the largest gap of 12 was 0.009%, and the replicas were identical. The peak memory
+was 218 MB and the archive 170 MB. The audit was clean, and 1,550 times faster than the day.
+
+**It missed the 5 s.** Ten validators return at once, and each has a quarter of a core: they voted after at most 9.9 s (pause), 6.4 s
+(partition), 8.6 s (crash) and 5.3 s (wipe). That solve's rounds took 1.5 to 2.1 times as long, since the returning validators use
+the others' cores. The day was not repeated with a core per validator.
