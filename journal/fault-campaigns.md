@@ -178,9 +178,12 @@ without a warning. They were rollbacks to a copy that had no floor.
 | 7b81749 | `lying floods` | Passed once the checker knew the cap; 6.8 s |
 | d99bcc5 | Network partitions and two power losses | Passed; a block 1.9 s after healing, and 4.5 and 6.7 s after the restarts |
 | 6a42cd1 | 101,000 simulator seeds; all campaigns but `lying`; `lying` | Passed |
-| feeaa80 | The two runs in `docs/promises.md` | Passed |
+| feeaa80 | All campaigns in one district; network partitions and two power losses | Passed; the tables of `docs/promises.md` |
+| f7bd474 | `outages halts lying`; 1,000 simulator seeds | Passed |
 
 - **A flood of batches is the slowest case, and varies most**: 4.0 s without lying sites, and 6.1 and 21.5 s with them.
   The last had 59 rounds, and its cause was not traced.
 - **A restart after power loss takes 4.5 to 7.0 s of the 10 allowed**, against 1.6 to 3.0 s after SIGKILL. It includes
   starting the worker's interpreter, and its solves were longer; the parts were not timed.
+- **Ten paused leaders once stalled the ledger for 6.7 s**, in a run's second solve, which took 10.7 s. In the three other
+  runs that step came twelfth and took 3.1 to 3.9 s. The cause was not traced.
