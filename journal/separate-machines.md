@@ -51,3 +51,16 @@ reads 10%, log writes 4.5%, and `Throttle.charge` 4%.
   the same. The number of reads now follows from the largest block.
 - The validator on the slowest machine relayed and voted in hardly any round of one run. It received five times the usual
   bytes, so it evidently followed by fetching blocks, and two peers sent twice theirs. The rounds were no slower for it.
+
+## The cost of a delaying leader
+
+200 forced rounds at 6a42cd1, in seconds, on another set of such machines. Under `mix` the first leader has the mode `delay`.
+
+| Link | Healthy, every run | 10 validators down | `--faults mix` |
+| --- | --- | --- | --- |
+| LAN | 13.5 / 13.9 / 13.9 / 14.5 / 14.7 | 16.6 | 26.5 |
+| 10 ms, 100 Mbit/s | 18.9 / 20.1 | 21.9 | Not run |
+| 20 ms, 20 Mbit/s | 31.2 / 31.6 / 32.5 | 33.7 | **Failed**: 173 rounds in the solve's 60 s |
+
+Such a leader about doubles a round, so at 20 Mbit/s it can fail a solve that needs more than about 170 rounds. The
+re-solves under `mix` on that link needed at most 13.
