@@ -45,6 +45,8 @@ The first re-solve is the slow one, since it removes the faulty leaders, and tim
 that other jobs kept busy it took 29 to 41 s. Separate machines are in [separate-machines.md](separate-machines.md).
 
 Checking these 26 schedules at once did not finish in 290 s; it covered three cold solves, with gaps of 0.035%.
+So the healthy and the `mix` run were repeated at 9fb3fe5 with three re-solves, on a machine with other load. They took 5.8 to 10.3 s
+and 6.2 to 16.4 s, and all eight schedules passed, the re-solves within 0.025% of the optimum.
 
 In the healthy run a validator used 774 ms of CPU per round and the sites 5,517 ms, with the work between solves included. A
 round's 508 ms are 200 for the sites' local steps and the relays, 47 for collection, 193 for execution and 73 for the votes.
@@ -93,10 +95,10 @@ One run each at e5f48e1 on the idle 32-core machine, with start-up. [soak.md](so
 | `scenario check` | 0.38 | 2.1 |
 | `audit` | 4.2 (an hour, 31 copies) | 161 (a month, one copy, 8 cores) |
 | `statement` | 1.1 (an hour) | 28 (a month, 8 cores) |
-| `read schedule` | 0.69 | 400 clients at once hold it after 0.6, or 1.3 with their handshakes (8 cores) |
+| `read schedule` | 0.69 | 400 clients at once hold it after 0.8, or 1.2 with their handshakes (8 cores) |
 | `demo` | The first line after 2.6, the district after 6.6, the first schedule after 9.0 | 37 in all |
 
-The 400 clients share one process, whose own CPU time is all of that time. In one burst of three the slowest took 5.3 s, which
+The 400 clients share one process, whose own CPU time is all of that time. In one burst of six the slowest took 5.3 s, which
 matches a read's timeout; that soak had rolling faults. The statement's profile is flat: 5.5 verified reads per interval, and no
 function above a sixth. Commands on a simulation's output imported the solver for a file's name, 0.5 s (d6ec5ad).
 
