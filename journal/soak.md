@@ -130,6 +130,20 @@ The audit was clean: 11.5 million signatures in 161 s, 16,000 times faster than 
 A simulated validator is forked, so a real one adds 0.3 s of imports. These solves end before the validator is back.
 `benchmarks.recovery` covers a whole return, but with a short history: 1.001 after a crash and 1.016 after a wipe, three times each.
 
+### A second month
+Seed 71, at 2c8abbc until day 3 and then at 6a42cd1. It was resumed on days 3 and 23, and from then on the sites shared the validators'
+machine, in half as many processes. So the last week's time and site hosts do not compare with the first's. Of 3,112 solves, only the one
+that the first kill interrupted failed. The re-solve's p50 was 0.49 s and its p99 1.17 s, the largest gap of 62 was 0.014%, and the
+audit was clean (158 s). **Its verdict was a failure too:**
+
+- The validator held 164 to 178 MB from day 4 to day 23. The new process then held 199 MB after one day, and 226 MB, the peak, on day 30.
+  So that step follows the ledger or the workload, not the uptime. In both months it came near the seventh wipe, from which on two
+  validators fetched the history at once; that is a guess at its cause. A site host grew from 178 to 220 MB by day 23.
+- The slowest of 31 restarts took 5.5 s (median 2.3). The slowest wipe took 4.3 s.
+- The validator that was wiped on day 29 was still fetching; the other three were identical.
+
+A round took 1.03 times as long during a return from a crash, and 1.15 times during one from a wipe, which is more than a tenth.
+
 ### A day with 31 validators
 `--days 1 --validators 31 --fault-hours 2 --sample-spacing 10 --seed 72` at 6a42cd1, with everything on one 8-core machine. All 129
 solves were published (p50 2.4 s, p99 6.8 s), the largest gap of 12 was 0.009%, and the replicas were identical. The peak memory
