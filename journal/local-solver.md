@@ -118,5 +118,20 @@ below are CPU us per site and round, the least of three replays of 83 sites' rec
   scipy's private kernel 1.3 and 2.3. That is at most a tenth of a step, so it stays.
 - The energy centre's step takes 0.6 ms in a warm round and 1.7 ms in round 1; no change was found for it.
 
+### Order of the work in a process that hosts many sites
+A site cost 1.1 ms a round in the running district, against 0.25 ms in a replay, and the profile was flat: the first numpy
+call after each send took 2.6% of all samples. Every send wakes a relay, which evicts the caches. Seconds for 84 rounds,
+six alternating runs on an idle 32-vCPU machine whose host was busy during the first three:
+
+| Order | Runs | Mean |
+| --- | --- | --- |
+| Step, sign and send, site by site | 6.33 / 7.01 / 6.82 / 5.75 / 5.80 / 5.26 | 6.16 |
+| **All steps, then sign and send** | 6.00 / 6.70 / 6.43 / 5.43 / 5.33 / 5.05 | 5.82 |
+| All steps, all signatures, all sends | 6.46 / 5.86 / 5.70 / 5.44 / 5.20 / 5.11 | 5.63 |
+
+The second order won every pair, by 4 to 8%. The hosts' CPU time fell by only 3%; the larger part is that a relay's bids
+arrive together, so that the collection stage is 2 ms shorter. The third order ties in the quiet runs. A real site, alone
+in its process, gains and loses nothing.
+
 Pauses of 50-80 ms in single steps were full garbage collections, not the solver: they occurred with PIQP
 too, and vanished with the collector off. A process that hosts sites should call `gc.freeze()` after setup.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRow, Verifier
+from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRequest, VerifiedRow, Verifier
 from gridquorum.protocol.entries import Entry
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveRecorder
@@ -86,10 +86,15 @@ class SiteAgent:
             # The sync overlaps the first local step.
             self._is_recording = True
             self._recorder.record_solve(solve.solve).add_done_callback(self._finish_record)
-            self.core.plan_answer(*request)
-            return
-        for entry in self.core.answer_request(*request):
-            self.submit_bid(entry)
+        else:
+            # Agents that share a process then run all their local steps before the first send wakes a relay.
+            self._loop.call_soon(self._sign_answer, request)
+        self.core.plan_answer(*request)
+
+    def _sign_answer(self, request: VerifiedRequest) -> None:
+        if not self._is_closed:
+            for entry in self.core.answer_request(*request):
+                self.submit_bid(entry)
 
     def _finish_record(self, recording: asyncio.Future[None]) -> None:
         recording.result()  # After an error `_is_recording` stays set, so no further bid is signed.
