@@ -20,8 +20,9 @@ RETRY_DELAY_S: Final = 0.25
 async def hash_replica(reader: Reader, request: HashReplica, max_block_bytes: int) -> ReplicaHash:
     # A validator closes a connection whose unread answers exceed its send buffer.
     read_count = min(max(CLIENT_LIMITS.max_send_buffer_size // max_block_bytes, 1), MAX_CONCURRENT_READ_COUNT)
-    content, result = sha256(), ReplicaHash()
-    all_heights = range(request.height, 0, -request.spacing)[::-1]
+    content, tip = sha256(), None
+    # Downwards, like a backfill, so that the timeout limits each of its steps and not its whole duration.
+    all_heights = range(request.height, 0, -request.spacing)
     for start in range(0, len(all_heights), read_count):
         heights = all_heights[start : start + read_count]
         try:
@@ -30,10 +31,10 @@ async def hash_replica(reader: Reader, request: HashReplica, max_block_bytes: in
             return ReplicaHash(error=str(error))
         for header, data in reads:
             content.update(data)
-            result = ReplicaHash(content.digest(), header.digest, header.state_root)
+            tip = tip or header
     if reader.invalid_counts[request.validator]:
         return ReplicaHash(error=f"validator {request.validator} served data that failed verification")
-    return result
+    return ReplicaHash(content.digest(), tip.digest, tip.state_root) if tip else ReplicaHash()
 
 
 async def _read_height(reader: Reader, validator: int, height: int) -> tuple[Header, bytes]:
