@@ -173,3 +173,17 @@ In this one-process benchmark a site costs 12 us in a district of 100, and 13 to
 cache-sized blocks have little to gain. Commit b63cf47 introduced them to relieve main memory. In two noisy
 alternating runs, the medians were 6.4 and 7.5 ms before it and 7.9 and 7.8 ms after (52-65 and 81-91 ms for
 4,000 sites). This benchmark does not show 31 validators competing for one cache.
+
+## Random small districts, end to end
+90 districts of 2 to 32 sites, with random devices, sizes, currencies and tolerances, ran four solves each through
+`simulate` with 4 validators. Three had a solve above 0.1%.
+
+| District | Gap | Cause |
+| --- | --- | --- |
+| 32 sites of a few kW | 0.42% | I first suspected the closing rule. But with half a watt of free deviation per row the gap is 0.023%: thermal zones with a violation cost of 500 pay for the rounding. |
+| 6 sites of a few kW | 0.13% | Not traced; rounding is likely. |
+| 7 sites, cold solve of 41 rounds | 0.23% | Open. The next three solves are within 0.043%. |
+
+The third has two lossy stores, a thermal zone, a curtailable load, a grid connection that is too small at the peak, and a
+950 kW generator at 0.60 per kWh. Its traded value is five times its cost, and closing is relative to the traded value, which
+is the untested suspect.
