@@ -131,7 +131,8 @@ six alternating runs on an idle 32-vCPU machine whose host was busy during the f
 
 The second order won every pair, by 4 to 8%. The hosts' CPU time fell by only 3%; the larger part is that a relay's bids
 arrive together, so that the collection stage is 2 ms shorter. The third order ties in the quiet runs. A real site, alone
-in its process, gains and loses nothing.
+in its process, gains and loses nothing. A later check with 200 rounds on another machine did not confirm the gain: 9.27 and
+11.05 s before, 10.40 and 10.63 s after. The same code took 18.0 to 19.1 s on a third 32-vCPU machine with a busy host.
 
 Pauses of 50-80 ms in single steps were full garbage collections, not the solver: they occurred with PIQP
 too, and vanished with the collector off. A process that hosts sites should call `gc.freeze()` after setup.
