@@ -12,8 +12,8 @@ from gridquorum.config.process_settings import prepare_environment
 from gridquorum.network import Dialer, HandshakeError, Limits, connect, handshake, listen
 from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
-from gridquorum.network.dialer import CONNECT_TIMEOUT_S
 from gridquorum.network.rate_limiter import RateLimiter
+from gridquorum.network.tcp import CONNECT_TIMEOUT_S
 from gridquorum.network.tls import get_client_context
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import ValidatorCard

@@ -5,7 +5,6 @@ connection until its TLS handshake ends, so unauthenticated connections could no
 """
 
 import asyncio
-import socket
 import ssl
 from typing import Final, cast
 
@@ -13,6 +12,7 @@ from gridquorum.network.compression import Compressor
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import Handler, Limits, Traffic
 from gridquorum.network.rate_limiter import RateLimiter
+from gridquorum.network.tcp import configure_socket
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
 
@@ -22,12 +22,6 @@ MAX_HANDSHAKE_SIZE: Final = 16 * 1024
 HANDSHAKE_LIMITS: Final = Limits(
     max_frame_size=1024, bytes_per_second=1 << 20, frames_per_second=16, max_send_buffer_size=16 * 1024
 )
-# The kernel closes a connection whose data or keepalive probes stay unacknowledged this long.
-ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 4000
-# Only the dialer can reconnect, so only it needs to notice a dead peer quickly.
-DIALER_KEEPALIVE_S: Final = 1
-LISTENER_KEEPALIVE_S: Final = 30
-
 _TLS_RECORD_SIZE: Final = 16 * 1024
 # A memory BIO never shrinks, so a large frame passes through it in chunks.
 _SEND_CHUNK_SIZE: Final = 128 * 1024
@@ -107,8 +101,7 @@ class TlsConnection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         # Above the high-water mark uvloop writes at once, not at the end of the loop's iteration.
         self._transport.set_write_buffer_limits(high=0)
-        keepalive_s = LISTENER_KEEPALIVE_S if self.session.server_side else DIALER_KEEPALIVE_S
-        _configure_socket(transport.get_extra_info("socket"), keepalive_s)
+        configure_socket(transport.get_extra_info("socket"), is_dialer=not self.session.server_side)
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close, "the handshake timed out")
         self.data_received(b"")
 
@@ -204,16 +197,3 @@ class TlsConnection(asyncio.Protocol):
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-
-
-def _configure_socket(tcp_socket: socket.socket, keepalive_s: int) -> None:
-    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    options = {
-        "TCP_NODELAY": 1,
-        "TCP_KEEPIDLE": keepalive_s,
-        "TCP_KEEPINTVL": 1,
-        "TCP_USER_TIMEOUT": ACKNOWLEDGEMENT_TIMEOUT_MS,
-    }
-    for name, value in options.items():
-        if hasattr(socket, name):  # Only Linux has all of them.
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

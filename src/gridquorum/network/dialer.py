@@ -3,20 +3,18 @@
 import asyncio
 import logging
 import random
-import socket
 from typing import Final
 
 from gridquorum.network.connection import TlsConnection
 from gridquorum.network.handshake import HandshakeError, Verdict, answer_challenge
 from gridquorum.network.interfaces import Connection, Handler, Limits
 from gridquorum.network.rate_limiter import RateLimiter
+from gridquorum.network.tcp import open_transport
 from gridquorum.network.tls import get_client_context, get_server_key
 from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 
-# Covers the kernel's first SYN retransmission, after 1 s. Its later ones back off more than a redial does.
-CONNECT_TIMEOUT_S: Final = 1.3
 MIN_BACKOFF_S: Final = 0.05
 MAX_BACKOFF_S: Final = 0.8
 # A connection that lasted this long resets the backoff.
@@ -76,7 +74,7 @@ async def connect(
     """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError."""
     name = f"validator {card.name!r} at {card.host}:{card.port}"
     try:
-        transport = await _open_tcp(card)
+        transport = await open_transport(card.host, card.port)
     except (OSError, UnicodeError) as error:  # UnicodeError: `host` is not a valid host name.
         raise ConnectionError(f"{name}: {str(error) or 'the connection attempt timed out'}") from error
     connection = DialedConnection(card, key, district, limits, handler)
@@ -91,24 +89,6 @@ async def connect(
         error_type = HandshakeError if connection.is_mismatched else ConnectionError
         raise error_type(f"{name}: {connection.close_cause}")
     return connection
-
-
-async def _open_tcp(card: ValidatorCard) -> asyncio.Transport:
-    """The timeout applies to each address, and not to the lookup: a name server that is down costs 5 s.
-
-    The protocol is set afterwards, because uvloop closes a cancelled attempt without `connection_lost`.
-    """
-    loop, last_error = asyncio.get_running_loop(), OSError("the host has no address")
-    for *_, address in await loop.getaddrinfo(card.host, card.port, type=socket.SOCK_STREAM):
-        try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                transport, _ = await loop.create_connection(asyncio.Protocol, str(address[0]), card.port)
-            if not transport.is_closing():
-                return transport
-            last_error = OSError("the remote end closed the connection")
-        except OSError as error:
-            last_error = error
-    raise last_error
 
 
 class Dialer:

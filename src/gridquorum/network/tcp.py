@@ -1,0 +1,44 @@
+"""Opens TCP connections, and sets how soon the kernel gives up on one."""
+
+import asyncio
+import socket
+from typing import Final
+
+# Covers the kernel's first SYN retransmission, after 1 s. Its later ones back off more than a redial does.
+CONNECT_TIMEOUT_S: Final = 1.3
+# The kernel closes a connection whose data or keepalive probes stay unacknowledged this long.
+ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 4000
+# Only the dialer can reconnect, so only it needs to notice a dead peer quickly.
+DIALER_KEEPALIVE_S: Final = 1
+LISTENER_KEEPALIVE_S: Final = 30
+
+
+async def open_transport(host: str, port: int) -> asyncio.Transport:
+    """The timeout applies to each address, and not to the lookup: a name server that is down costs 5 s.
+
+    The caller sets the protocol, because uvloop closes a cancelled attempt without `connection_lost`.
+    """
+    loop, last_error = asyncio.get_running_loop(), OSError("the host has no address")
+    for *_, address in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                transport, _ = await loop.create_connection(asyncio.Protocol, str(address[0]), port)
+            if not transport.is_closing():
+                return transport
+            last_error = OSError("the remote end closed the connection")
+        except OSError as error:
+            last_error = error
+    raise last_error
+
+
+def configure_socket(tcp_socket: socket.socket, is_dialer: bool) -> None:
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    options = {
+        "TCP_NODELAY": 1,
+        "TCP_KEEPIDLE": DIALER_KEEPALIVE_S if is_dialer else LISTENER_KEEPALIVE_S,
+        "TCP_KEEPINTVL": 1,
+        "TCP_USER_TIMEOUT": ACKNOWLEDGEMENT_TIMEOUT_MS,
+    }
+    for name, value in options.items():
+        if hasattr(socket, name):  # Only Linux has all of them.
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
