@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 from gridquorum.client.client import Client
 from gridquorum.client.outbox import SubmitResult, verify_receipt
 from gridquorum.client.relay_monitor import RelayMonitor, ReturnPolicy, RoundId, Verdict
-from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier, verify_site_leaf
+from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier
 from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.blocks import Header
@@ -15,7 +15,7 @@ from gridquorum.protocol.encoding import Digest, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.merkle import Inclusion
+from gridquorum.protocol.merkle import Inclusion, get_leaf_index
 from gridquorum.protocol.outcome import Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid
 
@@ -163,7 +163,7 @@ class SiteClient(Client):
         is_new = round_id == self._open_round_id and self.request is None
         if not (is_new or is_from_relay):
             return
-        request = verify_site_leaf(inclusion, solve.requests_root, self.site, Request)
+        request = inclusion.verify_leaf(solve.requests_root, self.site, Request)
         if is_from_relay:
             self._monitor.record_delivery(round_id)
         if is_new:
@@ -175,7 +175,7 @@ class SiteClient(Client):
         if (schedule := header.outcome.schedule) is None:
             raise VerificationError(f"a row at height {header.context.height}, which has no schedule")
         if schedule.height > self._schedule_height:
-            row = verify_site_leaf(inclusion, schedule.root, 1 + self.site, ScheduleRow)
+            row = inclusion.verify_leaf(schedule.root, get_leaf_index(self.site), ScheduleRow)
             self._schedule_height, self.row = schedule.height, VerifiedRow(header, row)
             self._schedule_notification()
 

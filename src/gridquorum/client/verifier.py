@@ -1,21 +1,15 @@
 """Checks what validators send against the genesis."""
 
-from typing import Final, TypeVar
+from typing import Final
 
-from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.epochs import Epochs, Handovers
-from gridquorum.protocol.errors import SafetyError, VerificationError
+from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.merkle import Inclusion
-from gridquorum.protocol.outcome import Request, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Committee
 
 MAX_CACHED_HEADER_COUNT: Final = 256
-
-LeafT = TypeVar("LeafT", Request, ScheduleRow, ScheduleSummary, Bill, BillsSummary)
 
 
 class Verifier:
@@ -53,10 +47,3 @@ class Verifier:
         if len(self._headers) > MAX_CACHED_HEADER_COUNT:
             del self._headers[next(iter(self._headers))]
         return cached
-
-
-def verify_site_leaf(inclusion: Inclusion, root: Digest, index: int, leaf_type: type[LeafT]) -> LeafT:
-    """The index in its document determines which site a leaf is for."""
-    if inclusion.path.index != index or not inclusion.proves(root):
-        raise VerificationError(f"the {leaf_type.__name__} is not leaf {index} of the header's document")
-    return decode(inclusion.leaf, leaf_type)

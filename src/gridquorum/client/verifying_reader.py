@@ -1,22 +1,24 @@
-"""Verified reads, whichever transport brings the answers."""
+"""Asks one validator after another until an answer verifies, whichever transport brings it."""
 
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Final, Generic, NamedTuple, TypeVar
+from functools import partial
+from typing import Final, Generic, TypeVar
 
+from gridquorum.client import answers
+from gridquorum.client.answers import Schedule
 from gridquorum.client.links import create_validator_order
-from gridquorum.client.verifier import Verifier, verify_site_leaf
+from gridquorum.client.verifier import Verifier
 from gridquorum.network import HandshakeError
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Block, Header
-from gridquorum.protocol.client_messages import Query, ReadResult, find_own_site, get_own_keys
-from gridquorum.protocol.encoding import PublicKey, decode, decode_vector64
-from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.client_messages import Query, ReadResult
+from gridquorum.protocol.encoding import PublicKey, decode_vector64
+from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.units import Int64Array
@@ -38,17 +40,6 @@ class Verified(Generic[T]):
     validator: int
     # The whole answer, which another reader can verify again.
     result: ReadResult
-
-
-class Schedule(NamedTuple):
-    summary: ScheduleSummary
-    rows: tuple[ScheduleRow, ...]
-
-    @classmethod
-    def decode(cls, leaves: tuple[bytes, ...]) -> "Schedule":
-        return cls(
-            decode(leaves[0], ScheduleSummary), tuple(decode(leaf, ScheduleRow) for leaf in leaves[1:])
-        )
 
 
 class VerifyingReader(ABC):
@@ -83,41 +74,42 @@ class VerifyingReader(ABC):
         self, height: int | None = None, validator: int | None = None
     ) -> Verified[Schedule | None]:
         """Read the schedule in force; None before the first."""
-        return await self._read(Query.SCHEDULE, height, validator, _verify_schedule)
+        return await self._read(Query.SCHEDULE, height, validator, answers.verify_schedule)
 
     async def read_block(self, height: int | None = None, validator: int | None = None) -> Verified[Block]:
         """Only validators and auditors may read blocks."""
-        return await self._read(Query.BLOCK, height, validator, _verify_block)
+        return await self._read(Query.BLOCK, height, validator, answers.verify_block)
 
     async def read_own_entries(
         self, height: int | None = None, validator: int | None = None
     ) -> Verified[dict[int, Entry]]:
         """Read entries by their index in the block. A validator can omit some, but cannot invent any."""
-        return await self._read(Query.OWN_ENTRIES, height, validator, self._verify_own_entries)
+        return await self._read_own(Query.OWN_ENTRIES, height, validator, answers.verify_own_entries)
 
     async def read_own_bill(
         self, height: int | None = None, validator: int | None = None
     ) -> Verified[tuple[BillsSummary, Bill] | None]:
         """Read the latest bill of the key's site; None before the first."""
-        return await self._read(Query.OWN_BILL, height, validator, self._verify_own_bill)
+        return await self._read_own(Query.OWN_BILL, height, validator, answers.verify_own_bill)
 
     async def read_bills_summary(
         self, height: int | None = None, validator: int | None = None
     ) -> Verified[BillsSummary | None]:
         """Read the district's totals in the latest settled interval; None before the first."""
-        return await self._read(Query.BILLS_SUMMARY, height, validator, _verify_bills_summary)
+        return await self._read(Query.BILLS_SUMMARY, height, validator, answers.verify_bills_summary)
 
     async def read_own_row(
         self, height: int | None = None, validator: int | None = None
     ) -> Verified[tuple[ScheduleSummary, ScheduleRow] | None]:
         """Read the row of the key's site in the schedule in force; None before the first."""
-        return await self._read(Query.OWN_ROW, height, validator, self._verify_own_row)
+        return await self._read_own(Query.OWN_ROW, height, validator, answers.verify_own_row)
 
     async def read_members(
         self, height: int | None = None, validator: int | None = None
     ) -> Verified[Members]:
         """Read the members after the changes up to `height`, and keep them if they are newer."""
-        result = await self._read(Query.ROSTER, height, validator, self._verify_members)
+        verify = partial(answers.verify_members, genesis=self._verifier.genesis)
+        result = await self._read(Query.ROSTER, height, validator, verify)
         if self.members.is_outdated(result.value.reference):
             self.members = result.value
         return result
@@ -127,6 +119,19 @@ class VerifyingReader(ABC):
     ) -> Verified[tuple[Header, ...]]:
         """Read one or more consecutive headers from `height` on, under one certificate."""
         return await self._read(Query.HEADERS, height, validator, lambda _, result: result.proof.headers)
+
+    async def _read_own(
+        self,
+        query: Query,
+        height: int | None,
+        validator: int | None,
+        verify: Callable[[Header, ReadResult, PublicKey, Members], T],
+    ) -> Verified[T]:
+        def verify_own(header: Header, result: ReadResult) -> T:
+            # `_read` may have replaced `members` by now.
+            return verify(header, result, self._public_key, self.members)
+
+        return await self._read(query, height, validator, verify_own)
 
     async def _read(
         self, query: Query, height: int | None, chosen: int | None, verify: Callable[[Header, ReadResult], T]
@@ -165,72 +170,3 @@ class VerifyingReader(ABC):
 
     @abstractmethod
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult: ...
-
-    def _verify_members(self, header: Header, result: ReadResult) -> Members:
-        if (reference := header.outcome.roster) is None:
-            return Members(self._verifier.genesis)
-        if Document(result.roster_leaves).root != reference.root:
-            raise VerificationError("the changes of membership do not match the header's root")
-        return Members.decode(self._verifier.genesis, result.roster_leaves)
-
-    def _precedes_join(self, height: int) -> bool:
-        site = find_own_site(self._public_key, self.members.sites)
-        return site is not None and not self.members.has_leaf(site, height)
-
-    def _verify_own_bill(self, header: Header, result: ReadResult) -> tuple[BillsSummary, Bill] | None:
-        if (reference := header.outcome.bills) is None or self._precedes_join(reference.height):
-            return None
-        summary, bill, index = self._get_own_leaves(result)
-        root = reference.root
-        return verify_site_leaf(summary, root, 0, BillsSummary), verify_site_leaf(bill, root, index, Bill)
-
-    def _verify_own_row(
-        self, header: Header, result: ReadResult
-    ) -> tuple[ScheduleSummary, ScheduleRow] | None:
-        if (reference := header.outcome.schedule) is None or self._precedes_join(reference.height):
-            return None
-        summary, row, index = self._get_own_leaves(result)
-        root = reference.root
-        return verify_site_leaf(summary, root, 0, ScheduleSummary), verify_site_leaf(
-            row, root, index, ScheduleRow
-        )
-
-    def _get_own_leaves(self, result: ReadResult) -> tuple[Inclusion, Inclusion, int]:
-        """Also return the index that the site's leaf must have."""
-        site = find_own_site(self._public_key, self.members.sites)
-        if site is None or len(result.own_leaves) != 2:
-            raise VerificationError("the answer lacks a summary and a leaf of the reader's site")
-        return result.own_leaves[0], result.own_leaves[1], 1 + site
-
-    def _verify_own_entries(self, header: Header, result: ReadResult) -> dict[int, Entry]:
-        own_keys = get_own_keys(self._public_key, self.members)
-        entries = {inclusion.path.index: parse_entry(inclusion.leaf) for inclusion in result.entries}
-        if not all(inclusion.proves(header.entries_root) for inclusion in result.entries):
-            raise VerificationError("an entry is not under the header's `entries_root`")
-        if not all(entry.public_key in own_keys for entry in entries.values()):
-            raise VerificationError("an entry is not the reader's")
-        return entries
-
-
-def _verify_schedule(header: Header, result: ReadResult) -> Schedule | None:
-    if (reference := header.outcome.schedule) is None:
-        return None
-    leaves = result.schedule_leaves
-    if Document(leaves).root != reference.root:
-        raise VerificationError("the schedule does not match the header's root")
-    return Schedule.decode(leaves)
-
-
-def _verify_bills_summary(header: Header, result: ReadResult) -> BillsSummary | None:
-    if (reference := header.outcome.bills) is None:
-        return None
-    if not result.own_leaves:
-        raise VerificationError("the answer lacks the bills' summary")
-    return verify_site_leaf(result.own_leaves[0], reference.root, 0, BillsSummary)
-
-
-def _verify_block(header: Header, result: ReadResult) -> Block:
-    block = Block(header, result.batches)
-    if not block.matches_header():
-        raise VerificationError("the batches do not match the header")
-    return block

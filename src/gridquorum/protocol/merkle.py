@@ -2,17 +2,22 @@
 
 from collections.abc import Iterable
 from hashlib import sha256
-from typing import Annotated, Final
+from typing import Annotated, Final, TypeVar
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import DIGEST_SIZE, ZERO_DIGEST, Digest, Index, Record
+from gridquorum.protocol.encoding import DIGEST_SIZE, ZERO_DIGEST, Digest, Index, Record, decode
+from gridquorum.protocol.errors import VerificationError
+
+LeafT = TypeVar("LeafT")
 
 # A wide tree needs a seventh of the inner hashes of a binary one, for proofs under 1 KB at 400 leaves.
 FANOUT: Final = 8
 MAX_DEPTH: Final = 8
 _GROUP_SIZE: Final = FANOUT * DIGEST_SIZE
 SALT_SIZE: Final = 16
+# The first leaf of a schedule or of an interval's bills.
+SUMMARY_INDEX: Final = 0
 _LEAF_CONTEXT: Final = sha256(b"\x00")
 
 # Empty while the leaf's site has signed nothing.
@@ -41,6 +46,17 @@ class Inclusion(Record, frozen=True):
 
     def proves(self, root: Digest) -> bool:
         return self.path.proves(hash_leaf(self.leaf), root)
+
+    def verify_leaf(self, root: Digest, index: int, leaf_type: type[LeafT]) -> LeafT:
+        """The index in its document determines which site a leaf is for."""
+        if self.path.index != index or not self.proves(root):
+            raise VerificationError(f"the {leaf_type.__name__} is not leaf {index} of the header's document")
+        return decode(self.leaf, leaf_type)
+
+
+def get_leaf_index(site: int) -> int:
+    """Return the index of the site's row in a schedule, or of its bill."""
+    return SUMMARY_INDEX + 1 + site
 
 
 def hash_leaf(leaf: bytes) -> Digest:
