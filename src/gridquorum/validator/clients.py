@@ -2,11 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
 from typing import Final, Protocol
 
 from gridquorum import market
-from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.client_messages import (
     ClientMessage,
     Read,
@@ -15,54 +13,31 @@ from gridquorum.protocol.client_messages import (
     ServerMessage,
     Submit,
     Subscribe,
-    Update,
     find_own_site,
 )
-from gridquorum.protocol.encoding import Digest, PublicKey
+from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError
-from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
 from gridquorum.validator.batches.relay import Relay
-from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
-from gridquorum.validator.reads import answer_read, read_handovers
+from gridquorum.validator.reads import answer_read
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.updates import Session, UpdateBuilder
 
 # A standby gives a site's relay this long to deliver a schedule.
 STANDBY_DELAY_MS: Final = 150.0
 # A site that has missed more rounds than it takes to change relay is silent, and gets fewer updates.
 FAILOVER_ROUND_COUNT: Final = 16
 SILENT_SITE_UPDATE_SPACING: Final = 4
-MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
 
 
 class Client(Protocol):
     @property
     def remote_key(self) -> PublicKey: ...
-
-
-@dataclass(slots=True)
-class _Session:
-    subscription: Subscribe | None = None
-    # The height of the last schedule whose row this client was sent.
-    schedule_height: int = 0
-    # The epoch up to which this client was sent the handovers.
-    epoch: int = 0
-    awaited_digests: BoundedMap[Digest, None] = field(
-        default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
-    )
-
-    def take_receipts(self, block: Block) -> tuple[Receipt, ...]:
-        digests = [digest for digest in self.awaited_digests if digest in block.entry_indexes]
-        for digest in digests:
-            del self.awaited_digests[digest]
-        return tuple(
-            Receipt(digest, block.entry_tree.get_path(block.entry_indexes[digest])) for digest in digests
-        )
 
 
 def _find_unserved_sites(executed: ExecutedBlock) -> set[int]:
@@ -91,9 +66,8 @@ class ClientService:
         self._store = store
         self._relay = relay
         self._send = send
-        self._sessions: defaultdict[Client, _Session] = defaultdict(_Session)
-        self._schedule: Document | None = None
-        self._handovers: tuple[Proof, ...] = ()
+        self._sessions: defaultdict[Client, Session] = defaultdict(Session)
+        self._updates = UpdateBuilder(chain, store)
         self._standby_deadline_ms: float | None = None
 
     def receive(self, client: Client, message: ClientMessage, now_ms: float, tick: float) -> None:
@@ -173,42 +147,8 @@ class ClientService:
     def _push(
         self, client: Client, executed: ExecutedBlock, proof: Proof, receipts: tuple[Receipt, ...]
     ) -> None:
-        session = self._sessions[client]
-        handovers: tuple[Proof, ...] = ()
-        if session.epoch < executed.state.roster.committee.epoch:
-            handovers = self._take_handovers(session)
-            # After a snapshot they have yet to be backfilled, and without them the client can verify nothing.
-            if not handovers:
-                return
-        request = row = None
-        if session.subscription and (site := session.subscription.site) is not None:
-            requests = market.get_requests(executed.state)
-            request = requests.get_inclusion(site) if requests and site < len(requests.leaves) else None
-            row = self._take_schedule_row(session, site, executed)
-        self._send(client, Update(proof, request, row, receipts, handovers))
-
-    def _take_handovers(self, session: _Session) -> tuple[Proof, ...]:
-        epochs = self._chain.epochs
-        if len(self._handovers) < epochs.committee.epoch:
-            self._handovers = read_handovers(self._store, epochs) or ()
-        if not self._handovers:
-            return ()
-        handovers, session.epoch = self._handovers[session.epoch :], len(self._handovers)
-        return handovers
-
-    def _take_schedule_row(self, session: _Session, site: int, executed: ExecutedBlock) -> Inclusion | None:
-        reference = executed.header.outcome.schedule
-        if reference is None or reference.height <= session.schedule_height:
-            return None
-        if reference.height == executed.context.height and executed.documents:
-            self._schedule = executed.documents[0]
-        elif self._schedule is None or self._schedule.root != reference.root:
-            documents = self._store.read_documents(reference.height)
-            self._schedule = Document(documents[0]) if documents else None
-        if self._schedule is None or 1 + site >= len(self._schedule.leaves):
-            return None
-        session.schedule_height = reference.height
-        return self._schedule.get_inclusion(1 + site)
+        if update := self._updates.build_update(self._sessions[client], executed, proof, receipts):
+            self._send(client, update)
 
     def _update_relayed_sites(self) -> None:
         subscriptions = (session.subscription for session in self._sessions.values())

@@ -1,0 +1,88 @@
+"""What a client's update holds, given what that client was sent before."""
+
+from dataclasses import dataclass, field
+from typing import Final
+
+from gridquorum import market
+from gridquorum.protocol.blocks import Block
+from gridquorum.protocol.client_messages import Receipt, Subscribe, Update
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.merkle import Document, Inclusion, get_leaf_index
+from gridquorum.protocol.proofs import Proof
+from gridquorum.storage.store import Store
+from gridquorum.validator.bounded_map import BoundedMap
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.reads import read_handovers
+
+MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
+
+
+@dataclass(slots=True)
+class Session:
+    subscription: Subscribe | None = None
+    # The height of the last schedule whose row this client was sent.
+    schedule_height: int = 0
+    # The epoch up to which this client was sent the handovers.
+    epoch: int = 0
+    awaited_digests: BoundedMap[Digest, None] = field(
+        default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
+    )
+
+    def take_receipts(self, block: Block) -> tuple[Receipt, ...]:
+        digests = [digest for digest in self.awaited_digests if digest in block.entry_indexes]
+        for digest in digests:
+            del self.awaited_digests[digest]
+        return tuple(
+            Receipt(digest, block.entry_tree.get_path(block.entry_indexes[digest])) for digest in digests
+        )
+
+
+class UpdateBuilder:
+    """Keeps the schedule in force and the handovers, which all sessions need."""
+
+    def __init__(self, chain: Chain, store: Store) -> None:
+        self._chain = chain
+        self._store = store
+        self._schedule: Document | None = None
+        self._handovers: tuple[Proof, ...] = ()
+
+    def build_update(
+        self, session: Session, executed: ExecutedBlock, proof: Proof, receipts: tuple[Receipt, ...]
+    ) -> Update | None:
+        """`session` records the update as sent."""
+        handovers: tuple[Proof, ...] = ()
+        if session.epoch < executed.state.roster.committee.epoch:
+            handovers = self._take_handovers(session)
+            # After a snapshot they have yet to be backfilled, and without them the client can verify nothing.
+            if not handovers:
+                return None
+        request = row = None
+        if session.subscription and (site := session.subscription.site) is not None:
+            requests = market.get_requests(executed.state)
+            request = requests.get_inclusion(site) if requests and site < len(requests.leaves) else None
+            row = self._take_schedule_row(session, site, executed)
+        return Update(proof, request, row, receipts, handovers)
+
+    def _take_handovers(self, session: Session) -> tuple[Proof, ...]:
+        epochs = self._chain.epochs
+        if len(self._handovers) < epochs.committee.epoch:
+            self._handovers = read_handovers(self._store, epochs) or ()
+        if not self._handovers:
+            return ()
+        handovers, session.epoch = self._handovers[session.epoch :], len(self._handovers)
+        return handovers
+
+    def _take_schedule_row(self, session: Session, site: int, executed: ExecutedBlock) -> Inclusion | None:
+        reference = executed.header.outcome.schedule
+        if reference is None or reference.height <= session.schedule_height:
+            return None
+        if reference.height == executed.context.height and executed.documents:
+            self._schedule = executed.documents[0]
+        elif self._schedule is None or self._schedule.root != reference.root:
+            documents = self._store.read_documents(reference.height)
+            self._schedule = Document(documents[0]) if documents else None
+        if self._schedule is None or (index := get_leaf_index(site)) >= len(self._schedule.leaves):
+            return None
+        session.schedule_height = reference.height
+        return self._schedule.get_inclusion(index)
