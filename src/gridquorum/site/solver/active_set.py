@@ -50,7 +50,7 @@ def solve_active_set(
     lower, upper, cost, curvature = program.lower, program.upper, program.cost, program.curvature
     matrix, transpose, right_side = system.matrix, system.transpose, program.right_side
     is_movable = lower < upper
-    full_weights = is_movable / np.maximum(curvature, curvatures.primal_regularisation)
+    full_weights = is_movable / np.maximum(curvature, curvatures.primal_regularization)
     # Converts a gradient's error to a bound on the error that it causes in the values.
     sensitivity = 1 / np.maximum(curvature, min(curvatures.lowest, TOLERANCE / COST_TOLERANCE))
 
@@ -59,7 +59,7 @@ def solve_active_set(
     weights = full_weights * (sides == 0)
     change_count, fewest_changes = -1, len(values)
     for _ in range(MAX_ITERATION_COUNT):
-        if change_count and not system.factor_system(weights, curvatures.dual_regularisation):
+        if change_count and not system.factor_system(weights, curvatures.dual_regularization):
             return None
         multiplier_step = system.solve_system(right_side - matrix @ (values - weights * gradient))
         multipliers = multipliers + multiplier_step

@@ -36,10 +36,10 @@ class BandedSystem:
         self._assembly = csc_array((products, pattern.indices, pattern.pointers), shape=shape)
         self._factor: FloatArray | None = None
 
-    def factor_system(self, weights: FloatArray, regularisation: float) -> bool:
-        """Factor with `regularisation` added to the diagonal. Return False if a pivot is not positive."""
+    def factor_system(self, weights: FloatArray, regularization: float) -> bool:
+        """Factor with `regularization` added to the diagonal. Return False if a pivot is not positive."""
         band = (self._assembly @ weights).reshape(-1, self._band_width).T
-        band[0] += regularisation
+        band[0] += regularization
         self._factor, status = dpbtrf(band, lower=1, overwrite_ab=1)
         return bool(status == 0)
 

@@ -70,24 +70,19 @@ class InteriorPoint:
 
     def _take_step(self) -> tuple[float, NDArray[np.bool_]] | None:
         """Return the step's length, and the bounds whose slack shrinks faster than their dual."""
-        program, system, signs, slacks, duals = (
-            self._program,
-            self._system,
-            self._signs,
-            self._slacks,
-            self._duals,
-        )
-        stiffness = duals / slacks
-        floor = self._curvatures.primal_regularisation
-        weights = self._is_movable / (program.curvature + self._sum_by_variable(stiffness) + floor)
-        if not system.factor_system(weights, self._curvatures.dual_regularisation):
+        program, system = self._program, self._system
+        signs, slacks, duals = self._signs, self._slacks, self._duals
+        barrier_curvature = duals / slacks
+        floor = self._curvatures.primal_regularization
+        weights = self._is_movable / (program.curvature + self._sum_by_variable(barrier_curvature) + floor)
+        if not system.factor_system(weights, self._curvatures.dual_regularization):
             return None
 
         # The predictor aims at products of 0. The corrector aims at what the predictor showed to be in reach.
         target_duals: FloatArray | float = 0.0
         for is_predictor in (True, False):
-            forces = signs * (target_duals - stiffness * self._slack_residuals)
-            gradient = self._gradient - self._sum_by_variable(forces)
+            barrier_gradient = signs * (barrier_curvature * self._slack_residuals - target_duals)
+            gradient = self._gradient + self._sum_by_variable(barrier_gradient)
             residual = program.right_side - system.matrix @ (self._values - weights * gradient)
             multiplier_step = system.solve_system(residual)
             marginal_step = system.transpose @ multiplier_step

@@ -1,6 +1,6 @@
 """A separable quadratic program whose rows link only consecutive intervals.
 
-    minimise    sum(cost * v + curvature * v^2 / 2)
+    minimize    sum(cost * v + curvature * v^2 / 2)
     subject to  matrix @ v = right_side,  lower <= v <= upper
 
 Variables and rows are declared once for the whole horizon. Variable `j` in interval `t` has the index
@@ -64,9 +64,9 @@ class Program:
         return len(self.relaxations)
 
     def compute_unconstrained_guess(self) -> FloatArray:
-        """Return the minimiser without the rows for curved variables, and the value nearest 0 for others."""
-        minimiser = -self.cost / np.where(self.curvature > 0, self.curvature, np.inf)
-        return np.clip(minimiser, self.lower, self.upper)
+        """Return the minimizer without the rows for curved variables, and the value nearest 0 for others."""
+        minimizer = -self.cost / np.where(self.curvature > 0, self.curvature, np.inf)
+        return np.clip(minimizer, self.lower, self.upper)
 
 
 class ProgramBuilder:

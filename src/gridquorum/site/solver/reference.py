@@ -2,7 +2,7 @@
 
 import numpy as np
 import piqp
-from scipy.sparse import csc_array, csc_matrix
+from scipy.sparse import csc_matrix
 
 from gridquorum.site.forecast import FloatArray
 from gridquorum.site.solver.program import Program, Solution
@@ -18,26 +18,23 @@ def solve_with_piqp(program: Program) -> Solution:
     The variables are shifted by a guess of the solution. Otherwise a large curvature makes
     the objective so large that relative tolerances lose the last watts.
     """
-    centre = program.compute_unconstrained_guess()
-    right_side = program.right_side - program.matrix @ centre
-    lower, upper = program.lower - centre, program.upper - centre
-    gradient = program.cost + program.curvature * centre
+    guess = program.compute_unconstrained_guess()
+    right_side = program.right_side - program.matrix @ guess
+    lower, upper = program.lower - guess, program.upper - guess
+    gradient = program.cost + program.curvature * guess
     widths = upper - lower
     scale = max(np.abs(right_side).max(), np.median(widths[widths < np.inf]), 1.0)
     cost_scale = max(np.abs(gradient).mean(), 1e-6)
 
-    size = len(centre)
-    diagonal = np.arange(size + 1, dtype=np.int32)
-    hessian = csc_array(
-        (program.curvature * (scale / cost_scale), diagonal[:-1], diagonal), shape=(size, size)
-    )
+    diagonal = np.arange(len(guess) + 1, dtype=np.int32)
+
     solver = piqp.SparseSolver()
     settings = solver.settings
     settings.eps_abs = settings.eps_rel = TOLERANCE
     settings.eps_duality_gap_abs = settings.eps_duality_gap_rel = TOLERANCE
     settings.max_iter = MAX_ITERATION_COUNT
     solver.setup(
-        P=csc_matrix(hessian),
+        P=csc_matrix((program.curvature * (scale / cost_scale), diagonal[:-1], diagonal)),
         c=gradient / cost_scale,
         A=csc_matrix(program.matrix),
         b=right_side / scale,
@@ -45,7 +42,7 @@ def solve_with_piqp(program: Program) -> Solution:
         x_u=upper / scale,
     )
     solver.solve()
-    values = np.clip(centre + scale * solver.result.x, program.lower, program.upper)
+    values = np.clip(guess + scale * solver.result.x, program.lower, program.upper)
     return Solution(values, -cost_scale * solver.result.y)
 
 

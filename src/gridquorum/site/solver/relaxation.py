@@ -15,7 +15,7 @@ MIN_REPORTED_CHANGE = 1e-3  # 1 W
 def relax_program(program: Program) -> tuple[Program, list[str]]:
     """Return the nearest feasible program, and the descriptions of the rows that had to move.
 
-    The change is a constant, not a penalised variable, so no price can buy a larger violation.
+    The change is a constant, not a penalized variable, so no price can buy a larger violation.
     """
     penalties = np.zeros((HORIZON, program.row_count))
     for row, relaxation in enumerate(program.relaxations):
