@@ -1,6 +1,6 @@
 """Decides when a site changes relay. It has no I/O.
 
-Every verdict needs a round that the ledger shows as missed, so a standby cannot frame a working relay.
+Every change needs a round that the ledger shows as missed, so a standby cannot frame a working relay.
 
 - Withheld: the relay never delivered the request of the missed round.
 - Lost: a bid is still not on the ledger two rounds after the first request that followed it.
@@ -37,7 +37,7 @@ MAX_BROADCAST_BACKOFF_MS: Final = 4000.0
 MAX_RETURN_WAIT_SOLVE_COUNT: Final = 255
 
 
-class Verdict(Enum):
+class RelayAction(Enum):
     KEEP = auto()
     CHANGE_RELAY = auto()
     CHANGE_RELAY_AND_BROADCAST = auto()
@@ -103,7 +103,7 @@ class RelayMonitor:
         if round_id[0] == self._round_id[0] and len(self._unheard_bids) < MAX_UNHEARD_BID_COUNT:
             self._unheard_bids.append(_UnheardBid(round_id[1], now_ms))
 
-    def judge_request(self, round_id: RoundId, last_heard_round: int, arrival_ms: float) -> Verdict:
+    def judge_request(self, round_id: RoundId, last_heard_round: int, arrival_ms: float) -> RelayAction:
         """Call with the newest verified request, after reading everything that has arrived."""
         solve, round_number = round_id
         was_answer_quick = self._advance_round(round_id, arrival_ms)
@@ -114,18 +114,18 @@ class RelayMonitor:
             self._timely_round_count += 1
             if self._timely_round_count >= RECOVERY_ROUND_COUNT:
                 self._has_failed_recently, self._change_count = False, 0
-            return Verdict.KEEP
+            return RelayAction.KEEP
         self._timely_round_count = 0
         if is_lost or self._delivered_round_id < (solve, round_number - 1):
             return self._judge_failure(arrival_ms)
         self._lateness += was_answer_quick
         is_link_slow = self._change_count >= self._candidate_count
         if self._lateness < (MAX_LATENESS_ON_SLOW_LINK if is_link_slow else MAX_LATENESS):
-            return Verdict.KEEP
+            return RelayAction.KEEP
         if round_number - 1 - last_heard_round > MAX_UNHEARD_ROUND_COUNT:
             self._has_failed_recently = True
             return self._judge_failure(arrival_ms)
-        return Verdict.CHANGE_RELAY
+        return RelayAction.CHANGE_RELAY
 
     def _advance_round(self, round_id: RoundId, arrival_ms: float) -> bool:
         """Return whether the site answered the previous request within half a typical round."""
@@ -154,10 +154,10 @@ class RelayMonitor:
         is_old = arrival_ms - bids[0].sent_ms >= MIN_LOSS_TIMEOUT_MS
         return is_old and round_number >= first_round + LOSS_ROUND_COUNT
 
-    def _judge_failure(self, now_ms: float) -> Verdict:
+    def _judge_failure(self, now_ms: float) -> RelayAction:
         is_repeated, self._has_failed_recently = self._has_failed_recently, True
         if not is_repeated or now_ms < self._next_broadcast_ms:
-            return Verdict.CHANGE_RELAY
+            return RelayAction.CHANGE_RELAY
         self._next_broadcast_ms = now_ms + self._broadcast_backoff_ms
         self._broadcast_backoff_ms = min(2 * self._broadcast_backoff_ms, MAX_BROADCAST_BACKOFF_MS)
-        return Verdict.CHANGE_RELAY_AND_BROADCAST
+        return RelayAction.CHANGE_RELAY_AND_BROADCAST

@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 from gridquorum.client.client import Client
 from gridquorum.client.outbox import SubmitResult, verify_receipt
-from gridquorum.client.relay_monitor import RelayMonitor, ReturnPolicy, RoundId, Verdict
+from gridquorum.client.relay_monitor import RelayAction, RelayMonitor, ReturnPolicy, RoundId
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier
 from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
@@ -62,7 +62,7 @@ class SiteClient(Client):
         self._schedule_height = 0
         self._default_relay = self.links.order[0]
         self._return_policy = ReturnPolicy()
-        # Set while `request` awaits the monitor's verdict.
+        # Set while `request` awaits the monitor's decision.
         self._request_arrival_ms: float | None = None
         self._bid_frame: bytes | None = None
         self._tracked_bids: dict[Digest, Entry] = {}
@@ -191,9 +191,9 @@ class SiteClient(Client):
         arrival_ms, self._request_arrival_ms = self._request_arrival_ms, None
         if arrival_ms is not None and self.request is not None and self._open_round_id is not None:
             last_heard_round = self.request.request.last_heard_round
-            verdict = self._monitor.judge_request(self._open_round_id, last_heard_round, arrival_ms)
-            if verdict is not Verdict.KEEP:
-                self._is_broadcast_due |= verdict is Verdict.CHANGE_RELAY_AND_BROADCAST
+            action = self._monitor.judge_request(self._open_round_id, last_heard_round, arrival_ms)
+            if action is not RelayAction.KEEP:
+                self._is_broadcast_due |= action is RelayAction.CHANGE_RELAY_AND_BROADCAST
                 if self.links.relay == self._default_relay:
                     self._return_policy.record_failure(self._open_round_id[0])
                 self.links.demote_relay()
