@@ -220,7 +220,7 @@ async def test_agents_that_share_a_store_all_wait_for_its_one_sync():
     recorder, verifier = SolveRecorder(store), Verifier(cluster.genesis)
     agents = [SiteAgent(create_core(cluster.ledger, store), verifier, recorder=recorder) for _ in range(2)]
     for agent in agents:
-        agent.submit_bid = bids.append
+        agent.client.submit_bid = bids.append
     await wait_until(lambda: all(agent.client.request for agent in agents))
     await asyncio.sleep(0.02)
     assert bids == []

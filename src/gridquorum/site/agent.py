@@ -51,7 +51,8 @@ class SiteAgent:
         self._is_closed = True
         self.client.close()
 
-    def submit_bid(self, entry: Entry) -> None:
+    def submit_bid(self, entry: Entry, request: VerifiedRequest) -> None:
+        """`entry` answers `request`. The client may already hold a newer one."""
         self.client.submit_bid(entry)
 
     def submit_entry(self, entry: Entry) -> None:
@@ -94,7 +95,7 @@ class SiteAgent:
     def _sign_answer(self, request: VerifiedRequest) -> None:
         if not self._is_closed:
             for entry in self.core.answer_request(*request):
-                self.submit_bid(entry)
+                self.submit_bid(entry, request)
 
     def _finish_record(self, recording: asyncio.Future[None]) -> None:
         recording.result()  # After an error `_is_recording` stays set, so no further bid is signed.

@@ -6,10 +6,9 @@ from collections import Counter
 from functools import partial
 from typing import Any, Final, NamedTuple
 
-from gridquorum.client import SubmitResult, Verifier
-from gridquorum.protocol.blocks import Header
+from gridquorum.client import SubmitResult, VerifiedRequest, Verifier
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.outcome import OpenSolve, Request
+from gridquorum.protocol.outcome import OpenSolve
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
 from gridquorum.simulation.control import DeviceState
@@ -44,12 +43,6 @@ class RecordingCore(AgentCore):
         super().__init__(*arguments)
         self._outage_counts: Counter[str] = Counter()
         self._plan_starts: dict[int, _PlanStart] = {}
-        # The client may already hold a newer request when a bid is signed.
-        self.answered_header: Header | None = None
-
-    def answer_request(self, header: Header, request: Request) -> list[Entry]:
-        self.answered_header = header
-        return super().answer_request(header, request)
 
     def set_outage(self, device_type: str, interval: int, is_starting: bool) -> None:
         """Outages may overlap."""
@@ -124,13 +117,13 @@ class SimulatedSite(SiteAgent):
             self.recording_core.set_outage(outage.device_type, interval, False)
             self.request_solve()
 
-    def submit_bid(self, entry: Entry) -> None:
+    def submit_bid(self, entry: Entry, request: VerifiedRequest) -> None:
         if isinstance(bid := entry.payload, Bid):
             self._start_round_faults(bid)
-            if self._history.is_recording and (header := self.recording_core.answered_header):
-                position = bid.site, bid.solve, bid.round, header.context.height
+            if self._history.is_recording:
+                position = bid.site, bid.solve, bid.round, request.header.context.height
                 time_ms = self._history.get_time_ms()
-                self._history.add(BidSigned(time_ms, entry.digest, *position, header.digest))
+                self._history.add(BidSigned(time_ms, entry.digest, *position, request.header.digest))
         self._apply_faults(entry)
 
     def submit_entry(self, entry: Entry) -> None:
@@ -157,7 +150,7 @@ class SimulatedSite(SiteAgent):
     def _send_entry(self, entry: Entry) -> None:
         """An attack may send another type of entry than the one that it replaces."""
         if isinstance(entry.payload, Bid):
-            super().submit_bid(entry)
+            self.client.submit_bid(entry)
         else:
             self._history.add_entry(entry)
             super().submit_entry(entry)
