@@ -15,8 +15,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Final
 
-# Solve and round.
-RoundId = tuple[int, int]
+from gridquorum.protocol.payloads import RoundId
 
 LOSS_ROUND_COUNT: Final = 2
 MIN_LOSS_TIMEOUT_MS: Final = 120.0

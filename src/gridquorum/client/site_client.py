@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 from gridquorum.client.client import Client
 from gridquorum.client.outbox import SubmitResult, verify_receipt
-from gridquorum.client.relay_monitor import RelayAction, RelayMonitor, ReturnPolicy, RoundId
+from gridquorum.client.relay_monitor import RelayAction, RelayMonitor, ReturnPolicy
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier
 from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
@@ -17,7 +17,7 @@ from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.merkle import Inclusion, get_leaf_index
 from gridquorum.protocol.outcome import Request, ScheduleRow
-from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.payloads import Bid, RoundId
 
 MAX_TRACKED_BID_COUNT: Final = 64
 # Within the verifier's cache, so that replayed updates cannot keep a site checking certificates.

@@ -59,8 +59,8 @@ class Tally:
         return tuple(latest[signer] for latest in self._latest.values() if signer in latest)
 
     def get_nullifiers(self, term: int) -> set[int]:
-        first_view = term * self._committee.term_length
-        end_view = first_view + self._committee.term_length
+        first_view = self._committee.get_term_start(term)
+        end_view = self._committee.get_term_start(term + 1)
         votes = self._latest[VoteKind.NULLIFY]
         return {signer for signer, vote in votes.items() if first_view <= vote.statement.view < end_view}
 

@@ -32,6 +32,11 @@ class Batch(Record, frozen=True, dict=True):
         """Raises DecodeError if an entry is malformed."""
         return tuple(map(parse_entry, self.entry_bytes))
 
+    @property
+    def size(self) -> int:
+        """Of the entries, in bytes."""
+        return sum(map(len, self.entry_bytes))
+
     @cached_property
     def digest(self) -> Digest:
         entry_digests = [entry.digest for entry in self.entries]

@@ -12,6 +12,8 @@ from gridquorum.protocol.votes import Vote
 
 REGISTER_MODULUS = 1 << 32
 Register = Annotated[int, Meta(ge=0, lt=REGISTER_MODULUS)]
+# Solve and round.
+RoundId = tuple[int, int]
 
 
 class Bid(Record, frozen=True, tag=1):

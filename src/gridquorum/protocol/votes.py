@@ -55,6 +55,10 @@ class Certificate(Record, frozen=True, tag=2):
         return [Vote(self.statement, *pair) for pair in zip(self.signers, self.signatures, strict=True)]
 
 
+def compute_max_faulty(validator_count: int) -> int:
+    return (validator_count - 1) // 3
+
+
 class Committee:
     """The validators of one epoch."""
 
@@ -67,7 +71,7 @@ class Committee:
         self.term_length = term_length
         self.first_view = epoch * (EPOCH_VIEW_COUNT // term_length) * term_length
         self.size = len(cards)
-        self.max_faulty = (self.size - 1) // 3
+        self.max_faulty = compute_max_faulty(self.size)
         # Not 2f + 1: two such quorums need not share an honest validator unless size = 3f + 1.
         self.quorum = self.size - self.max_faulty
 
@@ -78,8 +82,11 @@ class Committee:
     def get_term(self, view: int) -> int:
         return view // self.term_length
 
+    def get_term_start(self, term: int) -> int:
+        return term * self.term_length
+
     def get_next_term_start(self, view: int) -> int:
-        return (self.get_term(view) + 1) * self.term_length
+        return self.get_term_start(self.get_term(view) + 1)
 
     def is_term_start(self, view: int) -> bool:
         return view % self.term_length == 0

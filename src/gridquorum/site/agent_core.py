@@ -13,7 +13,7 @@ from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
-from gridquorum.protocol.payloads import Bid, Fallback, Payload, SolveRequest
+from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array, Int64Array
 from gridquorum.site.agent_history import SolveHistory, StepInput
@@ -56,7 +56,7 @@ class AgentCore:
         self._min_round_id = (0 if stored_solve is None else stored_solve + 1, 0)
         self._schedule_solve = -1
         self._history: SolveHistory | None = None
-        self._unsigned_plan: tuple[tuple[int, int], StepInput, LocalPlan] | None = None
+        self._unsigned_plan: tuple[RoundId, StepInput, LocalPlan] | None = None
         # The lower and upper limits past which a bid of the solve in `_history` needs a notice.
         self._unannounced_w: tuple[Int64Array, Int64Array] | None = None
         self._sequence = 0

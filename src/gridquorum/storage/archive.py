@@ -106,7 +106,7 @@ def _group_into_chunks(blocks: Iterable[FinalizedBlock]) -> Iterator[list[Finali
     group, body_bytes = [], 0
     for finalized in blocks:
         group.append(finalized)
-        body_bytes += sum(sum(map(len, batch.entry_bytes)) for batch in finalized.block.batches)
+        body_bytes += sum(batch.size for batch in finalized.block.batches)
         is_full = body_bytes >= MAX_CHUNK_BODY_BYTES and len(group) >= MIN_CHUNK_BLOCK_COUNT
         if is_full or len(group) >= MAX_CHUNK_BLOCK_COUNT:
             yield group

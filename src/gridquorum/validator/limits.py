@@ -9,6 +9,7 @@ from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import VoteEvidence
+from gridquorum.protocol.votes import compute_max_faulty
 from gridquorum.validator.token_bucket import TokenBucket
 
 # Budgets refill by one tick per finalized block and per TICK_MS, so they follow the pace of the rounds.
@@ -65,7 +66,7 @@ class Limits:
         self.max_block_bytes = 2 * _BID_BYTES * site_count + (2 << 20)
         # The full pools of f relays fit in one block beside a round's bids. Otherwise those relays could
         # make an honest leader omit batches, and its followers would replace it as a censor.
-        max_faulty = max((validator_count - 1) // 3, 1)
+        max_faulty = max(compute_max_faulty(validator_count), 1)
         self.max_pool_bytes_per_relay = min(
             2 * _BID_BYTES * self.relay_entry_burst,
             (self.max_block_bytes - _BID_BYTES * site_count) // max_faulty,

@@ -236,7 +236,7 @@ class Node:
             self._commit_count += 1
             context, batches = executed.context, executed.block.batches
             # A term's first block is empty if its parent was not finalized.
-            is_leaders_choice = context.view >= self._term * self.committee.term_length + (not batches)
+            is_leaders_choice = context.view >= self.committee.get_term_start(self._term) + (not batches)
             self.dissemination.record_block(batches, is_leaders_choice)
             self.relay.record_block(executed.block, self.dissemination.pool.batches)
             self.proposer.record_block(context)
@@ -259,7 +259,7 @@ class Node:
             self.dissemination.open_round(open_round, self._clock.get_monotonic_ms())
 
     def _start_term(self, timer: Timer) -> None:
-        previous_leader = self.committee.get_leader(self._term * self.committee.term_length)
+        previous_leader = self.committee.get_leader(self.committee.get_term_start(self._term))
         self.pacemaker.end_term(previous_leader, timer.now_ms)
         self._term = self.simplex.term
         self.dissemination.start_term()

@@ -8,7 +8,8 @@ from collections.abc import Iterable
 from typing import Final
 
 from gridquorum import market
-from gridquorum.validator.batches.pool import PooledBatch, RoundId
+from gridquorum.protocol.payloads import RoundId
+from gridquorum.validator.batches.pool import PooledBatch
 
 # Covers a relay's batching delay, and scheduling noise in a fast round.
 SLACK_MS: Final = 20.0

@@ -25,7 +25,6 @@ from gridquorum.validator.batches.pool import (
     BatchPool,
     PooledBatch,
     find_bidders,
-    get_batch_size,
 )
 from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.bounded_map import BoundedMap
@@ -319,9 +318,7 @@ class Dissemination:
     def _add(
         self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float
     ) -> PooledBatch:
-        pooled = PooledBatch(
-            batch, source, get_batch_size(batch), is_authentic, find_bidders(batch, state), now_ms
-        )
+        pooled = PooledBatch(batch, source, batch.size, is_authentic, find_bidders(batch, state), now_ms)
         self.pool.add(pooled)
         if self.collection:
             self.collection.add(pooled, now_ms)

@@ -9,7 +9,7 @@ from typing import Final
 from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, Limits
@@ -17,8 +17,6 @@ from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, Limits
 MAX_WITNESSED_DIGESTS_PER_VALIDATOR: Final = 8 * MAX_BLOCK_BATCH_COUNT
 WITNESS_BLOCK_COUNT: Final = 32
 MAX_INCLUDED_DIGEST_COUNT: Final = 4 * MAX_BLOCK_BATCH_COUNT
-
-RoundId = tuple[int, int]
 
 
 @dataclass(slots=True)
@@ -28,7 +26,6 @@ class PooledBatch:
     source: int | None
     size: int
     is_authentic: bool
-    # By solve and round.
     bidders: dict[RoundId, set[int]]
     arrival_ms: float
     # Blocks finalized without it since it arrived.
@@ -52,10 +49,6 @@ def find_bidders(batch: Batch, state: market.State) -> dict[RoundId, set[int]]:
         ):
             bidders[bid.solve, bid.round].add(bid.site)
     return dict(bidders)
-
-
-def get_batch_size(batch: Batch) -> int:
-    return sum(map(len, batch.entry_bytes))
 
 
 class Witnesses:

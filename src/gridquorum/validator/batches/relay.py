@@ -10,7 +10,7 @@ from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.limits import TICK_MS, Limits, get_entry_weight
 from gridquorum.validator.timer import Timer
@@ -66,7 +66,7 @@ class Relay:
         self._virtual_time = 0
         self._first_entry_ms = self._latest_bid_ms = 0.0
         self._first_bid_ms: float | None = None
-        self._latest_rounds: dict[int, tuple[int, int]] = {}
+        self._latest_rounds: dict[int, RoundId] = {}
         self._sequence = 0
         self._max_unfinalized_count = limits.max_unfinalized_entries_per_relay
         # By batch of this relay that is still in the pool, its entries other than bids.

@@ -6,7 +6,6 @@ from typing import Final
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.blocks import Block, FinalizedBlock
 from gridquorum.storage.store import Store
-from gridquorum.validator.batches.pool import get_batch_size
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.messages import (
     MAX_SYNC_BLOCK_COUNT,
@@ -25,7 +24,7 @@ BLOCK_OVERHEAD_BYTES: Final = 32 * 1024
 
 
 def estimate_size(blocks: Iterable[Block]) -> int:
-    return sum(BLOCK_OVERHEAD_BYTES + sum(map(get_batch_size, block.batches)) for block in blocks)
+    return sum(BLOCK_OVERHEAD_BYTES + sum(batch.size for batch in block.batches) for block in blocks)
 
 
 def answer_sync_request(

@@ -115,7 +115,7 @@ class Oversight:
         return is_skipped and not self._is_term_healthy()
 
     def _is_term_healthy(self) -> bool:
-        first_view = self._term * self._simplex.committee.term_length
+        first_view = self._simplex.committee.get_term_start(self._term)
         return self._chain.tip.context.view >= first_view + HEALTHY_BLOCK_COUNT
 
     def _watch_progress(self, timer: Timer) -> None:
