@@ -59,7 +59,7 @@ class Heartbeat:
                 self._send_status(peer, timer.now_ms)
         if is_periodic:
             self._deadline_ms = timer.now_ms + STATUS_INTERVAL_MS
-            timer.has_passed(self._deadline_ms)
+            timer.request_wake(self._deadline_ms)
             self._pacemaker.round_trip_ms = self._peers.get_quorum_round_trip_ms()
             votes = self._list_unsettled_votes()
             for vote in votes:

@@ -204,7 +204,7 @@ class Node:
             # If a quorum was faster, both votes share one sync, and one write to each peer.
             self._follow_certificates()
         if self._send_votes() or has_executed or self.dissemination.has_fetched_batches:
-            timer.wake_ms = timer.now_ms
+            timer.request_wake(timer.now_ms)
             return
         self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:

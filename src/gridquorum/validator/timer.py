@@ -15,8 +15,12 @@ class Timer:
         """The deadline is on the monotonic clock."""
         if deadline_ms <= self.now_ms:
             return True
-        self.wake_ms = min(self.wake_ms, deadline_ms)
+        self.request_wake(deadline_ms)
         return False
+
+    def request_wake(self, deadline_ms: float) -> None:
+        """Ask for another step no later than `deadline_ms`."""
+        self.wake_ms = min(self.wake_ms, deadline_ms)
 
     def has_time_passed(self, time_ms: int) -> bool:
         """The time is on the wall clock, like a block's."""

@@ -254,7 +254,7 @@ class Dissemination:
         if overdue := overdue[:MAX_BLOCK_BATCH_COUNT]:
             self.pool.omissions.add(self._index, overdue)
             self._transport.broadcast(Omission(tuple(overdue)))
-            timer.wake_ms = timer.now_ms
+            timer.request_wake(timer.now_ms)
 
     def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
         for digest in self.pool.omissions.attested:

@@ -118,7 +118,7 @@ class Relay:
             self._virtual_time = max(self._virtual_time, item.finish_tag)
         if len(queued) < len(sendable):
             is_throttled = len(queued) < MAX_BATCH_ENTRY_COUNT
-            timer.wake_ms = min(timer.wake_ms, timer.now_ms + (TICK_MS if is_throttled else 0))
+            timer.request_wake(timer.now_ms + (TICK_MS if is_throttled else 0))
         else:
             self._first_bid_ms = None
         if not queued:

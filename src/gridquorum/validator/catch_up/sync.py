@@ -98,7 +98,7 @@ class CatchUp:
             self._response_deadline_ms = timer.now_ms + min(
                 factor * pacemaker.timeout_ms, MAX_RESPONSE_TIMEOUT_MS
             )
-            timer.has_passed(self._response_deadline_ms)
+            timer.request_wake(self._response_deadline_ms)
             self._asked_peers.add(peer)
             self._forwarding_peers.add(peer)
             first_view = max(self._first_views.pop(peer, 0), simplex.finalized.view + 1)
