@@ -102,11 +102,11 @@ def certify(district, header, signers=(0, 1, 2)):
 
 def seal_blocks(district, contents):
     """Execute and certify a time, a `closes_round` and batches for each height."""
-    committee, parent = Committee.from_genesis(district.genesis), execute_genesis(district.genesis)
+    parent = execute_genesis(district.genesis)
     blocks, snapshots = [], {}
     for height, (time_ms, closes_round, batches) in enumerate(contents, 1):
         context = Context(0, height, height, height - 1, parent.header.digest, time_ms, closes_round)
-        parent = execute_batches(committee, parent.state, context, batches)
+        parent = execute_batches(parent.state, context, batches)
         certificate = certify(district, parent.header) if height % 5 or height == len(contents) else None
         documents = tuple(document.leaves for document in parent.documents)
         blocks.append(FinalizedBlock(parent.block, documents, certificate))

@@ -14,7 +14,6 @@ from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.outcome import DocumentKind, Outcome
 from gridquorum.protocol.payloads import Payload
 from gridquorum.protocol.units import INTERVAL_MS
-from gridquorum.protocol.votes import Committee
 from gridquorum.validator.execution import execute_batches
 from tests.audit.ledgers import get_ledger
 from tests.fuzz.strategies import build_values, create_settings, mutate_structure
@@ -30,11 +29,9 @@ PAYLOADS = build_values(
 def list_states():
     """The state before each block."""
     ledger = get_ledger()
-    committee, states = Committee.from_genesis(ledger.genesis), [market.create_state(ledger.genesis)]
+    states = [market.create_state(ledger.genesis)]
     for stored in ledger.blocks[:-1]:
-        states.append(
-            execute_batches(committee, states[-1], stored.block.header.context, stored.block.batches).state
-        )
+        states.append(execute_batches(states[-1], stored.block.header.context, stored.block.batches).state)
     return states
 
 

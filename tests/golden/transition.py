@@ -13,7 +13,6 @@ import zstandard
 from gridquorum.protocol.blocks import Batches, Context
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.votes import Committee
 from gridquorum.validator.execution import execute_batches, execute_genesis
 
 INPUTS_PATH = Path(__file__).with_name("ledger.msgpack.zst")
@@ -24,9 +23,9 @@ def replay_ledger():
     """Return one line for each block: its height, state root and header digest."""
     data = zstandard.decompress(INPUTS_PATH.read_bytes())
     genesis, inputs = decode(data, tuple[Genesis, list[tuple[Context, Batches]]])
-    committee, executed, lines = Committee.from_genesis(genesis), execute_genesis(genesis), []
+    executed, lines = execute_genesis(genesis), []
     for context, batches in inputs:
-        executed = execute_batches(committee, executed.state, context, batches)
+        executed = execute_batches(executed.state, context, batches)
         lines.append(describe_header(executed.header))
     return lines
 

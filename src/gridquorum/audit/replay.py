@@ -8,7 +8,6 @@ from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import DocumentKind
-from gridquorum.protocol.votes import Committee
 from gridquorum.validator.execution import execute_batches
 
 
@@ -21,7 +20,6 @@ def replay_heights(
     findings: Findings,
 ) -> None:
     """Start from the genesis or a snapshot. The replay of the heights below proves that snapshot's root."""
-    committee = Committee.from_genesis(genesis)
     state = restore_snapshot(genesis, copy, start) if start else market.create_state(genesis)
     for height in monitor.iterate_heights(range(start.height + 1 if start else 1, last_height + 1)):
         block = copy.read_block(height).block
@@ -33,7 +31,7 @@ def replay_heights(
         if block.header.context.epoch != (epoch := state.roster.committee.epoch):
             raise FaultError(FaultKind.INVALID, height, copy, f"the block is not of epoch {epoch}")
         try:
-            executed = execute_batches(committee, state, block.header.context, block.batches)
+            executed = execute_batches(state, block.header.context, block.batches)
         # An invented context or snapshot need not meet the market's preconditions.
         except Exception as error:
             raise FaultError(FaultKind.INVALID, height, copy, f"the replay fails with {error!r}") from error

@@ -5,12 +5,12 @@ from typing import Final
 
 from gridquorum import market
 from gridquorum.consensus.simplex import BlockId
-from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
+from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.votes import Certificate, Committee
+from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
 from gridquorum.validator.execution import ExecutedBlock, execute_batches, execute_genesis
 
@@ -19,9 +19,8 @@ MAX_ABANDONED_BLOCK_COUNT: Final = 16
 
 
 class Chain:
-    def __init__(self, genesis: Genesis, committee: Committee, store: Store) -> None:
+    def __init__(self, genesis: Genesis, store: Store) -> None:
         self._genesis = genesis
-        self._committee = committee
         self._store = store
         self.tip = self._load_snapshot() or execute_genesis(genesis)
         self._blocks = {
@@ -74,7 +73,7 @@ class Chain:
         return self._add_executed(self.execute(parent, context, batches))
 
     def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
-        return execute_batches(self._committee, parent.state, context, batches)
+        return execute_batches(parent.state, context, batches)
 
     def find_missing_digest(self, digest: Digest) -> Digest | None:
         """The highest block that is needed to link this one to the tip, if any could."""
@@ -159,7 +158,7 @@ class Chain:
         return executed
 
     def _restore(self, block: Block, state_bytes: bytes) -> ExecutedBlock:
-        header: Header = block.header
+        header = block.header
         if not header.is_checkpoint:
             raise VerificationError(f"height {header.context.height} is not a checkpoint")
         return ExecutedBlock(block, market.restore_state(self._genesis, state_bytes, header.state_root))

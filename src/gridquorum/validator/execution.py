@@ -8,7 +8,6 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.votes import Committee
 
 
 @dataclass(frozen=True)
@@ -33,7 +32,7 @@ def execute_genesis(genesis: Genesis) -> ExecutedBlock:
 
 
 def execute_batches(
-    committee: Committee, parent_state: market.State, context: Context, batches: tuple[Batch, ...]
+    parent_state: market.State, context: Context, batches: tuple[Batch, ...]
 ) -> ExecutedBlock:
     entries: list[Entry] = []
     forged_indexes: set[int] = set()
@@ -42,7 +41,7 @@ def execute_batches(
         entries.extend(batch.entries)
     block_input = market.BlockInput(
         context.height,
-        committee.get_term(context.view),
+        parent_state.roster.committee.get_term(context.view),
         context.time_ms,
         context.closes_round,
         entries,

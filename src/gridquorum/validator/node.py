@@ -17,7 +17,7 @@ from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import VoteEvidence
-from gridquorum.protocol.votes import Certificate, Committee, Vote, VoteKind
+from gridquorum.protocol.votes import Certificate, Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.batches.authentication import BatchAuthenticator
@@ -68,9 +68,8 @@ class Node:
         self.genesis = genesis
         self.index = index
         self.store = store
-        committee = Committee.from_genesis(genesis)
-        self.limits = limits = Limits(len(genesis.sites), committee.size)
-        self.chain = chain = Chain(genesis, committee, store)
+        self.limits = limits = Limits(len(genesis.sites), len(genesis.validators))
+        self.chain = chain = Chain(genesis, store)
         self.committee = committee = chain.epochs.committee
         records = select_records(store, committee.epoch)
         self.simplex = simplex = Simplex(committee, index, key, chain.tip_id, records)
