@@ -7,6 +7,7 @@ from gridquorum.client.client import Client
 from gridquorum.client.outbox import SubmitResult, verify_receipt
 from gridquorum.client.relay_monitor import RelayAction, RelayMonitor, ReturnPolicy
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.blocks import Header
@@ -65,7 +66,7 @@ class SiteClient(Client):
         # Set while `request` awaits the monitor's decision.
         self._request_arrival_ms: float | None = None
         self._bid_frame: bytes | None = None
-        self._tracked_bids: dict[Digest, Entry] = {}
+        self._tracked_bids: BoundedMap[Digest, Entry] = BoundedMap(MAX_TRACKED_BID_COUNT)
         self._is_broadcast_due = self._is_notification_due = False
 
     def submit_bid(self, entry: Entry) -> None:
@@ -84,9 +85,7 @@ class SiteClient(Client):
         if (bid.solve, bid.round) == self._open_round_id:
             self._bid_frame = frame
         if self.on_bid_result is not None:
-            self._tracked_bids[entry.digest] = entry
-            if len(self._tracked_bids) > MAX_TRACKED_BID_COUNT:
-                del self._tracked_bids[next(iter(self._tracked_bids))]
+            self._tracked_bids.put(entry.digest, entry)
 
     def handle_connect(self, validator: int) -> None:
         if validator != self.links.relay:

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.epochs import Epochs, Handovers
 from gridquorum.protocol.errors import SafetyError
@@ -19,7 +20,7 @@ class Verifier:
         self.genesis = genesis
         self._epochs = Epochs.from_genesis(genesis)
         # Keyed by height, since comparing two headers is cheaper than hashing one.
-        self._headers: dict[int, Header] = {}
+        self._headers: BoundedMap[int, Header] = BoundedMap(MAX_CACHED_HEADER_COUNT)
 
     @property
     def committee(self) -> Committee:
@@ -41,9 +42,7 @@ class Verifier:
         """Check all of `proof`, so that it can be passed on."""
         header = self._epochs.verify_proof(proof)
         height = header.context.height
-        cached = self._headers.setdefault(height, header)
-        if cached != header:
+        if (cached := self._headers.get(height, header)) != header:
             raise SafetyError(f"two different headers are finalized at height {height}")
-        if len(self._headers) > MAX_CACHED_HEADER_COUNT:
-            del self._headers[next(iter(self._headers))]
+        self._headers.put(height, cached)
         return cached

@@ -5,12 +5,12 @@ from collections.abc import Iterable, Sequence
 from itertools import accumulate
 from typing import Final
 
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import VoteEvidence
 from gridquorum.protocol.votes import compute_max_faulty
-from gridquorum.validator.token_bucket import TokenBucket
 
 # Budgets refill by one tick per finalized block and per TICK_MS, so they follow the pace of the rounds.
 TICK_MS: Final = 100

@@ -4,13 +4,13 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from gridquorum import market
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.client_messages import Receipt, Subscribe, Update
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.merkle import Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import Proof
 from gridquorum.storage.store import Store
-from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.reads import read_handovers

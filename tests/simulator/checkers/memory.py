@@ -7,6 +7,7 @@ from collections import deque
 from operator import gt, length_hint
 from types import SimpleNamespace
 
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.consensus.tally import MAX_VOTES_PER_SIGNER
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.validator.batches.pool import (
@@ -15,7 +16,6 @@ from gridquorum.validator.batches.pool import (
     PooledBatch,
 )
 from gridquorum.validator.batches.relay import MAX_QUEUED_ENTRIES_PER_KEY
-from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import MAX_ABANDONED_BLOCK_COUNT
 from tests.simulator.checkers import CheckError
 

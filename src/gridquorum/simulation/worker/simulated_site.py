@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any, Final, NamedTuple
 
 from gridquorum.client import SubmitResult, VerifiedRequest, Verifier
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import OpenSolve
 from gridquorum.protocol.payloads import Bid
@@ -42,7 +43,7 @@ class RecordingCore(AgentCore):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._outage_counts: Counter[str] = Counter()
-        self._plan_starts: dict[int, _PlanStart] = {}
+        self._plan_starts: BoundedMap[int, _PlanStart] = BoundedMap(MAX_RECORDED_SOLVE_COUNT)
 
     def set_outage(self, device_type: str, interval: int, is_starting: bool) -> None:
         """Outages may overlap."""
@@ -73,9 +74,7 @@ class RecordingCore(AgentCore):
     def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:
         states = self.planner.project_states(solve.first_interval)
         failed_types = frozenset(+self._outage_counts)
-        self._plan_starts[solve.solve] = _PlanStart(solve.first_interval, states, failed_types)
-        if len(self._plan_starts) > MAX_RECORDED_SOLVE_COUNT:
-            del self._plan_starts[min(self._plan_starts)]
+        self._plan_starts.put(solve.solve, _PlanStart(solve.first_interval, states, failed_types))
         return super()._create_problem(solve, limits_w)
 
 

@@ -15,6 +15,7 @@ from contextlib import suppress
 from hmac import compare_digest
 from typing import Final
 
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.authenticators import TAG_SIZE, MacKey
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import Digest, PublicKey
@@ -23,7 +24,6 @@ from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
-from gridquorum.validator.bounded_map import BoundedMap
 
 # A reading and a bid, and as many again for check meters and entries that are slow to commit.
 VERIFIED_ENTRIES_PER_SITE: Final = 4

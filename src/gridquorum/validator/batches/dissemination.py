@@ -14,6 +14,7 @@ from operator import attrgetter
 from typing import Final
 
 from gridquorum import market
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.authenticators import get_tag
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
@@ -27,7 +28,6 @@ from gridquorum.validator.batches.pool import (
     find_bidders,
 )
 from gridquorum.validator.batches.relay import RelayedBatch
-from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
 from gridquorum.validator.peers import list_peers

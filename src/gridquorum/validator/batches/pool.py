@@ -7,11 +7,11 @@ from itertools import islice, takewhile
 from typing import Final
 
 from gridquorum import market
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, Limits
 
 MAX_WITNESSED_DIGESTS_PER_VALIDATOR: Final = 8 * MAX_BLOCK_BATCH_COUNT

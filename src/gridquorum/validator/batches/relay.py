@@ -7,6 +7,7 @@ from operator import attrgetter
 from typing import Final, NamedTuple
 
 from gridquorum import market
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
@@ -14,7 +15,6 @@ from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.limits import TICK_MS, Limits, get_entry_weight
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.token_bucket import TokenBucket
 
 # How long an entry waits for others to share its batch.
 BATCH_DELAY_MS: Final = 10.0

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
@@ -13,7 +14,6 @@ from gridquorum.validator.catch_up.sync_server import (
 )
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.limits import Limits
-from gridquorum.validator.token_bucket import TokenBucket
 
 # What one peer may fetch. Catching up needs more than a block per tick.
 SERVED_BLOCKS_PER_TICK: Final = 0.5

@@ -6,8 +6,8 @@ Limits on bytes and frames cannot: a 10-byte read costs a thousand times as much
 import time
 from typing import Final
 
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network import Connection
-from gridquorum.validator.token_bucket import TokenBucket
 
 # Shared equally by the peers, so f of them can take half of a core. An honest one needs a third of its share.
 ALL_PEERS_CPU_SHARE: Final = 1.5

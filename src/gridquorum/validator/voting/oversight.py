@@ -4,6 +4,7 @@ from collections import defaultdict
 from math import isqrt
 from typing import Final
 
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, Pacemaker
 from gridquorum.consensus.reputation import Reputation
 from gridquorum.consensus.simplex import Simplex
@@ -13,7 +14,6 @@ from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.token_bucket import TokenBucket
 from gridquorum.validator.voting.proposals import Proposer
 
 # A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.

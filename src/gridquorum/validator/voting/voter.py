@@ -5,13 +5,13 @@ from dataclasses import dataclass
 from typing import Final
 
 from gridquorum import market
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import BlockId, Simplex
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
 from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.pool import PooledBatch
-from gridquorum.validator.bounded_map import BoundedMap
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.limits import Limits
