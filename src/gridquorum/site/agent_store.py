@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final, Protocol
 
-from gridquorum.config.durable_files import sync_directory
+from gridquorum.config.durable_files import PRIVATE_MODE, create_file
 from gridquorum.protocol.errors import InputError
 
 _VALUE_SIZE: Final = 8
@@ -71,11 +71,7 @@ class FileSolveStore:
     @classmethod
     def create(cls, path: Path) -> "FileSolveStore":
         """Raises FileExistsError rather than reset an existing file."""
-        with path.open("xb") as file:
-            file.write(2 * _encode_slot(0).ljust(_SLOT_SIZE, b"\0"))
-            file.flush()
-            os.fsync(file.fileno())
-        sync_directory(path.parent)
+        create_file(path, 2 * _encode_slot(0).ljust(_SLOT_SIZE, b"\0"), PRIVATE_MODE)
         return cls(path)
 
     def read_solve(self) -> int | None:
