@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import gc
 import logging
 import os
 import shutil
@@ -40,7 +39,7 @@ _CURE_BY_ERRNO: Final = {
     errno.EIO: "check the kernel log and the disk; after replacing it, start with an empty data directory",
 }
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 @contextlib.contextmanager
@@ -95,7 +94,7 @@ class ValidatorService:
         """Run until cancelled."""
         setup = self.setup
         card, district = setup.card, format_fingerprint(setup.genesis.fingerprint)
-        logger.info(
+        _logger.info(
             "%s of district %s starts at height %d", card.name, district, self.process.node.chain.height
         )
         server = await asyncio.start_unix_server(self._send_health, sock=_bind_socket(setup.data_directory))
@@ -128,19 +127,17 @@ class ValidatorService:
             extra = {"height": health.height}
             for code, problem in health.problems.items():
                 if previous is None or code not in previous.problems:
-                    logger.warning("%s", problem, extra={**extra, "problem": code})
+                    _logger.warning("%s", problem, extra={**extra, "problem": code})
             if not health.problems and (previous is None or previous.problems):
-                logger.info("healthy, with %d peers", health.connected_peer_count, extra=extra)
+                _logger.info("healthy, with %d peers", health.connected_peer_count, extra=extra)
             if (solve := health.schedule_solve) and (previous is None or solve != previous.schedule_solve):
-                logger.info("the schedule of solve %d is in force", solve, extra={**extra, "solve": solve})
+                _logger.info("the schedule of solve %d is in force", solve, extra={**extra, "solve": solve})
             previous = health
 
 
 async def run_validator(setup: ValidatorSetup) -> None:
     with explain_storage_errors(setup.data_directory):
-        service = ValidatorService(setup)
-        gc.freeze()
-        await service.run()
+        await ValidatorService(setup).run()
 
 
 def query_health(data_directory: Path) -> Health:
