@@ -8,10 +8,9 @@ from decimal import Decimal
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from gridquorum.protocol.encoding import decode_vector64
-from gridquorum.protocol.units import PRICE_SCALE
+from gridquorum.protocol.units import PRICE_SCALE, FloatArray
 
 MAX_EXPONENT: Final = 6
 # A typical kWh costs between this and ten times this, in units of account.
@@ -41,6 +40,6 @@ class AccountUnit(NamedTuple):
     def format_micros(self, micros: int) -> str:
         return f"{Decimal(micros).scaleb(-self.digit_count):f}"
 
-    def convert_prices(self, prices: bytes) -> NDArray[np.float64]:
+    def convert_prices(self, prices: bytes) -> FloatArray:
         """Return encoded ledger prices in the currency per kWh."""
         return decode_vector64(prices).astype(np.float64) * (self.value / PRICE_SCALE)

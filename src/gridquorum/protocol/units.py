@@ -16,6 +16,8 @@ DAY_MS: Final = 24 * HOUR_MS
 
 # An interval number is Unix time divided by INTERVAL_MS, so clock changes never affect a plan.
 INTERVAL_MS: Final = 15 * MINUTE_MS
+INTERVAL_SECONDS: Final = INTERVAL_MS // 1000
+INTERVAL_HOURS: Final = INTERVAL_MS / HOUR_MS
 HORIZON: Final = 96
 VECTOR_SHAPE: Final = (MARKET_COUNT, HORIZON)
 
@@ -32,3 +34,4 @@ PRICE_SCALE: Final = 1 << PRICE_BITS
 
 Int32Array = NDArray[np.int32]
 Int64Array = NDArray[np.int64]
+FloatArray = NDArray[np.float64]

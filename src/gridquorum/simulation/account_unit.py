@@ -3,9 +3,8 @@
 import numpy as np
 
 from gridquorum.protocol.money import MAX_EXPONENT, AccountUnit
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.forecast import FloatArray
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Grid, Series
 
 # In units of account. Prices overshoot before they settle, and end at 1,024.

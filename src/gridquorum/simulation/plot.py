@@ -10,11 +10,10 @@ import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from gridquorum.protocol.units import HORIZON, MARKETS, VECTOR_SHAPE
+from gridquorum.protocol.units import HORIZON, MARKETS, VECTOR_SHAPE, FloatArray
 from gridquorum.simulation.launcher.output import PRICES, SCHEDULES, get_solve_path
 from gridquorum.simulation.report import IntervalReport, Report
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.forecast import FloatArray
 
 COLORS: Final = ("#4477aa", "#66ccee", "#228833", "#ccbb44", "#ee6677", "#aa3377", "#bbbbbb")
 PRICE_COLORS: Final = ("#4477aa", "#ee6677")

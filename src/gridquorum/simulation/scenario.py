@@ -10,12 +10,12 @@ from gridquorum.config.identifiers import check_site_identity
 from gridquorum.config.times import Timestamp, load_timezone
 from gridquorum.config.toml_files import read_toml, suggest_name
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
-from gridquorum.site.inputs.profiles import INTERVAL_SECONDS, read_profiles
+from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.specification import MAX_POWER_KW, Fraction, Name, SiteSpecification
 
 SCENARIO_FILE_NAME = "scenario.toml"

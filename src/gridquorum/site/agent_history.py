@@ -7,8 +7,7 @@ import numpy as np
 
 from gridquorum.market.admm.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
 from gridquorum.protocol.steps import compute_step_bits
-from gridquorum.protocol.units import PRICE_SCALE, Int32Array, Int64Array
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import PRICE_SCALE, FloatArray, Int32Array, Int64Array
 from gridquorum.site.planner import LocalPlan, LocalProblem
 
 # Reached only while bids go unheard.

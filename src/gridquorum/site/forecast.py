@@ -5,11 +5,9 @@ from dataclasses import dataclass
 from zoneinfo import ZoneInfo
 
 import numpy as np
-from numpy.typing import NDArray
 
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site.specification import Series
-
-FloatArray = NDArray[np.float64]
 
 
 class ForecastError(ValueError):

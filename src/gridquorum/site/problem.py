@@ -8,9 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, MARKETS, PRICE_SCALE
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, MARKETS, PRICE_SCALE, FloatArray
 from gridquorum.site.devices.model import DeviceModel, PlanContext, State
-from gridquorum.site.forecast import FloatArray
 from gridquorum.site.solver.active_set import Iterate
 from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.solver.sequence import SequenceSolver

@@ -6,9 +6,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridquorum.protocol.units import MARKET_COUNT
+from gridquorum.protocol.units import MARKET_COUNT, FloatArray
 from gridquorum.site.devices.model import DeviceModel, State
-from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device
 
 _OPEN_END = sys.maxsize

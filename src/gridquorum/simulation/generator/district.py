@@ -11,10 +11,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, MARKETS
+from gridquorum.protocol.units import HORIZON, MARKETS, FloatArray
 from gridquorum.simulation.generator.devices import DeviceGenerator
 from gridquorum.site import specification as spec
-from gridquorum.site.forecast import FloatArray
 from gridquorum.site.inputs.input_limits import list_power_ranges
 
 SITES_PER_FEEDER = 20

@@ -12,11 +12,10 @@ import numpy as np
 import tomli_w
 
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
 from gridquorum.simulation.generator.district import generate_sites
 from gridquorum.simulation.generator.profiles import generate_profiles
 from gridquorum.simulation.scenario import SCENARIO_FILE_NAME, ScenarioFile
-from gridquorum.site.forecast import FloatArray
 from gridquorum.site.inputs.input_checks import list_column_names
 
 PROFILE_FILE_NAME = "profiles.csv"

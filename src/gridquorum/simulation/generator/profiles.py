@@ -6,8 +6,7 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import HORIZON, FloatArray
 
 SHAPE_VARIANT_COUNT = 12
 LATITUDE_RADIANS = np.radians(53.5)

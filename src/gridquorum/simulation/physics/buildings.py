@@ -6,10 +6,9 @@ import numpy as np
 
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.outcome import ScheduleRow
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, MARKETS
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, MARKETS, FloatArray
 from gridquorum.simulation.physics.meters import NoiseSource, create_generator
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.forecast import FloatArray
 from gridquorum.site.specification import FixedLoad
 
 # A plan and the interval in progress.

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from gridquorum.protocol.outcome import ScheduleRow
-from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS, FloatArray
 from gridquorum.simulation.events import DeviceOutage, Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.physics.buildings import Buildings, Disturbance
@@ -34,7 +34,6 @@ from gridquorum.simulation.physics.meters import (
 )
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
-from gridquorum.site.forecast import FloatArray
 
 # After a restore, each meter skips more sequence numbers than it can have signed since the state was saved.
 SKIPPED_SEQUENCE_COUNT = 100_000

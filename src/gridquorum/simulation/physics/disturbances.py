@@ -6,11 +6,10 @@ import numpy as np
 
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.outcome import ScheduleRow
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.physics.buildings import Buildings, Disturbance
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.forecast import FloatArray
 from gridquorum.site.planner import SitePlanner
 
 

@@ -11,10 +11,9 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, FloatArray
 from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.site.forecast import FloatArray
 
 READING_PERIOD_MS = 60_000
 # A meter reports this long after its power changes by LARGE_STEP_W inside an interval. The first reading

@@ -7,9 +7,8 @@ import numpy as np
 
 from gridquorum.market.admm.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
 from gridquorum.protocol.steps import compute_step_bits
-from gridquorum.protocol.units import PRICE_SCALE
+from gridquorum.protocol.units import PRICE_SCALE, FloatArray
 from gridquorum.simulation.site_attacks.base import Outgoing, Round, SiteAdversary
-from gridquorum.site.forecast import FloatArray
 
 RADIUS_FRACTIONS: Final = (1.0, 0.9, 0.7, 0.5, 0.25, 0.0)
 

@@ -10,12 +10,11 @@ from typing import ClassVar, Generic, NamedTuple, TypeVar
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
-from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import ProgramBuilder, Values
 from gridquorum.site.specification import Device, Series
 
-INTERVAL_HOURS = INTERVAL_MS / 3_600_000
 ENERGY_SHORTFALL_PENALTY = 1.0
 MIN_REPORTED_SHORTFALL_KWH = 1e-3
 

@@ -10,10 +10,9 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, MARKETS
 from gridquorum.site.devices.model import (
     ENERGY_SHORTFALL_PENALTY,
-    INTERVAL_HOURS,
     MIN_REPORTED_SHORTFALL_KWH,
     Coupling,
     DeviceModel,
@@ -26,7 +25,6 @@ from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.specification import ShiftableLoad
 
 MAX_CACHED_BOUNDARY_COUNT = 4096
-_INTERVAL_SECONDS = INTERVAL_MS // 1000
 _DAY = datetime.timedelta(days=1)
 
 
@@ -105,14 +103,14 @@ class ShiftableLoadModel(DeviceModel[ShiftableLoad]):
 
 
 def _get_local_time(interval: int, timezone: ZoneInfo) -> datetime.datetime:
-    return datetime.datetime.fromtimestamp(interval * _INTERVAL_SECONDS, timezone).replace(tzinfo=None)
+    return datetime.datetime.fromtimestamp(interval * INTERVAL_SECONDS, timezone).replace(tzinfo=None)
 
 
 @lru_cache(MAX_CACHED_BOUNDARY_COUNT)
 def _find_boundary(day: datetime.date, time: datetime.time, timezone: ZoneInfo) -> int:
     """Return the first interval that starts at or after this local time, which may be skipped or repeated."""
     local_time = datetime.datetime.combine(day, time)
-    interval = int(local_time.replace(tzinfo=timezone).timestamp()) // _INTERVAL_SECONDS
+    interval = int(local_time.replace(tzinfo=timezone).timestamp()) // INTERVAL_SECONDS
     while _get_local_time(interval - 1, timezone) >= local_time:
         interval -= 1
     return interval

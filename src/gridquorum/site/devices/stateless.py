@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS
+from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS, FloatArray
 from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State
-from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import CurtailableLoad, FixedLoad, Grid, HeatDump, HeatPump, Pv
 
 

@@ -4,10 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, MARKETS
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, MARKETS, FloatArray
 from gridquorum.site.devices.model import (
     ENERGY_SHORTFALL_PENALTY,
-    INTERVAL_HOURS,
     MIN_REPORTED_SHORTFALL_KWH,
     Coupling,
     DeviceModel,
@@ -16,7 +15,7 @@ from gridquorum.site.devices.model import (
     create_first_interval_values,
     require_state,
 )
-from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.specification import Storage
 

@@ -4,15 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, MARKETS
-from gridquorum.site.devices.model import (
-    INTERVAL_HOURS,
-    Coupling,
-    DeviceModel,
-    PlanContext,
-    State,
-    require_state,
-)
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, MARKETS
+from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State, require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Relaxation, Term, Values
 from gridquorum.site.specification import ThermalZone

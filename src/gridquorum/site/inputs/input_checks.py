@@ -12,9 +12,8 @@ import numpy as np
 
 from gridquorum.config.toml_files import suggest_name
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_HOURS, FloatArray
 from gridquorum.site import specification as spec
-from gridquorum.site.forecast import FloatArray
 from gridquorum.site.inputs.input_limits import find_limit_violation
 from gridquorum.site.inputs.profiles import Profiles, format_interval
 
@@ -142,7 +141,7 @@ class SiteChecker:
             self._warn("loss", problem)
 
     def _check_thermal_zone(self, zone: spec.ThermalZone) -> None:
-        if INTERVAL_MS / HOUR_MS * zone.conductance_kw_per_k > zone.capacitance_kwh_per_k:
+        if INTERVAL_HOURS * zone.conductance_kw_per_k > zone.capacitance_kwh_per_k:
             problem = (
                 "`capacitance_kwh_per_k` / `conductance_kw_per_k` is a time constant below one interval, "
                 "so the planned temperature oscillates"

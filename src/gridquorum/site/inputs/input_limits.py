@@ -8,8 +8,8 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site import specification as spec
-from gridquorum.site.forecast import FloatArray
 
 LIMIT_TOLERANCE_KW = 0.001
 

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from gridquorum.config.text_files import read_text
 from gridquorum.protocol.errors import InputError
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site.inputs.profile_cells import find_decimal_mark, parse_number, parse_timestamp
 from gridquorum.site.specification import MAX_MAGNITUDE
 

@@ -10,11 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_MS
-from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.protocol.units import INTERVAL_SECONDS, FloatArray
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
 
-INTERVAL_SECONDS = INTERVAL_MS // 1000
 ROW_SPACINGS = (1, 2, 4)  # In intervals: quarter-hourly, half-hourly and hourly rows.
 CLOCK_CHANGE_SEARCH_SECONDS = 2 * 3600
 

@@ -11,8 +11,8 @@ import numpy as np
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON
-from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
 from gridquorum.site.inputs.profiles import Profiles, read_profiles
 from gridquorum.site.live.config import SiteSetup

@@ -13,9 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.protocol.errors import InputError, ServiceError
-from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray
 from gridquorum.site.devices.model import PlanContext
-from gridquorum.site.forecast import FloatArray, Forecast
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
 from gridquorum.site.problem import W_PER_KW, IntegerArray

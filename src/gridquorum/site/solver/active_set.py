@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site.solver.banded import BandedSystem
 from gridquorum.site.solver.curvature import CurvatureRange
 from gridquorum.site.solver.program import Program, Solution

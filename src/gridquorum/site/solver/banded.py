@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from scipy.linalg.lapack import dpbtrf, dpbtrs
 from scipy.sparse import csc_array
 
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site.solver.program import MAX_CACHED_PATTERN_COUNT
 
 DIAGONAL_INFLATION = 1 + 1e-14  # Keeps the pivots of dependent rows positive despite rounding.

@@ -5,7 +5,7 @@ Regularisation is proximal: it shortens a step, but does not move the optimum.
 
 from typing import NamedTuple
 
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import FloatArray
 
 RELATIVE_REGULARIZATION = 1e-8
 MAX_PRIMAL_REGULARIZATION = 1e-8  # A cost difference of 1e-4 per kWh still moves 10 MW in one step.

@@ -6,7 +6,7 @@ It stops as soon as the estimate is stable. The active-set method then supplies 
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site.solver.active_set import Iterate, create_iterate
 from gridquorum.site.solver.banded import BandedSystem
 from gridquorum.site.solver.curvature import CurvatureRange

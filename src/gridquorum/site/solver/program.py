@@ -16,8 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import csc_array
 
-from gridquorum.protocol.units import HORIZON
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import HORIZON, FloatArray
 
 MAX_CACHED_PATTERN_COUNT = 256
 

@@ -4,7 +4,7 @@ import numpy as np
 import piqp
 from scipy.sparse import csc_matrix
 
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site.solver.program import Program, Solution
 
 TOLERANCE = 1e-12

@@ -9,8 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON
-from gridquorum.site.forecast import FloatArray
+from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.solver.active_set import Iterate, create_iterate, solve_active_set
 from gridquorum.site.solver.banded import BandedSystem
 from gridquorum.site.solver.curvature import CurvatureRange, measure_curvatures
