@@ -34,7 +34,7 @@ def run_statement(
     """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
     from gridquorum.audit.statement.collection import Collector
     from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement, describe_flag
-    from gridquorum.protocol.client_messages import find_own_site
+    from gridquorum.protocol.access import find_own_site
 
     period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
     if not period:

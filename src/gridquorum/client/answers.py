@@ -2,9 +2,10 @@
 
 from typing import NamedTuple, TypeVar
 
+from gridquorum.protocol.access import find_own_site, get_own_keys
 from gridquorum.protocol.bills import Bill, BillsReference, BillsSummary
 from gridquorum.protocol.blocks import Block, Header
-from gridquorum.protocol.client_messages import ReadResult, find_own_site, get_own_keys
+from gridquorum.protocol.client_messages import ReadResult
 from gridquorum.protocol.encoding import PublicKey, decode
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.errors import VerificationError

@@ -15,9 +15,9 @@ from gridquorum.gateway import models, views
 from gridquorum.gateway.documents import MAX_SETTLED_INTERVAL_COUNT, Documents
 from gridquorum.gateway.follower import Follower
 from gridquorum.gateway.timeline import MAX_SOLVE_COUNT
+from gridquorum.protocol.access import find_denial_cause
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import encode
-from gridquorum.validator.reads import find_denial_cause
 
 # Of requests that need reads from a validator. More would delay the gateway's own reads.
 MAX_PENDING_READ_COUNT: Final = 8

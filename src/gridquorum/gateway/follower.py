@@ -12,8 +12,8 @@ from gridquorum.gateway.documents import DocumentLoader, Documents
 from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.throttle import Throttle
 from gridquorum.gateway.timeline import SolveRecord, Timeline
+from gridquorum.protocol.access import find_own_site
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.client_messages import find_own_site
 from gridquorum.protocol.members import Members
 
 # About one day of solves and idle blocks.

@@ -1,6 +1,5 @@
 """Messages between a client and a validator."""
 
-from collections.abc import Iterable
 from enum import IntEnum
 from typing import Annotated, Final
 
@@ -8,11 +7,9 @@ from msgspec import Meta
 
 from gridquorum.protocol.authenticators import Authenticator
 from gridquorum.protocol.blocks import Batches
-from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PublicKey, Record
+from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record
 from gridquorum.protocol.entries import EntryBytes
 from gridquorum.protocol.epochs import Handovers
-from gridquorum.protocol.genesis import SiteCard
-from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import Inclusion, Path
 from gridquorum.protocol.proofs import Proof
 
@@ -131,15 +128,3 @@ class StatusReport(Record, frozen=True, tag=5):
 
 
 ServerMessage = Update | Refusal | ReadResult | ReadFailure | StatusReport
-
-
-def find_own_site(reader_key: PublicKey, sites: Iterable[SiteCard]) -> int | None:
-    """Return the site whose private data the key may read. A meter's key may read none."""
-    keys = ((card.owner_key, card.bidding_key) for card in sites)
-    return next((site for site, site_keys in enumerate(keys) if reader_key in site_keys), None)
-
-
-def get_own_keys(reader_key: PublicKey, members: Members) -> set[PublicKey]:
-    """Return the signers whose entries `Query.OWN_ENTRIES` covers. A meter cannot read its site's bids."""
-    site = find_own_site(reader_key, members.sites)
-    return {reader_key} if site is None else {reader_key, *members.site_signers[site]}

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Final, Protocol
 
 from gridquorum import market
+from gridquorum.protocol.access import find_own_site
 from gridquorum.protocol.client_messages import (
     ClientMessage,
     Read,
@@ -13,7 +14,6 @@ from gridquorum.protocol.client_messages import (
     ServerMessage,
     Submit,
     Subscribe,
-    find_own_site,
 )
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import parse_entry

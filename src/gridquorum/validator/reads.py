@@ -5,20 +5,12 @@ from typing import Protocol
 from msgspec import structs
 
 from gridquorum.market import Roster
+from gridquorum.protocol.access import find_denial_cause, find_own_site, get_own_keys
 from gridquorum.protocol.blocks import FinalizedBlock, Header
-from gridquorum.protocol.client_messages import (
-    HEADER_PAGE_SIZE,
-    Query,
-    Read,
-    ReadFailure,
-    ReadResult,
-    find_own_site,
-    get_own_keys,
-)
+from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE, Query, Read, ReadFailure, ReadResult
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.epochs import Epochs
-from gridquorum.protocol.members import Members
-from gridquorum.protocol.merkle import Document, Inclusion
+from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.archive import Documents
 
@@ -62,22 +54,6 @@ def read_handovers(store: Ledger, epochs: Epochs, known_height: int = 0) -> tupl
     return proofs if len(proofs) == len(heights) else None
 
 
-def find_denial_cause(query: Query, reader_key: PublicKey, members: Members) -> str | None:
-    """Return None if the member may make this query."""
-    if query is Query.BLOCK and not may_read_blocks(reader_key, members):
-        return "only validators and auditors may read blocks"
-    if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, members.sites) is None:
-        return "only a site's owner or bidding key may read its bill or its own row"
-    return None
-
-
-def may_read_blocks(key: PublicKey, members: Members) -> bool:
-    """Blocks hold every site's bids, from which its marginal costs can be inferred."""
-    return key in members.auditor_keys or any(
-        key in (card.owner_key, card.signing_key) for card in members.validators
-    )
-
-
 def _read(
     read: Read, proof: Proof, reader_key: PublicKey, store: Ledger, roster: Roster
 ) -> ReadResult | None:
@@ -87,10 +63,11 @@ def _read(
     if read.query is Query.HEADERS:
         return _read_header_page(read, proof, store)
     if read.query in (Query.OWN_BILL, Query.OWN_ROW):
-        site = find_own_site(reader_key, roster.sites)
-        return None if site is None else _read_leaves(read, proof, (0, 1 + site), store)
+        if (site := find_own_site(reader_key, roster.sites)) is None:
+            return None
+        return _read_leaves(read, proof, (SUMMARY_INDEX, get_leaf_index(site)), store)
     if read.query is Query.BILLS_SUMMARY:
-        return _read_leaves(read, proof, (0,), store)
+        return _read_leaves(read, proof, (SUMMARY_INDEX,), store)
     if read.query is Query.ROSTER:
         reference = proof.header.outcome.roster
         if roster.members.is_outdated(reference):

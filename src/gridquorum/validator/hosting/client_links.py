@@ -8,12 +8,12 @@ from typing import Final
 from gridquorum import network
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network import Connection
+from gridquorum.protocol.access import may_read_blocks
 from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ServerMessage, Update
 from gridquorum.protocol.encoding import PublicKey, encode
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttle
 from gridquorum.validator.node import Node
-from gridquorum.validator.reads import may_read_blocks
 
 CLIENT_LIMITS: Final = network.Limits(
     MAX_CLIENT_MESSAGE_SIZE, bytes_per_second=2 << 20, frames_per_second=4000, max_send_buffer_size=16 << 20
