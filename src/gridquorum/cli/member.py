@@ -159,6 +159,7 @@ def run_approve(
     """Show a proposal, and sign a validator owner's approval. A quorum of approvals applies it."""
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import read_proposal_file
+    from gridquorum.protocol.change_rules import find_change_error
 
     credentials = load_credentials(district_path, fingerprint, key_path)
     proposal = read_proposal_file(proposal_path, credentials.genesis.fingerprint)
@@ -166,7 +167,7 @@ def run_approve(
     if any(applied.change == proposal.change for applied in members.changes):
         typer.echo("The change has been applied already")
         return
-    if error := members.find_change_error(proposal.change):
+    if error := find_change_error(members, proposal.change):
         raise InputError(f"{proposal_path}: {error}")
     typer.echo(describe_proposal(members, proposal))
     if not is_confirmed:
@@ -213,10 +214,11 @@ def _load_members(district_path: Path, fingerprint: str | None, key_path: Path |
 def _write_proposal(members: "Members", change: "ProposedChange", path: Path) -> None:
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import write_proposal_file
+    from gridquorum.protocol.change_rules import find_change_error
     from gridquorum.protocol.changes import Proposal
     from gridquorum.protocol.units import DAY_MS
 
-    if error := members.find_change_error(change):
+    if error := find_change_error(members, change):
         raise InputError(error)
     proposal = Proposal(change, get_time_ms() + PROPOSAL_DAYS * DAY_MS)
     write_proposal_file(path, members.genesis.fingerprint, proposal)

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 from functools import cached_property
-from typing import Final
 
 from msgspec.structs import replace
 
@@ -10,21 +9,16 @@ from gridquorum.protocol.changes import (
     AppliedChange,
     KeyReplacement,
     MeterExchange,
-    ProposedChange,
     RosterReference,
     SeatReplacement,
     SiteExit,
     SiteJoin,
 )
 from gridquorum.protocol.encoding import PublicKey, decode, encode
-from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
-from gridquorum.protocol.genesis import Genesis, MeterCard, SiteCard, is_card_signed
-from gridquorum.protocol.keys import is_key_valid
+from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.genesis import Genesis, MeterCard, SiteCard
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
-
-# A validator's limits on blocks, batches and frames follow from the genesis, and leave room for this many.
-MAX_JOINED_SITE_COUNT: Final = 256
 
 
 class Members:
@@ -106,55 +100,6 @@ class Members:
     def is_outdated(self, reference: RosterReference | None) -> bool:
         return reference is not None and reference.change_count > len(self.changes)
 
-    def find_change_error(self, change: ProposedChange) -> str | None:
-        """Return None if the change can be applied to these members."""
-        if isinstance(change, SiteJoin):
-            return self._find_join_error(change.card)
-        if isinstance(change, SeatReplacement):
-            return self._find_seat_error(change)
-        if isinstance(change, SiteExit):
-            if change.site >= len(self.sites) or change.site in self.final_intervals:
-                return "the site has left already, or never joined"
-            return "the grid connection cannot leave" if self.sites[change.site].is_grid_connection else None
-        if change.revoked_key not in self.replaceable_keys:
-            return "the revoked key is no current owner, bidding or auditor key"
-        if change.new_key is None and change.revoked_key not in self.auditor_keys:
-            return "only an auditor's key can be revoked without a new key"
-        return self._find_key_error([change.new_key] if change.new_key else [])
-
-    def _find_join_error(self, card: SiteCard) -> str | None:
-        if len(self.join_heights) >= MAX_JOINED_SITE_COUNT:
-            return f"at most {MAX_JOINED_SITE_COUNT} sites can join after the founding"
-        if card.is_grid_connection:
-            return "only a founding site can be the grid connection"
-        if any(card.site_id.casefold() == other.site_id.casefold() for other in self.sites):
-            return f"the id {card.site_id!r} is or was another site's"
-        if card.feeder is not None and all(card.feeder != other.feeder for other in self.feeders):
-            return f"the district has no feeder {card.feeder!r}"
-        if not is_card_signed(card):
-            return "the card's signature is invalid"
-        return self._find_key_error(_list_site_keys(card))
-
-    def _find_seat_error(self, replacement: SeatReplacement) -> str | None:
-        seat, card = replacement.seat, replacement.card
-        if seat >= len(self.validators) or self.validators[seat].signing_key != replacement.revoked_key:
-            return "the validator has been replaced already, or never had the seat"
-        if len(self.epochs.handover_heights) >= MAX_HANDOVER_COUNT:
-            return f"at most {MAX_HANDOVER_COUNT} validators can be replaced"
-        for other in self.validators[:seat] + self.validators[seat + 1 :]:
-            is_same_address = (card.host.lower(), card.port) == (other.host.lower(), other.port)
-            if is_same_address or card.name.casefold() == other.name.casefold():
-                return f"validator {other.name!r} has the same name or address"
-        if not is_card_signed(card):
-            return "the card's signature is invalid"
-        owner_keys = [] if card.owner_key == self.validators[seat].owner_key else [card.owner_key]
-        return self._find_key_error([*owner_keys, card.signing_key, card.tls_key])
-
-    def _find_key_error(self, keys: list[PublicKey]) -> str | None:
-        if len(set(keys) - self.used_keys) < len(keys):
-            return "a new key is or was in use; keys are never reused"
-        return None if all(map(is_key_valid, keys)) else "a new key is not a valid Ed25519 public key"
-
     def _apply_change(self, applied: AppliedChange) -> None:
         match change := applied.change:
             case SiteJoin():
@@ -174,7 +119,7 @@ class Members:
     def _add_site(self, card: SiteCard) -> None:
         self.sites.append(card)
         self.site_signers.append({card.bidding_key, card.meter.key})
-        self.used_keys.update(_list_site_keys(card))
+        self.used_keys.update(list_site_keys(card))
 
     def _replace_key(self, revoked_key: PublicKey, new_key: PublicKey | None) -> None:
         if revoked_key in self.auditor_keys:
@@ -209,5 +154,5 @@ class Members:
             self.site_signers[index].add(card.key)
 
 
-def _list_site_keys(card: SiteCard) -> list[PublicKey]:
+def list_site_keys(card: SiteCard) -> list[PublicKey]:
     return [card.owner_key, card.bidding_key, card.meter.key]

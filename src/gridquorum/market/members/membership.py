@@ -9,6 +9,7 @@ from gridquorum.market.members.growth import add_site
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.standing import Standing
 from gridquorum.market.state import State
+from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import (
     AppliedChange,
     Change,
@@ -34,7 +35,7 @@ def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
         if findings.handover or not is_quorum(state.roster.topology, item.supporters):
             if block.time_ms < item.proposal.expiry_ms:
                 remaining[digest] = item
-        elif state.roster.members.find_change_error(change) is None:
+        elif find_change_error(state.roster.members, change) is None:
             state = _apply_change(state, change, block)
             findings.handover = change if isinstance(change, SeatReplacement) else None
     members = state.roster.members
@@ -42,7 +43,7 @@ def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
         remaining = {
             digest: item
             for digest, item in remaining.items()
-            if members.find_change_error(item.proposal.change) is None
+            if find_change_error(members, item.proposal.change) is None
         }
     return replace(state, accounts=replace(state.accounts, proposals=remaining))
 

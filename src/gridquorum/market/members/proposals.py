@@ -3,6 +3,7 @@
 from typing import Final
 
 from gridquorum.market.members.topology import Topology
+from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Digest, PublicKey, Record
 from gridquorum.protocol.outcome import Reason
@@ -33,6 +34,6 @@ def approve_proposal(
         return Reason.DUPLICATE
     if sum(signer in item.supporters for item in proposals.values()) >= MAX_OPEN_APPROVALS_PER_OWNER:
         return Reason.RATE_LIMITED
-    if topology.members.find_change_error(proposal.change) is not None:
+    if find_change_error(topology.members, proposal.change) is not None:
         return Reason.INVALID_CHANGE
     return {**proposals, proposal.digest: OpenProposal(proposal, (*supporters, signer))}
