@@ -17,7 +17,7 @@ MAX_SETTLED_INTERVAL_COUNT: Final = 96
 # The schedules that are searched for intervals which have begun and are not settled yet.
 MAX_SCHEDULE_COUNT: Final = 16
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class SettledInterval(NamedTuple):
@@ -76,7 +76,7 @@ class DocumentLoader:
             except ReadError as error:
                 if not loaded:
                     raise
-                logger.warning("cannot read an older schedule or bill: %s", error)
+                _logger.warning("cannot read an older schedule or bill: %s", error)
         self._schedules = dict(documents.schedules)
         self._settled = {interval.height: interval for interval in documents.settled}
         return documents

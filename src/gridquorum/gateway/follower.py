@@ -20,7 +20,7 @@ from gridquorum.protocol.members import Members
 HISTORY_BLOCK_COUNT: Final = 50_000
 RETRY_DELAY_S: Final = 1.0
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 class Follower:
@@ -85,7 +85,7 @@ class Follower:
                     await self.reader.read_members(header.context.height)
                 self.documents = await loader.load(header, self.documents)
             except ReadError as error:
-                logger.warning("cannot read the documents of height %d: %s", header.context.height, error)
+                _logger.warning("cannot read the documents of height %d: %s", header.context.height, error)
                 self._has_new_header.set()
                 await asyncio.sleep(RETRY_DELAY_S)
 
@@ -97,7 +97,7 @@ class Follower:
             try:
                 page = await self.reader.read_headers(height)
             except ReadError as error:
-                logger.warning("cannot read the headers from height %d: %s", height, error)
+                _logger.warning("cannot read the headers from height %d: %s", height, error)
                 await asyncio.sleep(RETRY_DELAY_S)
                 if not history.height:  # The validators may have moved their oldest segments away.
                     first_height = (first_height + self.timeline.height + 1) // 2

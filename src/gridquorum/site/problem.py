@@ -15,7 +15,7 @@ from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.solver.sequence import SequenceSolver
 from gridquorum.site.specification import Device, Grid, SiteSpecification
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 W_PER_KW = 1000.0
 CONNECTION_PENALTY = 1e3  # A device's energy requirement gives way before the connection limit does.
@@ -95,7 +95,7 @@ class LocalProblem:
         if rescheduling is not None and ELECTRICITY in exchanges:
             _add_rescheduling_cost(context, devices, exchanges[ELECTRICITY], rescheduling)
         for warning in self.warnings:
-            logger.warning("site %s: %s", self._site_id, warning)
+            _logger.warning("site %s: %s", self._site_id, warning)
 
         self._solver: SequenceSolver | None = None
         if markets:
@@ -181,7 +181,7 @@ class LocalProblem:
 
     def _report_relaxation(self, description: str) -> None:
         self.warnings.append(_describe_relaxation(description))
-        logger.warning("site %s: %s", self._site_id, self.warnings[-1])
+        _logger.warning("site %s: %s", self._site_id, self.warnings[-1])
 
 
 def _describe_relaxation(description: str) -> str:

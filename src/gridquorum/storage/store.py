@@ -35,7 +35,7 @@ __all__ = ["Job", "StorageError", "Store", "StoreLimits"]
 # A half-filled range is sealed once it keeps this many log segments from being dropped.
 MAX_PINNED_SEGMENT_COUNT: Final = 4
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -213,7 +213,7 @@ class Store:
         self._disk.sync_directory()
         self._disk.sync_directory(ARCHIVE_DIRECTORY)
         if replay.damage:
-            logger.warning("votes may have been lost: %s", "; ".join(replay.damage))
+            _logger.warning("votes may have been lost: %s", "; ".join(replay.damage))
             manifest = self._summarize_log(self._manifest.log_start, replay.log_end)
             self._save_manifest(structs.replace(manifest, voting_floor=None, damage_end=replay.log_end))
 

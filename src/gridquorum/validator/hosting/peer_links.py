@@ -27,7 +27,7 @@ MAX_BACKLOG_BYTES: Final = 2 << 20
 _RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
 _REQUEST_TYPES: Final = (messages.SyncRequest, messages.HistoryRequest, messages.BatchRequest)
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 _decode_message: Final = get_decoder(messages.PeerMessage)
 
 
@@ -111,7 +111,7 @@ class PeerLinks:
         try:
             self._node.receive_from_peer(peer, message)
         except VerificationError as error:
-            logger.warning("validator %d sent invalid data: %s", peer, error)
+            _logger.warning("validator %d sent invalid data: %s", peer, error)
 
     def add_connection(self, peer: int, connection: Connection) -> None:
         if previous := self.connections.get(peer):

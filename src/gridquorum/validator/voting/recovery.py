@@ -20,7 +20,7 @@ from gridquorum.validator.timer import Timer
 
 REJOIN_RETRY_MS: Final = 1000.0
 
-logger = logging.getLogger(__name__)
+_logger = logging.getLogger(__name__)
 
 
 def select_records(store: Store, epoch: int) -> list[Vote | Certificate]:
@@ -76,7 +76,7 @@ class Recovery:
             seen, logged = vote.statement, self._simplex.own_votes.get(vote.statement.kind)
             is_lost = logged is None or (logged.statement.view <= seen.view and logged.statement != seen)
             if is_lost and floor is not None and seen.view >= floor and self._is_own(vote):
-                logger.warning("the log lacks this validator's vote of view %d; rejoining", seen.view)
+                _logger.warning("the log lacks this validator's vote of view %d; rejoining", seen.view)
                 self._store.set_voting_floor(floor := None)
         self._simplex.set_voting_floor(floor if self.is_ready else None)
 
@@ -93,6 +93,6 @@ class Recovery:
     def record_block(self, block: Block, finalization: Certificate) -> None:
         if self.has_lost_votes and any(entry.digest == self._rejoin.digest for entry in block.entries):
             floor = self._simplex.committee.get_next_term_start(finalization.statement.view)
-            logger.info("rejoined at height %d; voting from view %d", block.header.context.height, floor)
+            _logger.info("rejoined at height %d; voting from view %d", block.header.context.height, floor)
             self._store.set_voting_floor(floor)
             self.check_votes()
