@@ -130,6 +130,19 @@ A second reader compared the checker with each stated promise.
   waited for the validator on the other branch to catch up, and no block came to show it the fork. Starting it just
   before a solve, without that wait, forked in 22 of 22 runs within 14 s.
 
+### Bills, and whether a cap was due
+
+| Option | Verdict |
+| --- | --- |
+| Check only that an interval's payments sum to zero | Too weak: the balancing payment is defined as minus the rest, so a wrong bill still sums to zero. |
+| Recompute every line | Not built. Losses, escrow and rulings would need a second copy of the reconciliation, and `gridquorum audit` replays them. |
+| Recompute the lines that follow from the schedules and readings alone | Chosen. The first run, with 25 liars among 60 sites and a three-hour halt, matched in all 17 intervals. |
+
+Only a site may read its bill, so the run ends with a read per site and interval, and the checker rebuilds the root from the
+leaves. The verified bills also give each site's promises and deliveries, and which intervals were settled when a solve opened.
+The cap now has one possible value instead of two, and needs three missed promises. Its expiry is not modelled, because any violation
+prolongs it.
+
 ## The flood test had become weaker
 
 To stop it failing when a solve was shorter than a flood's start-up, the flood was started earlier and given 5 s more

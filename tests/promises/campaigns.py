@@ -65,6 +65,13 @@ class Plan:
             self._add_fault(mode, duration_solves, {"count": share, "leader_offset": offset} | keys)
             offset += share
 
+    def add_attack(self, mode, site_ids):
+        """From the current step until the run ends."""
+        magnitude = METER_GAIN if mode.endswith("meter_scale") else 1.0
+        self.events.append(
+            SiteAttack(tuple(site_ids), mode, magnitude, at_solve=self.solve_count, at_round=1)
+        )
+
     def _add_fault(self, mode, duration_solves, keys):
         keys = {"at_solve": self.solve_count, "at_round": FAULT_ROUND} | keys
         if not keys.keys() & {"duration_seconds", "duration_minutes"}:
@@ -123,9 +130,7 @@ def plan_lying(plan):
     for position, modes in enumerate(MIXES):
         plan.add_step(*modes, duration_solves=2)
         for index in range(position, min(len(attack_modes), len(site_ids) // 2), len(MIXES)):
-            mode, sites = attack_modes[index], tuple(site_ids[index * group_size :][:group_size])
-            magnitude = METER_GAIN if mode.endswith("meter_scale") else 1.0
-            plan.events.append(SiteAttack(sites, mode, magnitude, at_solve=plan.solve_count, at_round=1))
+            plan.add_attack(attack_modes[index], site_ids[index * group_size :][:group_size])
         plan.solve_count += 1 + MAX_RETRY_COUNT
 
 

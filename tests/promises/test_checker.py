@@ -12,7 +12,7 @@ from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from tests.promises import campaigns
-from tests.promises.checker import tampering, wire
+from tests.promises.checker import schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import RECORD_TYPES, read_history
 from tests.promises.checker.signed_entries import SignedEntries
@@ -194,7 +194,7 @@ def test_held_row_may_be_clipped_only_to_the_cap_of_a_liar(history, monkeypatch,
         rows[3][2:] = 0, np.full((2, wire.HORIZON), 5 + error_w, "<i4").tobytes()
 
     monkeypatch.setattr(SignedEntries, "compute_held_w", lambda *_: np.full((2, wire.HORIZON), 9))
-    monkeypatch.setattr(SignedEntries, "compute_cap_w", lambda *_: (np.zeros((2, 1)), np.full((2, 1), 5)))
+    monkeypatch.setattr(schedules, "compute_cap_w", lambda *_: ((0, 0), (5, 5)))
     add_fault(history, "always_maximum" if has_lied else "site_silent", [], 0, math.inf, [3])
     violations = find_violations(history, create_ledger=change_rows(clip_row))
     assert ("signed" not in violations) == (has_lied and not error_w)

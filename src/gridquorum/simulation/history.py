@@ -92,6 +92,16 @@ class ReadEnded(Observation, frozen=True):
     is_final: bool
 
 
+class BillRead(Observation, frozen=True):
+    """After the run, with the site's owner key."""
+
+    validator: int
+    site: int
+    height: int
+    # As received: the summary and the site's bill.
+    leaves: tuple[bytes, ...]
+
+
 class History:
     """Records nothing until `start`."""
 

@@ -14,6 +14,7 @@ _FIELDS = {
     "HeaderAccepted": "height header_digest",
     "RowAccepted": "site height header_digest row",
     "ReadEnded": "sent_ms validator query height reply accepted_digest is_final",
+    "BillRead": "validator site height leaves",
 }
 RECORD_TYPES = {name: namedtuple(name, f"time_ms {fields}") for name, fields in _FIELDS.items()}
 

@@ -1,17 +1,15 @@
 """A published schedule balances, stays within signed bounds, and consists of what the sites signed."""
 
-from collections import namedtuple
 from itertools import product
 
 import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.caps import compute_cap_w
 
 # A bid counts for 12 rounds after its own, and its site is then treated as heard for 12 more.
 MAX_ROW_AGE_ROUNDS = 24
-
-Row = namedtuple("Row", "site first_interval round power_w")
 
 
 def check_schedule_in_force(ledger, verdict):
@@ -29,14 +27,14 @@ def check_schedule_in_force(ledger, verdict):
     verdict.count("failed solves", sum(solve.failure_cause is not None for solve in ledger.solves.values()))
 
 
-def check_schedules(district, ledger, signed, timeline, verdict):
+def check_schedules(district, ledger, signed, bills, timeline, verdict):
     previous_rows = None
     for solve in ledger.solves.values():
         if not solve.is_published:
             continue
         verdict.count("balanced")
         leaves = ledger.get_schedule_leaves(solve.last_height) or []
-        rows = [Row(*fields[:3], wire.decode_vector(fields[3])) for fields in map(decode, leaves[1:])]
+        rows = wire.decode_rows(leaves)
         if [row[:2] for row in rows] != [(site, solve.first_interval) for site in range(len(district.sites))]:
             verdict.fail("balanced", f"solve {solve.number}'s schedule was not served with a row per site")
             continue
@@ -47,12 +45,14 @@ def check_schedules(district, ledger, signed, timeline, verdict):
         lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
             previous_row = previous_rows and previous_rows[row.site]
-            _check_row(solve, row, previous_row, row.site in lying_sites, signed, verdict)
+            may_be_capped = row.site in lying_sites and not row.round
+            cap_w = compute_cap_w(district, bills, row.site, solve.first_height) if may_be_capped else None
+            _check_row(solve, row, previous_row, cap_w, signed, verdict)
         _check_inclusion(solve, rows, timeline, verdict)
         previous_rows = rows
 
 
-def _check_row(solve, row, previous_row, has_lied, signed, verdict):
+def _check_row(solve, row, previous_row, cap_w, signed, verdict):
     location = f"site {row.site}'s row of solve {solve.number}"
     verdict.count("bounded")
     lower_w, upper_w = signed.get_bounds_w(row.site, solve.first_height)
@@ -65,24 +65,20 @@ def _check_row(solve, row, previous_row, has_lied, signed, verdict):
         expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
     if np.array_equal(row.power_w, expected_w):
         return
-    if has_lied and not row.round and _is_capped(row, expected_w, signed):
+    if cap_w and _is_capped(row.power_w, expected_w, cap_w):
         verdict.count("capped rows")
     else:
         verdict.fail("signed", f"{location} is not its signed {'bid' if row.round else 'fallback'}")
 
 
-def _is_capped(row, held_w, signed):
-    """Each market and direction has a cap or none. The interval before the solve's own may be unsettled."""
-    caps_w = (signed.compute_cap_w(row.site, row.first_interval - age) for age in (1, 2))
-    return any(
-        all(
-            any(
-                np.array_equal(power_w, market_held_w.clip(*limits_w))
-                for limits_w in product((lower_w, -np.inf), (upper_w, np.inf))
-            )
-            for power_w, market_held_w, lower_w, upper_w in zip(row.power_w, held_w, *cap_w, strict=True)
+def _is_capped(power_w, held_w, cap_w):
+    """A cap expires, so each market and direction may be at its cap or have none."""
+    return all(
+        any(
+            np.array_equal(market_w, market_held_w.clip(*limits_w))
+            for limits_w in product((lower_w, -np.inf), (upper_w, np.inf))
         )
-        for cap_w in caps_w
+        for market_w, market_held_w, lower_w, upper_w in zip(power_w, held_w, *cap_w, strict=True)
     )
 
 

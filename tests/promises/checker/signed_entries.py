@@ -5,9 +5,6 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 
-CAP_INTERVAL_COUNT = 3
-CAP_MARGIN_PERCENT = 25
-
 
 class SignedEntries:
     """The entries that the ledger accepted, by tag and site. A signature is checked when it is relied on."""
@@ -49,16 +46,14 @@ class SignedEntries:
             power_w = np.where(is_covered, power_w, fallback_w)
         return power_w
 
-    def compute_cap_w(self, site, end_interval):
-        """Return the bounds near what the site's meter showed in the intervals before `end_interval`."""
-        card, range_w = self._district.sites[site], np.zeros((2, 2), np.int64)
-        for interval in range(end_interval - CAP_INTERVAL_COUNT, end_interval):
-            start_wh, end_wh = (self._registers_wh.get((card.meter_key, i)) for i in (interval, interval + 1))
-            if start_wh is not None and end_wh is not None:
-                steps_w = 4 * ((end_wh - start_wh) % wire.REGISTER_MODULUS).reshape(2, 2)
-                range_w = np.maximum(range_w, steps_w - steps_w[:, ::-1])
-        range_w += (range_w * CAP_MARGIN_PERCENT + np.array(card.bounds)) // 100
-        return -range_w[:, 1:], range_w[:, :1]
+    def compute_metered_wh(self, site, interval):
+        """Return the net energy by market, or None without a reading at each end of `interval`."""
+        key = self._district.sites[site].meter_key
+        start_wh, end_wh = (self._registers_wh.get((key, i)) for i in (interval, interval + 1))
+        if start_wh is None or end_wh is None:
+            return None
+        steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
+        return (steps_wh[::2] - steps_wh[1::2]).tolist()
 
     def _find_declaration(self, tag, site, max_height):
         for height, entry in reversed(self._declarations.get((tag, site), [])):

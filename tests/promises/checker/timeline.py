@@ -32,9 +32,9 @@ class Timeline:
         self.outages = sorted([*outages_ms, *self._find_periods(must_be_honest=True)])
         self.end_ms = max(
             record.time_ms
-            for records in history.values()
+            for name, records in history.items()
             for record in records
-            if not getattr(record, "is_final", False)
+            if name != "BillRead" and not getattr(record, "is_final", False)
         )
         self.first_seen_ms = _find_first_sightings(history)
 

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from tests.promises.checker import entries, progress, reads, schedules, tampering, wire
+from tests.promises.checker import bills, entries, progress, reads, schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.timeline import Timeline
@@ -15,6 +15,7 @@ PROMISES = {
     "bounded": "each row is within its site's signed bounds",
     "signed": "each row is its site's signed bid, or its last row and signed fallback",
     "in_force": "only a successful solve replaces the schedule",
+    "billed": "bills follow from the schedules and readings, and each interval's payments sum to zero",
     "admitted": "no accepted bid or reading is out of bounds, replayed or against its meter's history",
     "caught": "tampering that a site's own entries prove is flagged in time",
     "blameless": "no flag names an honest site or validator",
@@ -80,7 +81,11 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     reads.check_followers(history, ledger, verdict)
     schedules.check_schedule_in_force(ledger, verdict)
     signed = SignedEntries(district, ledger)
-    schedules.check_schedules(district, ledger, signed, timeline, verdict)
+    documents = bills.collect_bills(district, history, ledger, verdict)
+    schedules.check_schedules(district, ledger, signed, documents, timeline, verdict)
+    bills.check_bills(district, ledger, signed, documents, timeline, verdict)
+    bills.check_settlement_order(district, ledger, verdict)
+    bills.check_drift_accounts(ledger, verdict)
     tampering.check_accepted_bids(district, ledger, signed, verdict)
     tampering.check_accepted_readings(district, history, ledger, verdict)
     tampering.check_flagged_members(ledger, timeline, verdict)

@@ -21,7 +21,8 @@ REGISTER_MODULUS = 1 << 32
 MERKLE_FANOUT = 8
 
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
-Site = namedtuple("Site", "name key meter_key bounds")
+Row = namedtuple("Row", "site first_interval round power_w")
+Site = namedtuple("Site", "name key meter_key is_grid_connection bounds")
 Flag = namedtuple("Flag", "site rule validator")
 
 
@@ -38,6 +39,10 @@ def compute_merkle_root(digests):
 
 def decode_vector(data):
     return np.frombuffer(data, "<i4").reshape(2, HORIZON).astype(np.int64)
+
+
+def decode_rows(schedule_leaves):
+    return [Row(*fields[:3], decode_vector(fields[3])) for fields in map(decode, schedule_leaves[1:])]
 
 
 @cache
@@ -57,33 +62,43 @@ class Header:
         self.digest = sha256(encode([b"header", fields])).digest()
 
     @cached_property
-    def _outcome(self):
+    def outcome(self):
         return decode(self.fields[6])
 
     @property
     def open_solve(self):
         """The solve's number, its first interval and its shift; or None."""
-        solve = self._outcome[1]
+        solve = self.outcome[1]
         return solve and (solve[0], solve[2], solve[6])
 
     @property
     def solve_end(self):
         """The solve's number, round count and cause of failure, and whether it is retried; or None."""
-        end = self._outcome[2]
+        end = self.outcome[2]
         return end and (end[0], end[2], end[5] and end[5][3], end[6])
 
     @property
     def schedule(self):
         """The solve, height and root of the schedule in force; or None."""
-        return self._outcome[3] and tuple(self._outcome[3][:3])
+        return self.outcome[3] and tuple(self.outcome[3][:3])
+
+    @property
+    def bills(self):
+        """The interval, height and root of the latest bills; or None."""
+        return self.outcome[8]
+
+    @property
+    def drift_accounts(self):
+        """By market: the drift, and how much of it is repaid, scheduled, carried and written off."""
+        return [account[:5] for account in self.outcome[7]]
 
     @cached_property
     def rejections(self):
-        return {entry_index: reason for entry_index, _, reason in self._outcome[4]}
+        return {entry_index: reason for entry_index, _, reason in self.outcome[4]}
 
     @cached_property
     def flags(self):
-        return [Flag(*flag[:3]) for flag in self._outcome[5]]
+        return [Flag(*flag[:3]) for flag in self.outcome[5]]
 
 
 def parse_reply(reply):
@@ -101,11 +116,13 @@ def parse_reply(reply):
 class District:
     def __init__(self, genesis):
         self.fingerprint = sha256(encode([b"genesis", genesis])).digest()
+        self.first_interval = genesis[1]
         self.validator_keys = [card[2] for card in genesis[2]]
-        self.sites = [Site(card[0], card[2], card[3][1], card[6]) for card in genesis[3]]
+        self.sites = [Site(card[0], card[2], card[3][1], *card[5:7]) for card in genesis[3]]
         meters = [card[3] for card in genesis[3]] + [card[2] for card in genesis[4]]
         self.meter_ratings_w = {key: ratings_w for _, key, ratings_w in meters}
         self.tolerance_w = genesis[6][0]
+        self.deviation_adder_micros_per_kwh = genesis[6][11][8]
         self.validator_count = len(self.validator_keys)
         self.quorum = self.validator_count - (self.validator_count - 1) // 3
 

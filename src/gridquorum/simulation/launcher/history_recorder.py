@@ -4,12 +4,13 @@ import asyncio
 import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any, Final, cast
 
 from gridquorum.client import Reader, ReadError, Verified, Verifier
 from gridquorum.client.reader import ReadSession
-from gridquorum.network import Connection, SystemClock
+from gridquorum.network import Connection, HandshakeError, SystemClock
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import encode, hash_bytes
@@ -17,7 +18,15 @@ from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.simulation import control
-from gridquorum.simulation.history import HISTORY_FILE_NAME, HeaderAccepted, History, ReadEnded, Start
+from gridquorum.simulation.founding import District
+from gridquorum.simulation.history import (
+    HISTORY_FILE_NAME,
+    BillRead,
+    HeaderAccepted,
+    History,
+    ReadEnded,
+    Start,
+)
 from gridquorum.simulation.launcher.fleet import Fleet
 
 # Over all validators.
@@ -69,12 +78,18 @@ class _RecordingReader(Reader):
         return result
 
 
+class _BillReader(Reader):
+    async def read_leaves(self, validator: int, height: int) -> tuple[bytes, ...]:
+        """Unverified, since a certificate check per site and interval would take a minute at 400 sites."""
+        result = await self._request(validator, Query.OWN_BILL, height)
+        return tuple(inclusion.leaf for inclusion in result.own_leaves)
+
+
 class HistoryRecorder:
-    def __init__(
-        self, directory: Path, genesis: Genesis, key: SigningKey, fleet: Fleet, history: History
-    ) -> None:
-        """`key` is an auditor's. Create the recorder before the sites start."""
-        self._genesis, self._key, self._fleet, self._history = genesis, key, fleet, history
+    def __init__(self, directory: Path, district: District, fleet: Fleet, history: History) -> None:
+        """Create the recorder before the sites start."""
+        genesis, self._site_keys = district.genesis, district.keys.sites
+        self._genesis, self._key, self._fleet, self._history = genesis, district.keys.auditor, fleet, history
         self._file = (directory / HISTORY_FILE_NAME).open("wb")
         self._height = 0
         self._random = random.Random()
@@ -100,19 +115,23 @@ class HistoryRecorder:
         await self._fleet.ask_site_hosts(control.StopHistory(), control.Usage)
 
     async def record_ledger(self) -> None:
-        """Read every block and schedule, from the running validators in turn."""
+        """Read every block, schedule and bill, from the running validators in turn."""
         statuses = await self._fleet.get_node_statuses()
         slots = self._fleet.validators
         heights = {i: item.height for i, item in statuses.items() if item.is_serving and not slots[i].faults}
-        reader = _RecordingReader(self._genesis, self._key, self._history, is_final=True)
-        try:
+        holders_by_bills_height = {}
+        with closing(_RecordingReader(self._genesis, self._key, self._history, is_final=True)) as reader:
             for height in range(1, max(heights.values(), default=0) + 1):
                 holders = [index for index in heights if heights[index] >= height]
-                for index in sorted(holders, key=lambda index: (index - height) % len(slots)):
-                    if await _read_height(reader, index, height):
+                for index in self._rotate_validators(holders, height):
+                    if header := await _read_height(reader, index, height):
+                        if header.outcome.bills and header.outcome.bills.height == height:
+                            holders_by_bills_height[height] = holders
                         break
-        finally:
-            reader.close()
+        sites = range(len(self._site_keys))
+        for first in sites[:: len(slots)]:
+            group = sites[first : first + len(slots)]
+            await asyncio.gather(*(self._record_bills(site, holders_by_bills_height) for site in group))
 
     def close(self) -> None:
         for task in self._tasks:
@@ -120,6 +139,19 @@ class HistoryRecorder:
         self._history.stop()
         self._fleet.on_history = None
         self._file.close()
+
+    def _rotate_validators(self, validators: list[int], first: int) -> list[int]:
+        return sorted(validators, key=lambda index: (index - first) % len(self._genesis.validators))
+
+    async def _record_bills(self, site: int, holders_by_height: dict[int, list[int]]) -> None:
+        key, history = self._site_keys[site].owner, self._history
+        with closing(_BillReader(Verifier(self._genesis), key, FINAL_READ_TIMEOUT_S)) as reader:
+            for height, holders in holders_by_height.items():
+                for validator in self._rotate_validators(holders, site):
+                    with suppress(ReadError, HandshakeError, OSError):
+                        leaves = await reader.read_leaves(validator, height)
+                        history.add(BillRead(history.get_time_ms(), validator, site, height, leaves))
+                        break
 
     async def _probe(self, validator: int) -> None:
         reader = _RecordingReader(self._genesis, self._key, self._history, is_final=False)
@@ -138,10 +170,12 @@ class HistoryRecorder:
         return None if first_height is None else self._random.randint(first_height, self._height + 2)
 
 
-async def _read_height(reader: _RecordingReader, validator: int, height: int) -> bool:
+async def _read_height(reader: _RecordingReader, validator: int, height: int) -> Header | None:
+    """Return None unless the validator served the block, and the schedule that it publishes."""
     if (block := await reader.record_read(validator, Query.BLOCK, height)) is None:
-        return False
-    schedule = block.value.header.outcome.schedule
+        return None
+    header: Header = block.value.header
+    schedule = header.outcome.schedule
     if schedule is None or schedule.height != height:
-        return True
-    return await reader.record_read(validator, Query.SCHEDULE, height) is not None
+        return header
+    return header if await reader.record_read(validator, Query.SCHEDULE, height) else None

@@ -109,9 +109,7 @@ class _Run:
             self._output.write_genesis(district.genesis)
         await self._wait_until(self._are_validators_ready, "the validators to connect")
         if options.records_history:
-            self._history_recorder = HistoryRecorder(
-                options.output_directory, district.genesis, district.keys.auditor, fleet, self._history
-            )
+            self._history_recorder = HistoryRecorder(options.output_directory, district, fleet, self._history)
         pacer = self._connect_clients(district)
         fleet.send_site_clocks()
         if checkpoint is None:

@@ -1,0 +1,126 @@
+"""A short campaign with lying sites and Byzantine validators passes, and its false bills are caught."""
+
+import numpy as np
+import pytest
+
+from gridquorum.simulation.history import HISTORY_FILE_NAME
+from tests.promises import campaigns
+from tests.promises.checker import bills, wire
+from tests.promises.checker.caps import compute_cap_w
+from tests.promises.checker.ledger import Ledger
+from tests.promises.checker.records import read_history
+from tests.promises.checker.verdict import judge_history
+
+pytestmark = pytest.mark.district
+
+SITE_COUNT, VALIDATOR_COUNT = 16, 4
+ATTACK_MODES = ("out_of_bounds", "replay", "equivocate", "meter_forge", "meter_rollback", "phantom_supply")
+HONEST_SITE = 0
+# With the drift solves, these cover about 45 minutes: enough for two bills and every flag.
+SOLVE_COUNT = 10
+
+
+def plan_short_lying(plan):
+    plan.add_step("forge", duration_solves=3)
+    for mode, site_id in zip(ATTACK_MODES, plan.site_ids[-2::-1], strict=False):
+        plan.add_attack(mode, [site_id])
+
+
+@pytest.fixture(scope="module")
+def history_path(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("lying")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(campaigns.CAMPAIGNS, "short_lying", plan_short_lying)
+        arguments = directory, SITE_COUNT, VALIDATOR_COUNT, SOLVE_COUNT
+        assert campaigns.run_campaigns(["short_lying"], *arguments)[1] == []
+    return directory / HISTORY_FILE_NAME
+
+
+@pytest.fixture
+def history(history_path):
+    return read_history(history_path)
+
+
+def test_lying_sites_beside_a_byzantine_validator(history):
+    verdict = judge_history(history)
+    print(*verdict.describe(), sep="\n")
+    assert verdict.violations == {}
+    assert verdict.counts["caught"] >= 3
+    assert verdict.counts["billed"] > 0
+
+
+@pytest.mark.parametrize("leaf_index", [0, 1])
+def test_replica_that_serves_another_summary_or_bill(history, leaf_index):
+    history["BillRead"][0].leaves[leaf_index] += b"\0"
+    assert "were served" in judge_history(history).violations["identical"][0]
+
+
+def add_lines(kind, *amounts_micros):
+    """Return a change that adds a line to each of the first sites' bills."""
+
+    def change_document(document):
+        for bill, amount_micros in zip(document.bills[HONEST_SITE:], amounts_micros, strict=False):
+            bill.lines.append([kind, 0, amount_micros])
+
+    return change_document
+
+
+def increment_field(name):
+    def change_document(document):
+        getattr(document.bills[HONEST_SITE], name)[0] += 1
+
+    return change_document
+
+
+@pytest.mark.parametrize(
+    ("change_document", "text"),
+    [
+        (add_lines(bills.TRADE, 1), "sum to 1"),
+        (add_lines(bills.TRADE, 1, -1), "in line 0"),
+        (add_lines(bills.DEVIATION, 1, -1), "in line 1"),
+        (add_lines(bills.DEVIATION_ADDER, 1, -1), "in line 2"),
+        (add_lines(bills.PENALTY, 1, -1), "the site is honest"),
+        (increment_field("scheduled_w"), "last binding row"),
+        (increment_field("metered_wh"), "meter's readings"),
+        (lambda document: document.bills.reverse(), "another site"),
+    ],
+)
+def test_false_bill_that_a_quorum_signed(history, monkeypatch, change_document, text):
+    def collect_changed_bills(*arguments, collect_bills=bills.collect_bills):
+        documents = collect_bills(*arguments)
+        change_document(documents[0])
+        return documents
+
+    monkeypatch.setattr(bills, "collect_bills", collect_changed_bills)
+    assert text in judge_history(history).violations["billed"][0]
+
+
+@pytest.mark.parametrize(
+    ("field_index", "value", "text"),
+    [(8, [0, 0, bytes(32)], "billed intervals"), (7, [[1, 0, 0, 0, 0]], "sum of its parts")],
+)
+def test_header_with_a_false_account(history, field_index, value, text):
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        ledger.get_header(1).outcome[field_index] = value
+        return ledger
+
+    assert text in judge_history(history, create_ledger=create_ledger).violations["billed"][0]
+
+
+@pytest.mark.parametrize(
+    ("delivered_shares", "is_capped"),
+    [((0.4, 0.4, 0.4), True), ((0.4, 0.4, 0.5), False), ((0.4, 0.4, 0.5, 0.4), True), ((0.4, 0.4), False)],
+)
+def test_cap_is_due_only_after_three_missed_promises(history, delivered_shares, is_capped):
+    district = wire.District(history["Start"][0].genesis)
+    district.sites[0] = district.sites[0]._replace(bounds=[[10_000, 10_000], [0, 0]])
+    documents = [
+        bills.BillsDocument(
+            0, 1, [], [bills.Bill(0, 0, [-4000, 0], [int(-1000 * share), 0], [0, 0], False, [])]
+        )
+        for share in delivered_shares
+    ]
+    supply_cap_w = 5000 * max(delivered_shares) + 100 if is_capped else np.inf
+    lower_w, upper_w = compute_cap_w(district, documents, 0, 1)
+    assert (lower_w.tolist(), upper_w.tolist()) == ([-supply_cap_w, -np.inf], [np.inf, np.inf])
