@@ -47,8 +47,8 @@ async def start_server(handler, limits=LIMITS, port=0):
     return listener, ValidatorCard("v0", bytes(32), bytes(32), TLS_KEY.public_key, "127.0.0.1", listener.port)
 
 
-async def connect_member(card, handler=None, limits=LIMITS):
-    return await connect(card, MEMBER_KEY, DISTRICT, limits, handler or RecordingHandler())
+async def connect_member(card, handler=None):
+    return await connect(card, MEMBER_KEY, DISTRICT, LIMITS, handler or RecordingHandler())
 
 
 @pytest.mark.parametrize("run", [uvloop.run, asyncio.run])

@@ -11,8 +11,8 @@ from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 
 
-def generate_and_load(directory, site_count, season="winter", day_count=1, seed=1):
-    generate_scenario(directory, site_count, season, day_count, seed)
+def generate_and_load(directory, site_count, season="winter", day_count=1):
+    generate_scenario(directory, site_count, season, day_count, seed=1)
     return load_scenario(directory)
 
 

@@ -23,10 +23,11 @@ def create_vector(electricity=0, heat=0):
     return vector
 
 
-def answer_prices(problem, electricity=0.0, heat=0.0, step_w=STEP_W_FOR_PRICE_TAKER):
-    """Solve with a reference of 0. The default step is so large that it only breaks ties, evenly."""
+def answer_prices(problem, electricity=0.0, heat=0.0):
+    """Solve with a reference of 0. The step is so large that it only breaks ties, evenly."""
     prices = create_vector(np.rint(electricity * PRICE_SCALE), np.rint(heat * PRICE_SCALE))
-    return problem.solve_step(create_vector(), create_vector(step_w, step_w), prices)
+    step_w = create_vector(STEP_W_FOR_PRICE_TAKER, STEP_W_FOR_PRICE_TAKER)
+    return problem.solve_step(create_vector(), step_w, prices)
 
 
 def adopt_answer(planner, first_interval, electricity=0.0, heat=0.0):
