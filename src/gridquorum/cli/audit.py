@@ -7,7 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from gridquorum.cli.district import Fingerprint, show_progress
+from gridquorum.cli.district import Fingerprint
+from gridquorum.cli.progress_bar import show_progress
 from gridquorum.cli.services import FAILURE_EXIT_CODE
 from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import InputError

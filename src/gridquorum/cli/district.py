@@ -1,7 +1,6 @@
 """Options and helpers that the commands on an existing district share."""
 
-from collections.abc import Callable, Coroutine, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Coroutine, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
@@ -110,6 +109,10 @@ def read_members(path: Path, credentials: "Credentials") -> "Members":
     return members
 
 
+def load_members(district_path: Path, fingerprint: str | None, key_path: Path | None) -> "Members":
+    return read_members(district_path, load_credentials(district_path, fingerprint, key_path))
+
+
 def run_reads(reader: "Reader", reads: Coroutine[Any, Any, T]) -> T:
     import asyncio
 
@@ -125,17 +128,3 @@ def run_reads(reader: "Reader", reads: Coroutine[Any, Any, T]) -> T:
         return asyncio.run(run_and_close())
     except ReadError as error:
         raise ServiceError(f"no validator gave a valid answer: {error}") from error
-
-
-@contextmanager
-def show_progress(description: str) -> Iterator[Callable[[float], None]]:
-    """Yield a callback for the share that is done. The bar has no thread, so the caller may fork."""
-    from rich.console import Console
-    from rich.progress import Progress
-
-    console = Console(stderr=True)
-    with Progress(
-        console=console, auto_refresh=False, transient=True, disable=not console.is_terminal
-    ) as bar:
-        task = bar.add_task(description, total=1)
-        yield lambda share: bar.update(task, completed=share, refresh=True)

@@ -11,9 +11,10 @@ from typer.core import TyperGroup
 
 from gridquorum.cli import (
     audit,
+    card,
     cases,
     demo,
-    founding,
+    genesis,
     member,
     meter,
     read,
@@ -73,8 +74,8 @@ def prepare_command(
     prepare_environment()
 
 
-app.add_typer(founding.card_app, name="card")
-app.add_typer(founding.genesis_app, name="genesis")
+app.add_typer(card.app, name="card")
+app.add_typer(genesis.app, name="genesis")
 app.add_typer(validator.app, name="validator")
 app.add_typer(site.app, name="site")
 app.add_typer(member.app, name="member")

@@ -1,28 +1,23 @@
-"""`gridquorum member`: propose, approve and list changes of membership."""
+"""`gridquorum member`: approve and list changes of membership."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Final, Literal
+from typing import Annotated, Final, Literal
 
 import typer
 
+from gridquorum.cli import proposals
 from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     KeyPath,
-    find_site,
     load_credentials,
+    load_members,
     read_members,
 )
 from gridquorum.cli.submission import submit_payload
 from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 from gridquorum.protocol.errors import InputError
 
-if TYPE_CHECKING:
-    from gridquorum.protocol.changes import ProposedChange
-    from gridquorum.protocol.members import Members
-
-# Within the market's limit, also if the author's clock is ahead.
-PROPOSAL_DAYS: Final = 14
 _APPROVAL_CAUSES: Final = {
     "WRONG_KEY": "an approval needs a validator's owner key",
     "OUT_OF_BOUNDS": "the proposal has expired, or its expiry is too far ahead",
@@ -36,10 +31,7 @@ _SERVICE_CAUSES: Final = {
 }
 
 app = typer.Typer(help="Change a running district's members.", no_args_is_help=True)
-propose_app = typer.Typer(help="Write a proposal file for the validators' owners.", no_args_is_help=True)
-app.add_typer(propose_app, name="propose")
-
-OutputPath = Annotated[Path, typer.Option("--output", help="The proposal file to write.")]
+app.add_typer(proposals.app, name="propose")
 
 
 @app.command("list")
@@ -47,7 +39,7 @@ def run_list(district_path: DistrictPath, key_path: KeyPath = None, fingerprint:
     """List the current members and all changes, verified against the genesis."""
     from gridquorum.cli.member_text import describe_members
 
-    typer.echo("\n".join(describe_members(_load_members(district_path, fingerprint, key_path))))
+    typer.echo("\n".join(describe_members(load_members(district_path, fingerprint, key_path))))
 
 
 @app.command("key")
@@ -64,88 +56,6 @@ def run_key(
     write_key_file(path, key, KeyRole(role))
     typer.echo(key.public_key.hex())
     typer.echo(f"Approvers will see this key as {format_fingerprint(key.public_key)}", err=True)
-
-
-@propose_app.command("join")
-def run_join(
-    district_path: DistrictPath,
-    card_path: Annotated[Path, typer.Option("--card", help="From `gridquorum card site`.")],
-    output_path: OutputPath,
-    key_path: KeyPath = None,
-    fingerprint: Fingerprint = None,
-) -> None:
-    """Propose that a site joins."""
-    from gridquorum.config.cards import read_card_of_type
-    from gridquorum.protocol.changes import SiteJoin
-    from gridquorum.protocol.genesis import SiteCard
-
-    card = read_card_of_type(card_path, SiteCard)
-    _write_proposal(_load_members(district_path, fingerprint, key_path), SiteJoin(card), output_path)
-
-
-@propose_app.command("leave")
-def run_leave(
-    district_path: DistrictPath,
-    site_id: Annotated[str, typer.Option("--site")],
-    output_path: OutputPath,
-    key_path: KeyPath = None,
-    fingerprint: Fingerprint = None,
-) -> None:
-    """Propose that a site leaves."""
-    from gridquorum.protocol.changes import SiteExit
-
-    members = _load_members(district_path, fingerprint, key_path)
-    _write_proposal(members, SiteExit(find_site(members.sites, site_id)), output_path)
-
-
-@propose_app.command("replace-validator")
-def run_replace_validator(
-    district_path: DistrictPath,
-    name: Annotated[str, typer.Option("--validator", help="The name of the one that leaves.")],
-    card_path: Annotated[Path, typer.Option("--card", help="The successor's, from `card validator`.")],
-    output_path: OutputPath,
-    key_path: KeyPath = None,
-    fingerprint: Fingerprint = None,
-) -> None:
-    """Propose to give a validator's seat to a successor, which starts a new epoch."""
-    from gridquorum.config.cards import read_card_of_type
-    from gridquorum.config.toml_files import suggest_name
-    from gridquorum.protocol.changes import SeatReplacement
-    from gridquorum.protocol.genesis import ValidatorCard
-
-    card = read_card_of_type(card_path, ValidatorCard)
-    members = _load_members(district_path, fingerprint, key_path)
-    names = [validator.name for validator in members.validators]
-    if name not in names:
-        raise InputError(f"the district has no validator {name!r}{suggest_name(name, names)}")
-    seat = names.index(name)
-    _write_proposal(members, SeatReplacement(seat, members.validators[seat].signing_key, card), output_path)
-
-
-@propose_app.command("revoke")
-def run_revoke(
-    district_path: DistrictPath,
-    revoked: Annotated[str, typer.Option("--revoked-key", help="As `member list` prints it.")],
-    output_path: OutputPath,
-    successor: Annotated[str | None, typer.Option("--new-key", help="As `member key` prints it.")] = None,
-    key_path: KeyPath = None,
-    fingerprint: Fingerprint = None,
-) -> None:
-    """Propose to revoke an owner, bidding or auditor key."""
-    from gridquorum.config.genesis_file import matches_fingerprint
-    from gridquorum.protocol.changes import KeyReplacement
-    from gridquorum.protocol.encoding import PublicKey, decode, encode
-    from gridquorum.protocol.errors import DecodeError
-
-    try:
-        new_key = None if successor is None else decode(encode(bytes.fromhex(successor)), PublicKey)
-    except (ValueError, DecodeError):
-        raise InputError(f"--new-key is {successor!r}; expected 64 hexadecimal digits") from None
-    members = _load_members(district_path, fingerprint, key_path)
-    keys = [key for key in members.replaceable_keys if matches_fingerprint(key, revoked)]
-    if not keys:
-        raise InputError(f"--revoked-key {revoked} is no current owner, bidding or auditor key")
-    _write_proposal(members, KeyReplacement(keys[0], new_key), output_path)
 
 
 @app.command("approve")
@@ -205,21 +115,3 @@ def run_exchange_meter(
     service = MeterService(get_time_ms(), numbers[0], service_count, card, time_ms)
     header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES)
     typer.echo(f"The record is saved at height {header.context.height}; `member list` shows applied changes")
-
-
-def _load_members(district_path: Path, fingerprint: str | None, key_path: Path | None) -> "Members":
-    return read_members(district_path, load_credentials(district_path, fingerprint, key_path))
-
-
-def _write_proposal(members: "Members", change: "ProposedChange", path: Path) -> None:
-    from gridquorum.cli.member_text import describe_proposal
-    from gridquorum.config.proposal_file import write_proposal_file
-    from gridquorum.protocol.change_rules import find_change_error
-    from gridquorum.protocol.changes import Proposal
-    from gridquorum.protocol.units import DAY_MS
-
-    if error := find_change_error(members, change):
-        raise InputError(error)
-    proposal = Proposal(change, get_time_ms() + PROPOSAL_DAYS * DAY_MS)
-    write_proposal_file(path, members.genesis.fingerprint, proposal)
-    typer.echo(f"{describe_proposal(members, proposal)}\nSend {path} to the validators' owners.")

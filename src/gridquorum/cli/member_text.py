@@ -1,12 +1,26 @@
 """Names members, their keys and changes of membership for people."""
 
-from gridquorum.cli.founding import describe_card
+from gridquorum.config.cards import get_card_name, get_card_role, get_meter
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.times import format_time
 from gridquorum.protocol.changes import Change, KeyReplacement, Proposal, SeatReplacement, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.genesis import Card, FeederCard, SiteCard, ValidatorCard
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS
+
+
+def describe_card(card: Card) -> str:
+    parts = [f"key {format_fingerprint(card.owner_key)}"]
+    if isinstance(card, ValidatorCard):
+        parts.append(f"{card.host} port {card.port}")
+    if isinstance(card, SiteCard):
+        parts.append("grid connection" if card.is_grid_connection else f"feeder {card.feeder or 'none'}")
+        for market, bounds in zip(MARKETS, card.bounds, strict=True):
+            parts.append(f"{market} {-bounds.max_supply_w / 1000:g} to {bounds.max_draw_w / 1000:g} kW")
+    if isinstance(card, SiteCard | FeederCard) and (meter := get_meter(card)):
+        parts.append(f"meter {meter.serial} with key {format_fingerprint(meter.key)}")
+    return f"{get_card_role(card)} {get_card_name(card)}: {', '.join(parts)}"
 
 
 def _name_keys(members: Members) -> dict[PublicKey, str]:

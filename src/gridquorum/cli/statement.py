@@ -14,8 +14,8 @@ from gridquorum.cli.district import (
     load_credentials,
     read_members,
     run_reads,
-    show_progress,
 )
+from gridquorum.cli.progress_bar import show_progress
 from gridquorum.cli.times import parse_interval
 from gridquorum.protocol.errors import InputError, ServiceError
 

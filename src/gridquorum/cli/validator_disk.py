@@ -1,0 +1,100 @@
+"""`gridquorum validator disk`, `move-segments` and `restore-segments`."""
+
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from gridquorum.cli.services import ConfigPath
+
+if TYPE_CHECKING:
+    from gridquorum.protocol.genesis import Genesis
+    from gridquorum.storage.disk import FileDisk
+
+app = typer.Typer()
+
+
+@app.command("disk")
+def run_disk(config_path: ConfigPath) -> None:
+    """Show the disk usage, and when the disk will be full at the ledger's mean rate of growth."""
+    from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
+    from gridquorum.storage.disk import FileDisk
+    from gridquorum.storage.inspection import measure_disk_usage
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import explain_storage_errors
+
+    setup = load_validator_setup(config_path)
+    with explain_storage_errors(setup.data_directory):
+        usage = measure_disk_usage(FileDisk(setup.data_directory, is_owner=False))
+    free_bytes = shutil.disk_usage(setup.data_directory).free
+    present_count = usage.archive_segment_count - usage.moved_segment_count
+    typer.echo(
+        f"Archive: {_format_size(usage.archive_bytes)} in {present_count:,} segments; "
+        f"{usage.moved_segment_count:,} more were moved away\n"
+        f"Log and snapshots: {_format_size(usage.working_bytes)}\nFree: {_format_size(free_bytes)}"
+    )
+    age_days = (time.time() * 1000 - (setup.genesis.first_interval - 1) * INTERVAL_MS) / DAY_MS
+    if present_count <= 0 or age_days <= 0:
+        typer.echo("Forecast: none while the archive has no segment")
+        return
+    bytes_per_day = usage.archive_bytes / present_count * usage.archive_segment_count / age_days
+    typer.echo(
+        f"Forecast: {_format_size(bytes_per_day)} a day, full in {free_bytes / bytes_per_day:,.0f} days"
+    )
+
+
+@app.command("move-segments")
+def run_move_segments(
+    config_path: ConfigPath,
+    destination: Annotated[Path, typer.Argument(help="A directory on other storage.")],
+    below_height: Annotated[int, typer.Option(min=0, help="Move only segments that end below it.")],
+) -> None:
+    """Move old sealed segments away, after checking each copy. The validator may keep running."""
+    from gridquorum.storage.disk import FileDisk
+    from gridquorum.storage.offload import move_segments
+
+    with _open_data_directory(config_path) as (disk, genesis), closing(FileDisk(destination)) as other_disk:
+        _print_segments("Moved", move_segments(disk, other_disk, genesis.fingerprint, below_height))
+
+
+@app.command("restore-segments")
+def run_restore_segments(
+    config_path: ConfigPath, source: Annotated[Path, typer.Argument(help="Where they were moved to.")]
+) -> None:
+    """Copy moved segments back. The validator may keep running."""
+    from gridquorum.storage.disk import FileDisk
+    from gridquorum.storage.offload import restore_segments
+
+    with (
+        _open_data_directory(config_path) as (disk, genesis),
+        closing(FileDisk(source, is_owner=False)) as other_disk,
+    ):
+        _print_segments("Restored", restore_segments(disk, other_disk, genesis.fingerprint))
+
+
+@contextmanager
+def _open_data_directory(config_path: Path) -> Iterator[tuple["FileDisk", "Genesis"]]:
+    """Without the directory's lock, so that the validator may keep running."""
+    from gridquorum.storage.disk import FileDisk
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import explain_storage_errors
+
+    setup = load_validator_setup(config_path)
+    with (
+        explain_storage_errors(setup.data_directory),
+        closing(FileDisk(setup.data_directory, is_owner=False)) as disk,
+    ):
+        yield disk, setup.genesis
+
+
+def _print_segments(verb: str, segments: list[range]) -> None:
+    heights = f", heights {segments[0][0]:,} to {segments[-1][-1]:,}" if segments else ""
+    typer.echo(f"{verb} {len(segments):,} segments{heights}")
+
+
+def _format_size(byte_count: float) -> str:
+    return f"{byte_count / 2**30:,.1f} GiB" if byte_count >= 2**30 else f"{byte_count / 2**20:,.1f} MiB"
