@@ -1,5 +1,6 @@
 import json
 import random
+import shutil
 import stat
 
 import pytest
@@ -12,7 +13,7 @@ from gridquorum.config.versioned_files import encode_versioned_file
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Bounds, sign_card
 from gridquorum.protocol.keys import SigningKey
-from tests.deployment.founders import STORE_DEVICES, create_genesis, run_command
+from tests.deployment.founders import GRID_DEVICES, STORE_DEVICES, create_genesis, create_meter, run_command
 
 
 def test_order_of_cards_has_no_effect(root):
@@ -50,6 +51,9 @@ def test_charter_sets_nested_parameters(root):
         (lambda other: {"port": other.port}, True, "address 127.0.0.1"),
         (lambda other: {"tls_key": b"\x01" + bytes(31)}, True, "not a valid Ed25519 public key"),
         (lambda other: {"host": "0.0.0.0"}, True, "at which others can reach it"),
+        (lambda other: {"host": "192.168.1.300"}, True, "not a host name or an IP address"),
+        (lambda other: {"host": "10.0.5"}, True, "not a host name or an IP address"),
+        (lambda other: {"host": "quay.example:7400"}, True, "the port as --port"),
         (lambda other: {"name": "=1+1"}, True, "must not begin with"),
     ],
 )
@@ -145,3 +149,63 @@ def test_shown_parameters_are_a_valid_charter(root):
     parameters = shown[shown.index("[parameters]") : shown.index("Views per term")]
     charter.write_text(charter.read_text().replace("[parameters]", parameters))
     assert create_genesis(root).splitlines()[-1] == shown.splitlines()[-1]
+
+
+@pytest.mark.parametrize(
+    "line", ["solve_timeout_ms = 60", "grace_ms = 2", "roll_delay_ms = 900_000", "balance_tolerance_w = 10"]
+)
+def test_parameter_in_the_wrong_unit_is_refused(root, line):
+    (root / "genesis.json").unlink()
+    with (root / "charter.toml").open("a") as file:
+        file.write(line)
+    assert f"`{line.split()[0]}`: expected `int`" in create_genesis(root, exit_code=2)
+
+
+def test_key_below_the_wrong_table_header_is_explained(root):
+    with (root / "charter.toml").open("a") as file:
+        file.write("typical_price_per_kwh = 18\n")
+    assert "move it above the [header]" in create_genesis(root, exit_code=2)
+
+
+def test_check_meter_must_cover_each_site_of_its_feeder(root):
+    run_command("card", "meter", root / "M-check", "--serial", "M-check", "--electricity-kw", 899)
+    meter_card = root / "M-check" / "M-check.meter.card"
+    run_command("card", "feeder", root / "feeder", "--name", "feeder-1", "--meter-card", meter_card)
+    for path in (meter_card, root / "feeder" / "feeder-1.feeder.card"):
+        shutil.copy(path, root / "cards")
+    output = create_genesis(root, exit_code=2)
+    assert "feeder-1.feeder.card: the meter is rated 899 kW of electricity" in output
+
+
+HEAT_PUMP = '[[devices]]\ntype = "heat_pump"\nmax_kw = 50\ncop = 3\n'
+HEAT_LOAD = '[[devices]]\ntype = "fixed_load"\nmarket = "heat"\nprofile = 1\nscale_kw = 30\n'
+IMPORTING_GRID = GRID_DEVICES.replace("max_export_kw = 2000", "max_export_kw = 500")
+
+
+@pytest.mark.parametrize(
+    ("devices", "expected"),
+    [
+        ('id = "bakery"\n', "all connection limits are 0"),
+        (STORE_DEVICES + HEAT_PUMP, "device 4 (heat_pump): it could never supply heat"),
+        (STORE_DEVICES + HEAT_LOAD, "device 4 (fixed_load): it could never draw heat"),
+        (GRID_DEVICES.replace(", max_supply_kw = 2000", ""), "it could never supply electricity"),
+        (IMPORTING_GRID.replace("max_supply_kw = 2000", "max_supply_kw = 500"), "swap `max_draw_kw` and"),
+        (IMPORTING_GRID.replace("max_draw_kw = 2000", "max_draw_kw = 500"), None),
+        (STORE_DEVICES.replace(", max_supply_kw = 200", "") + HEAT_PUMP + HEAT_LOAD, None),
+    ],
+)
+def test_connection_limits_must_let_each_device_run(tmp_path, devices, expected):
+    (path := tmp_path / "devices.toml").write_text(devices)
+    options = ("--devices", path, "--meter-card", create_meter(tmp_path, "M-1"))
+    output = run_command("card", "site", tmp_path, *options, exit_code=2 if expected else 0)
+    assert (expected or "Publish") in output
+
+
+def test_path_mistakes_are_explained(root):
+    output_path = root / "missing" / "genesis.json"
+    arguments = (root / "charter.toml", root / "cards", "--output", output_path)
+    assert f"{output_path}: No such file" in run_command("genesis", "create", *arguments, exit_code=1)
+    assert "pass a config" in run_command("member", "list", root / "auditor", exit_code=2)
+    assert "needs --genesis" in run_command("audit", root / "validator-0", exit_code=2)
+    (config := root / "auditor.toml").write_text('genesis = "~no-such-user/genesis.json"\nkey = "key"\n')
+    assert "genesis.json: no such file" in run_command("member", "list", config, exit_code=2)

@@ -23,7 +23,7 @@ from gridquorum.site.live.controller import Controller
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.http_gateway import create_application
-from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
+from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Measurement, decode_message
 from gridquorum.site.live.optimizer import load_optimizer
 from gridquorum.site.live.records import Commitment
 from gridquorum.site.live.site import LiveSite
@@ -357,3 +357,19 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     assert optimizer.upper_kw == [60, 0]
     with pytest.raises(ServiceError, match=r"61 kW of electricity in column 0, outside .* 0 to 60 kW"):
         problem.solve_step(61_000 * electricity, electricity, 0 * electricity)
+
+
+@pytest.mark.parametrize(
+    ("data", "expected"),
+    [
+        (b'{"device": "freezer", "temperature": 1}', "did you mean 'temperature_c'"),
+        (b'{"device": "freezer", "time": 1799403299}', "write a time such as 2027-"),
+        (b'{"device": "freezer", "time": "2027-01-11T07:30:00"}', "write a time such as 2027-"),
+        (b"[]", "expected `object`, got `array`"),
+        (b"-21.4", "expected `object`, got `float`"),
+        (b"", "expected one JSON object"),
+    ],
+)
+def test_malformed_measurement_is_explained(data, expected):
+    with pytest.raises(InputError, match=expected):
+        decode_message("test", data, Measurement)

@@ -96,6 +96,8 @@ def test_finished_run_passes_and_each_altered_file_fails(tmp_path):
     assert f"{len(report['solves'])} schedules, 1 billed intervals" in run_command("audit", output).stdout
     statement = run_command("statement", output, "--site", district.scenario.sites[3].id)
     assert {row["difference"] for row in parse_rows(statement.stdout)} == {"0.000000"}
+    denied = run_command("read", "block", output, "--site", district.scenario.sites[3].id, exit_code=1)
+    assert "only validators" in denied.stderr
     solve = report["solves"][0]
     rows = parse_rows(run_command("read", "schedule", output, "--height", solve["height"]).stdout)
     assert rows == parse_rows((output / "schedules/solve-0001.csv").read_text())

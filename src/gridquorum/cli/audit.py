@@ -38,7 +38,7 @@ def run_audit(
     """Check every signature and certificate, and recompute every result. Exit 0 only if all are right."""
     from gridquorum.audit.data_directory import audit_data_directory, load_reference
     from gridquorum.audit.ledger import Reference
-    from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
+    from gridquorum.config.genesis_file import GENESIS_FILE_NAME, format_fingerprint, read_genesis_file
 
     start_s = time.monotonic()
     job_count = job_count or count_cores()
@@ -49,6 +49,11 @@ def run_audit(
 
             if references or reference_paths or from_height > 1:
                 raise InputError("--min-height, --compare and --from-height need --genesis")
+            if not (directory / GENESIS_FILE_NAME).exists():
+                raise InputError(
+                    f"{directory}: has no {GENESIS_FILE_NAME}, so it is not a simulation's output; "
+                    "a validator's data directory needs --genesis and --fingerprint"
+                )
             result = audit_run(directory, fingerprint, job_count, on_progress)
         elif fingerprint is None:
             raise InputError("--genesis needs --fingerprint, from a source other than the audited validator")

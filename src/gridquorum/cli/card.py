@@ -67,8 +67,10 @@ def run_site_card(
     from gridquorum.config.cards import read_meter_card
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.site.inputs.device_file import create_site_card, read_device_file
+    from gridquorum.site.live.connection_limits import check_connection_limits
 
     site, meter = read_device_file(devices_path), read_meter_card(meter_card_path)
+    check_connection_limits(devices_path, site)
     owner, bidding = ensure_key_file(directory, KeyRole.OWNER), ensure_key_file(directory, KeyRole.BIDDING)
     _write_card(directory, create_site_card(site, owner, bidding.public_key, meter))
 

@@ -24,6 +24,7 @@ DistrictPath = Annotated[
 KeyPath = Annotated[
     Path | None, typer.Option("--key", help="The member's key file; by default the config's.")
 ]
+SiteId = Annotated[str | None, typer.Option("--site", help="For a simulation, instead of --key.")]
 Fingerprint = Annotated[
     str | None, typer.Option(help="The district's fingerprint, which the genesis must have.")
 ]
@@ -33,7 +34,7 @@ def find_site(sites: "Sequence[SiteCard]", site_id: str) -> int:
     for site, card in enumerate(sites):
         if card.site_id == site_id:
             return site
-    from gridquorum.config.toml_files import suggest_name
+    from gridquorum.config.validation import suggest_name
 
     suggestion = suggest_name(site_id, (card.site_id for card in sites))
     raise InputError(f"the district has no site {site_id!r}{suggestion}")
@@ -50,6 +51,8 @@ def load_credentials(
     if path.is_dir():
         from gridquorum.simulation.launcher import output
 
+        if key_path is None and not (path / output.KEYS).is_dir():
+            raise InputError(f"{path}: not a simulation's output; pass a config, or a genesis file and --key")
         genesis = read_genesis_file(path / GENESIS_FILE_NAME, fingerprint)
         if key_path is None and site_id is not None:
             key_path = output.get_site_key_path(path, find_site(genesis.sites, site_id), site_id)

@@ -45,8 +45,14 @@ class _RootGroup(TyperGroup):
         except BrokenPipeError:
             raise
         except (ServiceError, OSError) as error:
-            typer.echo(f"error: {error}", err=True)
+            typer.echo(f"error: {_describe_error(error)}", err=True)
             raise typer.Exit(FAILURE_EXIT_CODE) from error
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename is not None:
+        return f"{error.filename2 or error.filename}: {error.strerror}"
+    return str(error)
 
 
 app = typer.Typer(

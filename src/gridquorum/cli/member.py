@@ -99,6 +99,7 @@ def run_exchange_meter(
 ) -> None:
     """Sign a meter's exchange. The site's and the feeder's owner, or a quorum, must sign equal records."""
     from gridquorum.config.cards import read_meter_card
+    from gridquorum.config.validation import suggest_name
     from gridquorum.protocol.cases import MeterService
 
     card, time_ms = read_meter_card(card_path), parse_past_time_ms(timestamp)
@@ -107,7 +108,8 @@ def run_exchange_meter(
     meters = members.list_meters()
     numbers = [n for n in range(len(meters)) if meters[members.get_meter_index(n)].serial == serial]
     if len(numbers) != 1:
-        raise InputError(f"--serial {serial!r} names {len(numbers)} installed meters; expected 1")
+        hint = "" if numbers else suggest_name(serial, (meter.serial for meter in meters))
+        raise InputError(f"--serial {serial!r} names {len(numbers)} installed meters; expected 1{hint}")
     if card.serial != serial and any(meter.serial.casefold() == card.serial.casefold() for meter in meters):
         raise InputError(f"{card_path}: a meter with serial {card.serial!r} is installed already")
     service_count = members.service_counts.get(numbers[0], 0)

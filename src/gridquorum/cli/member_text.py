@@ -18,8 +18,11 @@ def describe_card(card: Card) -> str:
         parts.append("grid connection" if card.is_grid_connection else f"feeder {card.feeder or 'none'}")
         for market, bounds in zip(MARKETS, card.bounds, strict=True):
             parts.append(f"{market} {-bounds.max_supply_w / 1000:g} to {bounds.max_draw_w / 1000:g} kW")
-    if isinstance(card, SiteCard | FeederCard) and (meter := get_meter(card)):
-        parts.append(f"meter {meter.serial} with key {format_fingerprint(meter.key)}")
+    if meter := get_meter(card):
+        if isinstance(card, SiteCard | FeederCard):
+            parts.append(f"meter {meter.serial} with key {format_fingerprint(meter.key)}")
+        ratings = zip(MARKETS, meter.rating_w, strict=True)
+        parts.append("rated " + " and ".join(f"{w / 1000:.0f} kW of {market}" for market, w in ratings))
     return f"{get_card_role(card)} {get_card_name(card)}: {', '.join(parts)}"
 
 

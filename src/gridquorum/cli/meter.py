@@ -11,6 +11,12 @@ from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 _TIMEOUT_ADVICE = (
     "check that the validators are reachable and know this meter. The next reading covers this one's energy"
 )
+_CAUSE_BY_REASON = {
+    "IMPLAUSIBLE_REGISTER": "a register fell, or rose faster than the meter's rating; pass cumulative Wh",
+    "METER_SUSPENDED": "the meter is suspended; rebase it with `gridquorum member exchange-meter`",
+    "FUTURE_READING": "the reading's time is ahead of the ledger's; check this machine's clock",
+    "WRONG_KEY": "the key is not that of an installed meter",
+}
 
 app = typer.Typer(help="Sign a meter's readings.", no_args_is_help=True)
 
@@ -46,5 +52,7 @@ def run_sign(
     typer.echo(format_reading(entry))
     if is_submitted:
         verifier = Verifier(credentials.genesis)
-        height = asyncio.run(submit_entry(verifier, credentials.key, entry, {}, _TIMEOUT_ADVICE))
+        height = asyncio.run(
+            submit_entry(verifier, credentials.key, entry, _CAUSE_BY_REASON, _TIMEOUT_ADVICE)
+        )
         typer.echo(f"Saved at height {height}", err=True)

@@ -64,7 +64,7 @@ def run_replace_validator(
 ) -> None:
     """Propose to give a validator's seat to a successor, which starts a new epoch."""
     from gridquorum.config.cards import read_card_of_type
-    from gridquorum.config.toml_files import suggest_name
+    from gridquorum.config.validation import suggest_name
     from gridquorum.protocol.changes import SeatReplacement
     from gridquorum.protocol.genesis import ValidatorCard
 

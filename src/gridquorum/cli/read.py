@@ -12,6 +12,7 @@ from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     KeyPath,
+    SiteId,
     create_reader,
     load_credentials,
     run_reads,
@@ -32,6 +33,7 @@ def run_read(
     ],
     district_path: DistrictPath,
     key_path: KeyPath = None,
+    site_id: SiteId = None,
     height: Annotated[int | None, typer.Option(min=1, max=1 << 59, help="By default the latest.")] = None,
     validator: Annotated[int | None, typer.Option(min=0, help="Ask only this validator.")] = None,
     proof_path: Annotated[
@@ -44,7 +46,7 @@ def run_read(
     from gridquorum.audit.proof_file import write_proof_file
     from gridquorum.config.times import format_offset_time
 
-    credentials = load_credentials(district_path, fingerprint, key_path)
+    credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     reader = create_reader(district_path, credentials)
     methods: dict[str, Callable[[int | None, int | None], Awaitable[Verified[Any]]]] = {
         "block": reader.read_block,
@@ -56,7 +58,7 @@ def run_read(
             await reader.read_members(None, validator)
             result = await methods.get(subject, reader.read_schedule)(height, validator)
         except ValueError as error:
-            raise InputError(f"--validator is {validator}, which cannot be asked in this district") from error
+            raise InputError(f"--validator {validator} is not an available validator's index") from error
         if reader.members.is_outdated(result.proof.header.outcome.roster):
             await reader.read_members(result.height, validator)
         return result

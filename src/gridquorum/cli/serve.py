@@ -11,6 +11,7 @@ from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     KeyPath,
+    SiteId,
     create_reader,
     is_finished_run,
     load_credentials,
@@ -29,7 +30,7 @@ DEFAULT_PORT = 8470
 def run_serve(
     district_path: DistrictPath,
     key_path: KeyPath = None,
-    site_id: Annotated[str | None, typer.Option("--site", help="For a simulation, instead of --key.")] = None,
+    site_id: SiteId = None,
     host: Annotated[str, typer.Option(help="Any address but loopback needs --certificate.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65_535, help="0 for any free port.")] = DEFAULT_PORT,
     token_path: Annotated[

@@ -10,6 +10,7 @@ from gridquorum.cli.district import (
     DistrictPath,
     Fingerprint,
     KeyPath,
+    SiteId,
     create_reader,
     load_credentials,
     read_members,
@@ -26,7 +27,7 @@ _TIME_HELP = "an ISO 8601 time with an offset, or a date in UTC"
 def run_statement(
     district_path: DistrictPath,
     key_path: KeyPath = None,
-    site_id: Annotated[str | None, typer.Option("--site", help="For a simulation, instead of --key.")] = None,
+    site_id: SiteId = None,
     start: Annotated[str | None, typer.Option("--from", help=f"The period's start: {_TIME_HELP}.")] = None,
     end: Annotated[str | None, typer.Option("--until", help=f"Its exclusive end: {_TIME_HELP}.")] = None,
     fingerprint: Fingerprint = None,

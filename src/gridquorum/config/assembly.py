@@ -7,6 +7,7 @@ from typing import NamedTuple
 from gridquorum.config.cards import (
     CARD_SUFFIX,
     check_card,
+    check_meter_rating,
     get_card_name,
     get_card_role,
     get_meter,
@@ -15,7 +16,7 @@ from gridquorum.config.cards import (
 )
 from gridquorum.config.charter import Charter
 from gridquorum.config.genesis_file import format_fingerprint
-from gridquorum.config.toml_files import suggest_name
+from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import (
     AuditorCard,
@@ -50,6 +51,7 @@ def read_cards(paths: Iterable[Path]) -> list[LocatedCard]:
 def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> Genesis:
     """Each card must have passed `check_card`."""
     _check_membership(located_cards)
+    _check_feeder_ratings(located_cards)
     cards = sorted((card for _, card in located_cards), key=get_card_name)
     return Genesis(
         name=charter.name,
@@ -99,6 +101,18 @@ def _check_membership(located_cards: Sequence[LocatedCard]) -> None:
         raise InputError(f"there are {validator_count} validator cards; expected 1 to {MAX_VALIDATOR_COUNT}")
     if not any(isinstance(card, SiteCard) for _, card in members):
         raise InputError("there is no site card")
+
+
+def _check_feeder_ratings(located_cards: Sequence[LocatedCard]) -> None:
+    """The sites' limits may add up to more than the rating, since their peaks need not coincide."""
+    check_meters = {
+        card.feeder: (location, card.check_meter)
+        for location, card in located_cards
+        if isinstance(card, FeederCard)
+    }
+    for _, card in located_cards:
+        if isinstance(card, SiteCard) and card.feeder is not None:
+            check_meter_rating(*check_meters[card.feeder], card)
 
 
 def _list_claims(card: Card) -> Iterator[str]:

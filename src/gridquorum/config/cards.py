@@ -77,7 +77,7 @@ def check_card(location: str, card: Card) -> None:
         raise InputError(f"{location}: the signature is invalid, so the card was changed after it was made")
     if isinstance(card, SiteCard):
         check_site_identity(location, card.site_id, card.feeder, card.is_grid_connection)
-        _check_meter_rating(location, card)
+        check_meter_rating(location, card.meter, card)
     else:
         check_identifier(location, "name", get_card_name(card))
     if meter := get_meter(card):
@@ -85,6 +85,7 @@ def check_card(location: str, card: Card) -> None:
     if isinstance(card, ValidatorCard) and not is_host_valid(card.host):
         raise InputError(
             f"{location}: host {card.host!r} is not a host name or an IP address at which others can reach it"
+            f"{'; pass only the host, and the port as --port' if ':' in card.host else ''}"
         )
 
 
@@ -118,10 +119,12 @@ def read_meter_card(path: Path) -> MeterCard:
     return read_card_of_type(path, SignedMeterCard).meter
 
 
-def _check_meter_rating(location: str, card: SiteCard) -> None:
-    for market, bounds, rating_w in zip(MARKETS, card.bounds, card.meter.rating_w, strict=True):
+def check_meter_rating(location: str, meter: MeterCard, site: SiteCard) -> None:
+    """`meter` is the site's own, or its feeder's check meter."""
+    for market, bounds, rating_w in zip(MARKETS, site.bounds, meter.rating_w, strict=True):
         if (limit_w := max(bounds.max_draw_w, bounds.max_supply_w)) > rating_w:
             raise InputError(
-                f"{location}: the meter is rated {rating_w / 1000:g} kW of {market}, below the connection's "
-                f"{limit_w / 1000:g} kW, so true readings would be refused; correct the meter's card"
+                f"{location}: the meter is rated {rating_w / 1000:g} kW of {market}, below the connection "
+                f"limit of site {site.site_id!r}, {limit_w / 1000:g} kW, so true readings would be refused; "
+                f"correct the card of meter {meter.serial!r}"
             )

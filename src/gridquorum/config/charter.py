@@ -1,7 +1,7 @@
 """The charter: what founders agree on besides their cards."""
 
 from pathlib import Path
-from typing import Annotated, Any, NamedTuple, TypeVar
+from typing import Annotated, Any, Final, NamedTuple, TypeVar
 
 import msgspec
 import tomli_w
@@ -18,6 +18,16 @@ from gridquorum.protocol.units import INTERVAL_MS
 
 RecordT = TypeVar("RecordT", bound=Record)
 
+# No parameter can change after the founding, so these refuse seconds typed as milliseconds, and kW as W.
+# A roll solve must also end within its interval.
+_RANGE_BY_PARAMETER: Final = {
+    "balance_tolerance_w": msgspec.Meta(ge=100, le=2**31),
+    "min_round_count": msgspec.Meta(ge=0, le=1000),
+    "roll_delay_ms": msgspec.Meta(ge=500, le=INTERVAL_MS // 3),
+    "solve_timeout_ms": msgspec.Meta(ge=5000, le=INTERVAL_MS // 2),
+    "grace_ms": msgspec.Meta(ge=500, le=INTERVAL_MS // 2),
+}
+
 
 class Charter(NamedTuple):
     name: str
@@ -30,8 +40,13 @@ def _define_table(defaults: Record) -> type[msgspec.Struct]:
     fields = []
     for field in structs.fields(defaults):
         default = getattr(defaults, field.name)
-        field_type = _define_table(default) if isinstance(default, Record) else field.type
-        fields.append((field.name, field_type, field_type() if isinstance(default, Record) else default))
+        field_type = field.type
+        if isinstance(default, Record):
+            field_type = _define_table(default)
+            default = field_type()
+        elif field.name in _RANGE_BY_PARAMETER:
+            field_type = Annotated[int, _RANGE_BY_PARAMETER[field.name]]
+        fields.append((field.name, field_type, default))
     return msgspec.defstruct(type(defaults).__name__, fields, frozen=True, forbid_unknown_fields=True)
 
 

@@ -1,5 +1,6 @@
 """What every party's config holds: its district and its key."""
 
+import os
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
 
@@ -11,7 +12,7 @@ from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 
-PathText = Annotated[str, msgspec.Meta(min_length=1)]
+PathText = Annotated[str, msgspec.Meta(min_length=1, pattern=r"\A[^\x00]*\Z")]
 
 
 class Credentials(NamedTuple):
@@ -45,4 +46,4 @@ def read_client_config(path: Path) -> ClientConfig:
 
 def resolve_path(config_path: Path, value: str) -> Path:
     """A relative path in a config starts at the config's directory, not at the working directory."""
-    return config_path.parent / Path(value).expanduser()
+    return config_path.parent / os.path.expanduser(value)

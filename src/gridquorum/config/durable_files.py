@@ -24,7 +24,11 @@ def replace_file(path: Path, data: bytes, mode: int) -> None:
 
 
 def _write_file(path: Path, data: bytes, mode: int, publish: Callable[[str, Path], None]) -> None:
-    descriptor, temporary_name = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
+    try:
+        descriptor, temporary_name = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
+    except OSError as error:
+        error.filename = str(path)  # The temporary name means nothing to the user.
+        raise
     try:
         with open(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)

@@ -9,7 +9,8 @@ from gridquorum.protocol.errors import InputError
 DEMAND_RESPONSE_SITE_ID: Final = "demand-response"
 MAX_IDENTIFIER_LENGTH: Final = 128
 _UNSAFE_IDENTIFIER: Final = re.compile(r"^[=+\-@.\s]|\s$|[/\\\x00-\x1f\x7f-\x9f]")
-_HOST_NAME: Final = re.compile(r"[\w-]{1,63}(\.[\w-]{1,63})*\.?", re.ASCII)
+# With a numeric last label it is a mistyped address, and resolvers read 10.0.5 as 10.0.0.5.
+_HOST_NAME: Final = re.compile(r"([\w-]{1,63}\.)*(?!\d+\.?\Z)[\w-]{1,63}\.?", re.ASCII)
 
 
 def is_host_valid(host: str) -> bool:

@@ -13,6 +13,8 @@ MAX_QUOTED_LENGTH = 40
 def read_text(path: Path, max_size_mib: int, errors: Literal["strict", "replace"]) -> str:
     """Return the file's text: UTF-8, or the encoding that its byte-order mark declares."""
     try:
+        if path.is_dir():
+            raise InputError(f"{path}: is a directory; expected a file")
         if not path.is_file():
             raise InputError(f"{path}: {'not a regular file' if path.exists() else 'no such file'}")
         size_mib = path.stat().st_size / 2**20

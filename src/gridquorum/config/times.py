@@ -7,7 +7,7 @@ from zoneinfo import ZoneInfo, available_timezones
 
 from msgspec import Meta
 
-from gridquorum.config.toml_files import suggest_name
+from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 
 Timestamp = Annotated[datetime.datetime, Meta(tz=True)]

@@ -1,27 +1,17 @@
-"""Reads a TOML file into a Struct, with messages that name the site or event and the cause."""
+"""Reads a TOML file into a Struct."""
 
-import difflib
 import re
-from collections.abc import Iterable
 from pathlib import Path
-from typing import Any, TypeVar
 
-import msgspec
-import msgspec.inspect
 import tomli
 
 from gridquorum.config.text_files import quote_cell, read_text
+from gridquorum.config.validation import StructT, convert_document
 from gridquorum.protocol.errors import InputError
 
 MAX_TOML_FILE_MIB = 32
 
-StructT = TypeVar("StructT", bound=msgspec.Struct)
-
-_ERROR_PARTS = re.compile(r"(.*?)(?: - at `\$(.*)`)?", re.DOTALL)
-_PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+)\])?")
-_UNKNOWN_KEY = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _SYNTAX_ERROR_LINE = re.compile(r"\(at line (\d+),")
-_ITEM_NAMES = {"sites": "site", "devices": "device", "events": "event"}
 
 
 def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
@@ -35,73 +25,10 @@ def read_toml(path: Path, struct_type: type[StructT]) -> StructT:
         raise InputError(f"{path}: arrays or tables are nested too deeply") from None
     if not document:
         raise InputError(f"{path}: the file is empty")
-    try:
-        return msgspec.convert(document, struct_type)
-    except msgspec.ValidationError as error:
-        raise InputError(f"{path}{_describe_error(str(error), document, struct_type)}") from error
-
-
-def suggest_name(name: str, valid_names: Iterable[str]) -> str:
-    """Return a message suffix that names the closest of `valid_names`, if one is close."""
-    by_lower_case = {valid_name.lower(): valid_name for valid_name in valid_names}
-    matches = difflib.get_close_matches(name.lower(), by_lower_case, n=1)
-    return f"; did you mean {by_lower_case[matches[0]]!r}?" if matches else ""
+    return convert_document(str(path), document, struct_type)
 
 
 def _quote_line(text: str, message: str) -> str:
     """Quote the offending line, which makes characters such as a no-break space visible."""
     match = _SYNTAX_ERROR_LINE.search(message)
     return ": " + quote_cell(text.split("\n")[int(match.group(1)) - 1]) if match else ""
-
-
-def _describe_error(message: str, document: dict[str, Any], struct_type: type[msgspec.Struct]) -> str:
-    """Replace msgspec's path, such as `$.sites[3].devices[0].max_kw`, by the names that the file uses."""
-    parts = _ERROR_PARTS.fullmatch(message)
-    problem, path = parts.groups("") if parts else (message, "")
-    location = ""
-    value: Any = document
-    value_type = msgspec.inspect.type_info(struct_type)
-    for key, index in _PATH_STEP.findall(path):
-        if key == "type":
-            tags = [str(struct.tag) for struct in _list_structs(value_type)]
-            return f"{location}: unknown type {value[key]!r}; expected one of {', '.join(tags)}"
-        value_type = _get_field_types(value_type, value)[key]
-        value = value[key]
-        if index and isinstance(value_type, msgspec.inspect.VarTupleType):
-            value_type, value = value_type.item_type, value[int(index)]
-        if index and key in _ITEM_NAMES and isinstance(value, dict):
-            location += ", " + _describe_item(_ITEM_NAMES[key], int(index), value)
-        else:
-            location += f", `{key}`"
-
-    if unknown_key := _UNKNOWN_KEY.fullmatch(problem):
-        key = unknown_key.group(1)
-        return f"{location}: unknown key `{key}`{suggest_name(key, _get_field_types(value_type, value))}"
-    if isinstance(value_type, msgspec.inspect.LiteralType):
-        return (
-            f"{location}: unknown value {value!r}; expected one of {', '.join(map(str, value_type.values))}"
-        )
-    problem = problem.replace("Object missing required field", "missing key").replace(" | null", "")
-    if not isinstance(value, dict | list):
-        problem += f" (the value is {quote_cell(value) if isinstance(value, str) else value})"
-    return f"{location}: {problem[0].lower()}{problem[1:]}"
-
-
-def _describe_item(item_name: str, index: int, table: dict[str, Any]) -> str:
-    if isinstance(table.get("id"), str):
-        return f"{item_name} {quote_cell(table['id'])}"
-    return f"{item_name} {index + 1}" + (f" ({table['type']})" if "type" in table else "")
-
-
-def _list_structs(value_type: msgspec.inspect.Type) -> list[msgspec.inspect.StructType]:
-    members = value_type.types if isinstance(value_type, msgspec.inspect.UnionType) else (value_type,)
-    return [member for member in members if isinstance(member, msgspec.inspect.StructType)]
-
-
-def _get_field_types(value_type: msgspec.inspect.Type, table: Any) -> dict[str, msgspec.inspect.Type]:
-    return {
-        field.encode_name: field.type
-        for struct in _list_structs(value_type)
-        if struct.tag is None or struct.tag == table.get("type")
-        for field in struct.fields
-    }

@@ -8,7 +8,8 @@ from msgspec import Meta
 
 from gridquorum.config.identifiers import check_site_identity
 from gridquorum.config.times import Timestamp, load_timezone
-from gridquorum.config.toml_files import read_toml, suggest_name
+from gridquorum.config.toml_files import read_toml
+from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, Event

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from gridquorum.config.toml_files import suggest_name
+from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_HOURS, FloatArray
 from gridquorum.site import specification as spec

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Final
 
 from gridquorum.config.times import convert_to_ms, format_time
-from gridquorum.config.toml_files import suggest_name
+from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
@@ -108,9 +108,10 @@ class Controller:
         index, record = self._find_device(source, override.device)
         location = f"{source}, device {override.device!r}"
         record.override = check_override(location, self._site.devices[index], override, time_ms)
-        _logger.info(
-            "the override of %s is %s until %s", override.device, override.controls_kw, override.until
-        )
+        if record.override is None:
+            _logger.info("the override of %s has ended", override.device)
+        else:
+            _logger.info("%s is set to %s until %s", override.device, override.controls_kw, override.until)
         self._save()
 
     def compute_set_points(self, time_ms: int) -> SetPoints:

@@ -1,19 +1,18 @@
 """The JSON that a site's equipment sends to the agent and gets from it."""
 
 from enum import StrEnum
-from typing import Final, TypeVar
+from typing import Final
 
 import msgspec
 import webencodings
 
 from gridquorum.config.times import Timestamp
+from gridquorum.config.validation import StructT, convert_document
 from gridquorum.protocol.errors import InputError
 from gridquorum.site.specification import NonNegative, Number, PowerKw
 
 # A month of quarter-hourly rows with 100 columns has 2 MiB.
 MAX_INPUT_BYTES: Final = 4 << 20
-
-T = TypeVar("T")
 
 
 class InputKind(StrEnum):
@@ -85,8 +84,9 @@ class Status(msgspec.Struct, frozen=True):
     input_errors: dict[InputKind, str]
 
 
-def decode_message(source: str, data: bytes, message_type: type[T]) -> T:
+def decode_message(source: str, data: bytes, message_type: type[StructT]) -> StructT:
     try:
-        return msgspec.json.decode(webencodings.decode(data, "utf-8", "replace")[0], type=message_type)
+        document = msgspec.json.decode(webencodings.decode(data, "utf-8", "replace")[0])
     except (msgspec.MsgspecError, RecursionError) as error:
-        raise InputError(f"{source}: {error}") from error
+        raise InputError(f"{source}: expected one JSON object ({error})") from error
+    return convert_document(source, document, message_type)

@@ -58,7 +58,9 @@ class LiveSite:
         self._status: Status | None = None
         self._start_planning()
         if self._controller is None:
-            _logger.warning("waiting for the first forecast")
+            has_gateway = setup.config.files or setup.config.http or setup.config.mqtt
+            hint = "" if has_gateway else "; to receive it, add [files], [http] or [mqtt] to the config"
+            _logger.warning("waiting for the first forecast%s", hint)
 
     def subscribe(self) -> asyncio.Event:
         """Return an event that is set now, and whenever the set-points or the status change."""

@@ -1,0 +1,93 @@
+"""Converts a parsed TOML or JSON document to a Struct, with messages in the document's own names."""
+
+import difflib
+import re
+from collections.abc import Iterable
+from typing import Any, TypeVar
+
+import msgspec
+import msgspec.inspect
+
+from gridquorum.config.text_files import quote_cell
+from gridquorum.protocol.errors import InputError
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+_ERROR_PARTS = re.compile(r"(.*?)(?: - at `\$(.*)`)?", re.DOTALL)
+_PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+)\])?")
+_UNKNOWN_KEY = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
+_ITEM_NAMES = {"sites": "site", "devices": "device", "events": "event"}
+
+
+def convert_document(source: str, document: Any, struct_type: type[StructT]) -> StructT:
+    try:
+        return msgspec.convert(document, struct_type)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{source}{_describe_error(str(error), document, struct_type)}") from error
+
+
+def suggest_name(name: str, valid_names: Iterable[str]) -> str:
+    """Return a message suffix that names the closest of `valid_names`, if one is close."""
+    by_lower_case = {valid_name.lower(): valid_name for valid_name in valid_names}
+    matches = difflib.get_close_matches(name.lower(), by_lower_case, n=1)
+    return f"; did you mean {by_lower_case[matches[0]]!r}?" if matches else ""
+
+
+def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struct]) -> str:
+    """Replace msgspec's path, such as `$.sites[3].devices[0].max_kw`, by the names that the file uses."""
+    parts = _ERROR_PARTS.fullmatch(message)
+    problem, path = parts.groups("") if parts else (message, "")
+    location = ""
+    value: Any = document
+    value_type = msgspec.inspect.type_info(struct_type)
+    outer_keys: set[str] = set()
+    for key, index in _PATH_STEP.findall(path):
+        if key == "type":
+            tags = [str(struct.tag) for struct in _list_structs(value_type)]
+            return f"{location}: unknown type {value[key]!r}; expected one of {', '.join(tags)}"
+        field_types = _get_field_types(value_type, value)
+        outer_keys.update(field_types)
+        value_type, value = field_types[key], value[key]
+        if index and isinstance(value_type, msgspec.inspect.VarTupleType):
+            value_type, value = value_type.item_type, value[int(index)]
+        if index and key in _ITEM_NAMES and isinstance(value, dict):
+            location += ", " + _describe_item(_ITEM_NAMES[key], int(index), value)
+        else:
+            location += f", `{key}`"
+
+    if unknown_key := _UNKNOWN_KEY.fullmatch(problem):
+        key = unknown_key.group(1)
+        hint = suggest_name(key, _get_field_types(value_type, value))
+        if key in outer_keys:
+            hint += "; if it is meant for an outer table, move it above the [header] of this one"
+        return f"{location}: unknown key `{key}`{hint}"
+    if isinstance(value_type, msgspec.inspect.LiteralType):
+        return (
+            f"{location}: unknown value {value!r}; expected one of {', '.join(map(str, value_type.values))}"
+        )
+    problem = problem.replace("Object missing required field", "missing key").replace(" | null", "")
+    if not isinstance(value, dict | list):
+        problem += f" (the value is {quote_cell(value) if isinstance(value, str) else value})"
+    if "datetime" in problem:
+        problem += "; write a time such as 2027-01-11T07:30:00Z"
+    return f"{location}: {problem[0].lower()}{problem[1:]}"
+
+
+def _describe_item(item_name: str, index: int, table: dict[str, Any]) -> str:
+    if isinstance(table.get("id"), str):
+        return f"{item_name} {quote_cell(table['id'])}"
+    return f"{item_name} {index + 1}" + (f" ({table['type']})" if "type" in table else "")
+
+
+def _list_structs(value_type: msgspec.inspect.Type) -> list[msgspec.inspect.StructType]:
+    members = value_type.types if isinstance(value_type, msgspec.inspect.UnionType) else (value_type,)
+    return [member for member in members if isinstance(member, msgspec.inspect.StructType)]
+
+
+def _get_field_types(value_type: msgspec.inspect.Type, table: Any) -> dict[str, msgspec.inspect.Type]:
+    return {
+        field.encode_name: field.type
+        for struct in _list_structs(value_type)
+        if struct.tag is None or struct.tag == table.get("type")
+        for field in struct.fields
+    }
