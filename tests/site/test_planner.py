@@ -1,4 +1,5 @@
 import dataclasses
+import weakref
 
 import numpy as np
 import pytest
@@ -156,3 +157,11 @@ def test_intervals_outside_the_history_or_the_forecast_are_refused():
         planner.adopt_plan(START + 201, plan)
     with pytest.raises(ForecastError, match="'solar' has 300 intervals"):
         planner.create_problem(START + 205)
+
+
+def test_problem_is_freed_without_the_cyclic_garbage_collector():
+    problem = create_planner(STORE).create_problem(START)
+    answer_prices(problem, RISING_PRICES)
+    reference = weakref.ref(problem)
+    del problem
+    assert reference() is None

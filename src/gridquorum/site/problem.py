@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -106,7 +107,9 @@ class LocalProblem:
             self._program = replace(
                 program, cost=program.cost / unit_value, curvature=program.curvature / unit_value
             )
-            self._solver = SequenceSolver(self._program, self._exchanges, self._report_relaxation)
+            # A bound method would form a reference cycle, which keeps the arrays until a full collection.
+            report_relaxation = partial(_report_relaxation, self._site_id, self.warnings)
+            self._solver = SequenceSolver(self._program, self._exchanges, report_relaxation)
 
     def start_from(self, plan: LocalPlan) -> None:
         """Speed up the first step with an earlier problem's plan. It does not change any result."""
@@ -179,9 +182,10 @@ class LocalProblem:
                     self._grid_variables.append(control)
         return fixed_kw, terms
 
-    def _report_relaxation(self, description: str) -> None:
-        self.warnings.append(_describe_relaxation(description))
-        _logger.warning("site %s: %s", self._site_id, self.warnings[-1])
+
+def _report_relaxation(site_id: str, warnings: list[str], description: str) -> None:
+    warnings.append(_describe_relaxation(description))
+    _logger.warning("site %s: %s", site_id, warnings[-1])
 
 
 def _describe_relaxation(description: str) -> str:
