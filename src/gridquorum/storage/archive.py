@@ -174,6 +174,8 @@ class ArchiveReader:
             raise DamageError(f"{name} lacks height {height}")
         stream: _Stream = getattr(chunk, kind)
         if kind not in self._cache or self._cache[kind][0] != (name, stream):
+            # Freed first, so that two chunks are never in memory at once.
+            self._cache.pop(kind, None)
             items = decode(zstandard.decompress(self._read_stream(name, stream)), list[Raw])
             self._cache[kind] = ((name, stream), items)
         return decode(memoryview(self._cache[kind][1][chunk.heights.index(height)]), expected_type)

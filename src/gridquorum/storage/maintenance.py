@@ -31,6 +31,8 @@ class Sealing:
     def write(self, wait_until_idle: Callable[[], None]) -> None:
         blocks = self._read_blocks(wait_until_idle)
         self._sealed_heights = set(write_segment(self._disk, _SEALING_NAME, self._fingerprint, blocks))
+        # Publishing syncs and removes files on the store's thread, which can take 100 ms.
+        wait_until_idle()
 
     def publish(self, history: History) -> None:
         """On the store's thread, so that no read sees one file's index and another's chunks."""
@@ -63,7 +65,7 @@ class Job:
     def run(self, wait_until_idle: Callable[[], None] = lambda: None) -> None:
         """May run on any thread while the store is in use. Raises StorageError.
 
-        `wait_until_idle` is called between blocks, and may block while the interpreter is needed elsewhere.
+        `wait_until_idle` is called around each block, and may wait while the interpreter is in demand.
         """
         if self.snapshot:
             if is_first_of_span(self.disk, self.snapshot[0], self.archive_block_count):

@@ -18,6 +18,7 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store
 from gridquorum.validator.clients import Client
+from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
 from gridquorum.validator.hosting.client_links import ClientLinks
 from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.runtime import tune_runtime
@@ -80,6 +81,7 @@ class ValidatorProcess:
         listener = await network.listen(*self._address, self._tls_key, district, self._authorize)
         self.peer_links.connect_committee()
         tune_runtime()
+        tune_allocator(len(self.node.genesis.sites))
         self._stepper.queue_step()
         try:
             while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
@@ -179,6 +181,8 @@ class ValidatorProcess:
         if self.node.dissemination.collection is None and (job := store.take_maintenance_job()):
             await asyncio.to_thread(job.run, self._wait_for_solve_end)
             store.finish_maintenance_job(job)
+            if job.sealing:
+                release_memory()
 
     def _wait_for_solve_end(self) -> None:
         """On the maintenance thread."""
