@@ -37,8 +37,9 @@ class MarketParameters(Record, frozen=True):
     balance_tolerance_w: Counter = 10_000
     # Closing cannot begin before this round.
     min_round_count: Counter = 0
-    # A snapshot is due at the first block without an open solve after this many blocks.
-    checkpoint_block_count: Counter = 256
+    # A snapshot is due at the first block without an open solve after this many blocks. A restart
+    # executes the blocks since the last snapshot again.
+    checkpoint_block_count: Counter = 128
     # A roll solve starts this long after the interval boundary, so that boundary readings come first.
     roll_delay_ms: Counter = 3_000
     # Shared by a solve and its retry.
