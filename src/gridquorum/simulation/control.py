@@ -84,6 +84,12 @@ class CopyDisk(Message, frozen=True):
     index: int
 
 
+class WipeDisk(Message, frozen=True):
+    """Remove the data directory of a validator that has been killed."""
+
+    index: int
+
+
 class StartSiteHost(Message, frozen=True):
     index: int
     # An encoded SiteHostSetup.
@@ -94,7 +100,7 @@ class Stop(Message, frozen=True):
     pass
 
 
-WorkerRequest = ReservePorts | StartValidator | SignalValidator | CopyDisk | StartSiteHost | Stop
+WorkerRequest = ReservePorts | StartValidator | SignalValidator | CopyDisk | WipeDisk | StartSiteHost | Stop
 
 
 # Requests to a validator or a site host.

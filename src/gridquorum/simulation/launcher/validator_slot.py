@@ -68,6 +68,9 @@ class ValidatorSlot:
             self._next_disk = max(disk, self._next_disk, key=list(DISK_BY_KILLING_MODE.values()).index)
             self._send_signal(Signal.KILL)
             self._detach()
+            if disk == Disk.WIPED:
+                # Removing gigabytes slows a shared disk, which must not count as a cost of the return.
+                self.worker.request(control.WipeDisk(self.index))
         else:
             self._send_signal(Signal.PAUSE)
 

@@ -114,6 +114,8 @@ class Worker:
                 self._children[request.index].send_signal(signal.SIGSTOP)
                 shutil.copytree(self._get_directory(request.index), self._get_copy_directory(request.index))
                 self._children[request.index].send_signal(signal.SIGCONT)
+            case control.WipeDisk():
+                self._prepare_disk(request.index, Disk.WIPED)
             case control.Stop():
                 self._kill_children()
         return None
