@@ -86,7 +86,8 @@ def audit_ledger(
         partial(_check_snapshot, genesis, item, snapshot)
         for item in copies
         for snapshot in item.list_snapshots()
-        if snapshot.height >= base_height
+        # A replay checks the snapshot from which it starts.
+        if snapshot.height >= base_height and (item is not copy or intact.get(snapshot.height) != snapshot)
     ]
     tasks += [partial(_check_end, copy, references), *extra_tasks]
     findings = run_tasks(tasks, job_count, lambda step_count: on_progress(step_count / max(2 * count, 1)))
