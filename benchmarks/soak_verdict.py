@@ -14,6 +14,8 @@ import numpy as np
 from gridquorum.audit.data_directory import audit_data_directory
 from gridquorum.audit.ledger import Reference
 from gridquorum.audit.run_output import load_run
+from gridquorum.client.relay_monitor import MAX_UNHEARD_ROUND_COUNT
+from gridquorum.simulation.events import ValidatorFault
 from tests.oracle.checker import RunChecker
 from tests.oracle.run_files import get_state_path, read_json
 
@@ -26,7 +28,6 @@ MAX_RESTART_S = 5
 MAX_WIPE_S = 60
 MIN_AUDIT_SPEED = 500
 NEIGHBOR_ROLL_COUNT = 4
-OUTDATED_REASONS = ("replay", "wrong_solve")
 # The series' medians in the last week may exceed those in the first by these factors. The first day is left
 # out, since buffers and caches fill during it. Wall-clock time also varies with the machine's other load.
 MAX_GROWTH_BY_SERIES = {
@@ -52,6 +53,7 @@ def judge_soak(directory, scenario_directory, scenario, job_count):
     print_series(series)
     problems += check_trends(series, run.report.simulated_minutes)
     problems += check_resources(samples) + check_ledger(run.report) + check_recoveries(scenario, run.report)
+    problems += check_rejections(scenario, run.report)
     print_slowdowns(scenario, run.report)
     return problems + check_audit(run, job_count)
 
@@ -167,16 +169,27 @@ def check_resources(samples):
 
 
 def check_ledger(report):
-    """Every site is honest. A relay that wakes from a pause forwards old readings and bids."""
     solves = [solve for solve in report.solves if not solve.is_interrupted]
     problems = [f"solve {solve.solve} failed: {solve.failure}" for solve in solves if solve.failure]
     problems += [f"solve {solve.solve} lacks rows" for solve in solves if solve.missing_row_count]
     problems += [f"validator {item.index}: {item.error}" for item in report.validators if item.error]
     problems += [] if report.replicas_identical else ["the replicas are not identical"]
     problems += [report.halt.message] if report.halt else []
-    problems += [f"an honest party was flagged: {flag}" for flag in report.flags]
-    rejections = [rejection for rejection in report.rejections if rejection.reason not in OUTDATED_REASONS]
-    return problems + [f"an honest entry was rejected: {rejection}" for rejection in rejections]
+    return problems + [f"an honest party was flagged: {flag}" for flag in report.flags]
+
+
+def check_rejections(scenario, report):
+    """A relay that wakes from a pause forwards old readings, and the bids from before its sites left it."""
+    pause_count = sum(
+        len(result.validators)
+        for event, result in zip(scenario.events, report.events, strict=True)
+        if isinstance(event, ValidatorFault) and event.mode == "pause"
+    )
+    counts = [item.count for item in report.rejections if item.reason == "wrong_solve"]
+    name = f"Most `wrong_solve` rejections of one site ({sum(counts):,} in all, {pause_count} pauses)"
+    problems = check_limit(name, max(counts, default=0), MAX_UNHEARD_ROUND_COUNT * pause_count)
+    others = [item for item in report.rejections if item.reason not in ("replay", "wrong_solve")]
+    return problems + [f"an honest entry was rejected: {item}" for item in others]
 
 
 def check_recoveries(scenario, report):
