@@ -9,6 +9,7 @@ from msgspec import structs
 from gridquorum.config.cards import read_card_file
 from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file, write_genesis_file
 from gridquorum.config.key_files import KeyRole, read_key_file, write_key_file
+from gridquorum.config.validation import suggest_name
 from gridquorum.config.versioned_files import encode_versioned_file
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Bounds, sign_card
@@ -199,6 +200,11 @@ def test_connection_limits_must_let_each_device_run(tmp_path, devices, expected)
     options = ("--devices", path, "--meter-card", create_meter(tmp_path, "M-1"))
     output = run_command("card", "site", tmp_path, *options, exit_code=2 if expected else 0)
     assert (expected or "Publish") in output
+
+
+def test_names_that_only_look_equal_are_explained():
+    hint = suggest_name("su\u0308d", ["nord", "s\xfcd"])
+    assert "'su\\u0308d' and 's\\xfcd' look the same" in hint
 
 
 def test_path_mistakes_are_explained(root):

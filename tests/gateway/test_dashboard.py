@@ -59,6 +59,18 @@ def test_sign_in_refuses_a_wrong_token_and_an_outage_is_shown(auditor_api):
         assert page.inner_text("#connection") == "Gateway unreachable"
 
 
+def test_district_without_heat_shows_no_heat_price(site_api):
+    plan = site_api.get_json("v1/plan")
+    for interval in plan["intervals"]:
+        interval["markets"]["heat"] |= {"scheduled_kw": 0, "metered_kw": None}
+    with open_page() as page:
+        page.route("**/v1/plan", lambda route: route.fulfill(json=plan))
+        page.goto(f"{site_api.url}#token={TOKEN}")
+        page.wait_for_selector("#electricity circle")
+        assert page.inner_text("#heat .empty") == "No site draws heat."
+        page.unroute_all(behavior="ignoreErrors")
+
+
 def test_members_text_stays_text(site_api):
     def replace_names(route):
         text = (

@@ -55,6 +55,10 @@ export function renderMarket(market, intervals, openPrices, nowMs, range) {
   const title = formatName(market);
   const period = new Period(intervals, nowMs, range);
   if (!period.intervals.length) return [createHeading(title), createPlaceholder(NO_SCHEDULE)];
+  // Heat has no grid connection, so without any draw its price is only the solve's starting value.
+  if (market === "heat" && !intervals.some(({ markets: { heat } }) => heat.scheduled_kw || heat.metered_kw)) {
+    return [createHeading(title), createPlaceholder("No site draws heat.")];
+  }
   const listPoints = (name) => period.listPoints((interval) => interval.markets[market][name]);
   const draw = [
     { label: "Planned draw", tone: market, kind: "area", points: listPoints("scheduled_kw") },

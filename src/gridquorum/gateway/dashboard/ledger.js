@@ -11,7 +11,15 @@ import {
   createTable,
   html,
 } from "./dom.js";
-import { formatCount, formatEnergy, formatName, formatNumber, formatPower, formatTime } from "./format.js";
+import {
+  MARKETS,
+  formatCount,
+  formatEnergy,
+  formatName,
+  formatNumber,
+  formatPower,
+  formatTime,
+} from "./format.js";
 
 export const SHOWN_SOLVE_COUNT = 5;
 // The floor of the logarithmic axis, which cannot show an imbalance of zero.
@@ -190,7 +198,9 @@ function createFinding(flag) {
     : `cleared at height ${formatNumber(flag.closed_height)}`;
   const evidence = [
     first === last ? `height ${first}` : `heights ${first} to ${last}`,
-    ...Object.entries(flag.numbers).map(([name, value]) => `${name} = ${formatNumber(value)}`),
+    ...Object.entries(flag.numbers).map(([name, value]) =>
+      name === "market" ? MARKETS[value] : `${name} = ${formatNumber(value)}`,
+    ),
     ...flag.rejected_entries.map((entry) => `entry ${entry.entry_index} rejected: ${entry.reason}`),
   ];
   const badge = isActive
