@@ -29,13 +29,17 @@ def convert_document(source: str, document: Any, struct_type: type[StructT]) -> 
 
 def suggest_name(name: str, valid_names: Iterable[str]) -> str:
     """Return a message suffix that names the closest of `valid_names`, if one is close."""
-    by_lower_case = {valid_name.lower(): valid_name for valid_name in valid_names}
-    if not (matches := difflib.get_close_matches(name.lower(), by_lower_case, n=1)):
+    by_folded_name = {_compose(valid_name).lower(): valid_name for valid_name in valid_names}
+    if not (matches := difflib.get_close_matches(_compose(name).lower(), by_folded_name, n=1)):
         return ""
-    closest = by_lower_case[matches[0]]
-    if closest != name and unicodedata.normalize("NFC", closest) == unicodedata.normalize("NFC", name):
+    closest = by_folded_name[matches[0]]
+    if closest != name and _compose(closest) == _compose(name):
         return f"; {name!a} and {closest!a} look the same but have different code points, so copy the second"
     return f"; did you mean {closest!r}?"
+
+
+def _compose(name: str) -> str:
+    return unicodedata.normalize("NFC", name)
 
 
 def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struct]) -> str:
