@@ -1,7 +1,7 @@
 """Faulty relays show each validator other batches and report them all, so that the leader fetches them."""
 
 from gridquorum.validator import limits
-from gridquorum.validator.batches import dissemination
+from gridquorum.validator.batches import dissemination, selection
 from gridquorum.validator.messages import Omission
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import wait_until
@@ -11,7 +11,7 @@ BATCH_COUNT_PER_VALIDATOR = 8
 
 
 def test_reported_batches_of_faulty_relays_leave_room_for_bids(create_cluster, monkeypatch):
-    for module in (dissemination, limits):
+    for module in (dissemination, limits, selection):
         monkeypatch.setattr(module, "MAX_BLOCK_BATCH_COUNT", BLOCK_BATCH_COUNT)
     cluster = create_cluster(
         validator_count=7, min_round_count=12, adversaries={5: [Adversary], 6: [Adversary]}

@@ -7,10 +7,9 @@ reports the leader must have seen f + 1, so it is censoring if it still omits th
 frame a leader this way, because it takes honest reports that the leader also receives.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Sequence, Set
 from dataclasses import replace
-from operator import attrgetter
 from typing import Final
 
 from gridquorum import market
@@ -28,6 +27,7 @@ from gridquorum.validator.batches.pool import (
     find_bidders,
 )
 from gridquorum.validator.batches.relay import RelayedBatch
+from gridquorum.validator.batches.selection import fill_block
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
 from gridquorum.validator.peers import list_peers
@@ -270,19 +270,15 @@ class Dissemination:
 
     def select_batches(self) -> list[PooledBatch]:
         """What the leader can name now; reported batches have priority."""
-        return self._fill_block(self.pool.omissions.attested | self.pool.acknowledgements.attested)
+        pool = self.pool
+        digests = pool.omissions.attested | pool.acknowledgements.attested
+        return fill_block(
+            (pool.batches[digest] for digest in digests if digest in pool.batches), self._limits
+        )
 
     def predict_batches(self) -> list[PooledBatch]:
         """What the leader will name if every validator holds the same batches as this one."""
-        return self._fill_block(self.pool.batches)
-
-    def _fill_block(self, digests: Iterable[Digest]) -> list[PooledBatch]:
-        selected, size = [], 0
-        for pooled in self._sort_by_quota(digests):
-            if size + pooled.size <= self._limits.max_block_bytes:
-                selected.append(pooled)
-                size += pooled.size
-        return sorted(selected[:MAX_BLOCK_BATCH_COUNT], key=attrgetter("batch.relay", "batch.sequence"))
+        return fill_block(self.pool.batches.values(), self._limits)
 
     def _authenticate(
         self, message: BatchMessage, source: int | None, is_pushed: bool, state: market.State, now_ms: float
@@ -298,22 +294,6 @@ class Dissemination:
         pooled = self._add(batch, source, is_authentic, state, now_ms)
         pooled.tags = message.tags if is_authentic and not was_authentic else None
         pooled.has_valid_signatures = None if is_authentic else False
-
-    def _sort_by_quota(self, digests: Iterable[Digest]) -> list[PooledBatch]:
-        """A relay can have other batches reported by each validator, so those beyond one pool come last."""
-        limits, within_quota, beyond_quota = self._limits, list[PooledBatch](), list[PooledBatch]()
-        counts, sizes = Counter[int](), Counter[int]()
-        for pooled in map(self.pool.batches.get, digests):
-            if pooled and pooled.is_authentic:
-                relay = pooled.batch.relay
-                counts[relay] += 1
-                sizes[relay] += pooled.size
-                is_within_quota = (
-                    counts[relay] <= limits.max_pool_batches_per_relay
-                    and sizes[relay] <= limits.max_pool_bytes_per_relay
-                )
-                (within_quota if is_within_quota else beyond_quota).append(pooled)
-        return within_quota + beyond_quota
 
     def _add(
         self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float
