@@ -98,6 +98,32 @@ and an override had one silent misread: a space after a password became part of 
 second: a client's config ignored unknown keys, so that a site's could serve as one, and a misspelt `fingerprint`
 switched the check off.
 
+A second pass had 468 variants of 15 kinds of file, now with a scenario, a genesis, a proposal, a key and readings, and no
+misread. One message was useless: for a name typed with a combining accent, it suggested a name that looks the same.
+
+## Mistakes that are permanent
+
+Re-saved files were the wrong place to look for what remained. Typing the founding with plausible wrong values found five that
+every command accepted, although cards and parameters cannot change afterwards:
+
+| Mistake | Effect, by the rules |
+| --- | --- |
+| No `heat` limits for a heat device, or no limits at all | The device or the site can never trade |
+| The grid connection's `max_draw_kw` taken for its import | The district's import is capped at the export limit, or at 0 |
+| A check meter rated below a site of its feeder, as when `--heat-kw` is left out | Its true readings are refused |
+| `solve_timeout_ms = 60`, meant as seconds | No solve can end in time |
+| The host `192.168.1.300` | Nobody can reach the seat |
+
+The commands that make cards and the genesis refuse them now. Those that read a genesis do not check the first four, so that an
+existing district still starts, and nor do scenarios, in which such a site costs only a rerun. Requiring a check meter's
+rating to cover the sum of its sites' limits would refuse real feeders, whose sites do not peak together.
+
+## The install branch of `.ci/run`
+
+Development machines had all three packages, so the branch had never run. In an overlay file system with Mosquitto, Chromium
+and Prometheus purged, `make test`, limited to the affected files, passed with 10 skips that each name the missing program.
+`.ci/run` then installed 36 packages, and all 10 ran and passed. That was as root; the `sudo` path has not been run.
+
 ## A held site used up its requests
 
 The live test failed once, on two cores, when it began 30 s before a quarter-hour. A held site asked for a re-solve

@@ -345,6 +345,8 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     (setup.config_path.parent / "flat_optimizer.py").write_text(OPTIMIZER_MODULE)
     (setup.config_path.parent / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
     setup = load_site_setup(setup.config_path)
+    with pytest.raises(InputError, match="has no method `start_solve`"):
+        load_optimizer(setup, "builtins:object")
     optimizer = load_optimizer(setup, "flat_optimizer:Flat")
     planner = Controller(setup, ForecastStore(setup, START).forecast, START, optimizer).planner
     problem, electricity = planner.create_problem(START + 1), np.array([[1] * 96, [0] * 96])

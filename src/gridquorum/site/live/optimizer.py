@@ -54,6 +54,10 @@ def load_optimizer(setup: SiteSetup, name: str) -> Optimizer:
     if not callable(create_optimizer):
         raise InputError(f"{setup.config_path}, `optimizer`: {name!r} is not of the form module:name")
     optimizer: Optimizer = create_optimizer()
+    # Otherwise the agent would stop only when it first needs the method, which may be during a solve.
+    for method in ("start_solve", "compute_fallback", "adopt_schedule"):
+        if not callable(getattr(optimizer, method, None)):
+            raise InputError(f"{setup.config_path}, `optimizer`: {name!r} has no method `{method}`")
     return optimizer
 
 
