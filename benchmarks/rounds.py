@@ -2,9 +2,10 @@
 
     OPENBLAS_NUM_THREADS=1 python -m benchmarks.rounds 400:winter:31 100:summer:32 SCENARIO_DIRECTORY --check
 
-A district is a scenario directory, or SITES:SEASON:SEED for a generated one. Each letter of --steps is a
-solve after the cold one: r rolls, d shifts the target by up to 4% of the draw, and o rolls while the
-energy centre's CHP units fail or return. --check measures every schedule with the central oracle.
+A district is a scenario directory, SITES:SEASON:SEED for a generated one, or random:SEED for a small one
+with arbitrary devices and tariffs. Each letter of --steps is a solve after the cold one: r rolls, d shifts
+the target by up to 4% of the draw, and o rolls while the energy centre's CHP units fail or return. --check
+measures every schedule with the central oracle.
 """
 
 import argparse
@@ -38,6 +39,7 @@ from gridquorum.site.specification import ShiftableLoad
 from tests.oracle.central import solve_central
 from tests.oracle.model import DT, PlanInputs
 from tests.oracle.site_fit import STATE_TOLERANCES, fit_site
+from tests.scenario.random_districts import RandomDistrict
 
 ROUND_MS = 50
 SHIFT_INTERVAL_COUNT = 8
@@ -218,8 +220,11 @@ def load_district(name):
     if Path(name).is_dir():
         scenario = load_scenario(Path(name))
         return scenario, scenario.start_interval
-    site_count, season, seed = name.split(":")
     with tempfile.TemporaryDirectory() as directory:
+        if name.startswith("random:"):
+            scenario = RandomDistrict(int(name.removeprefix("random:"))).build(Path(directory))
+            return scenario, scenario.start_interval
+        site_count, season, seed = name.split(":")
         generate_scenario(Path(directory), int(site_count), season, seed=int(seed))
         scenario = load_scenario(Path(directory))
     return scenario, scenario.start_interval + int(np.random.default_rng(int(seed)).integers(HORIZON))

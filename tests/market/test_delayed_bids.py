@@ -4,11 +4,18 @@ from collections import defaultdict
 
 import pytest
 
+from gridquorum.market.admm import closing
 from gridquorum.validator.batches.dissemination import CENSORSHIP_BLOCK_COUNT, REPORT_BLOCK_COUNT
 from tests.market.district import District
 from tests.market.test_solve import compute_max_price_error
 
 MAX_DELAY_ROUND_COUNT = REPORT_BLOCK_COUNT + CENSORSHIP_BLOCK_COUNT - 1
+
+
+@pytest.fixture(autouse=True)
+def close_like_a_large_district(monkeypatch):
+    """A small district converges so far before closing that a delay in closing has no effect."""
+    monkeypatch.setattr(closing, "MAX_STRICTNESS", 1)
 
 
 def open_solve_after_demand_change():

@@ -10,7 +10,13 @@ FIXED_ROW_TOLERANCE = 1e-6
 MIN_SCALE = 1e-3
 ABSOLUTE_COST_TOLERANCE = 1e-4
 # Iterative refinement, static regularization, and a factor on the accepted error. The first is fastest.
-SOLVER_ATTEMPTS = ((False, 1e-10, 1), (True, 1e-10, 1), (True, 1e-12, 1), (True, 1e-8, 100))
+SOLVER_ATTEMPTS = (
+    (False, 1e-10, 1),
+    (True, 1e-10, 1),
+    (True, 1e-12, 1),
+    (True, 1e-8, 100),
+    (False, 1e-8, 100),
+)
 
 
 class InfeasibleError(Exception):

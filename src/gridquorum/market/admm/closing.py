@@ -18,6 +18,9 @@ MIN_LEVEL: Final = 4
 CONVERGENCE_RATIO: Final = 80_000
 # The same, for the value of the remaining imbalance.
 IMBALANCE_VALUE_RATIO: Final = 16_000
+# Up to this many sites, closing is stricter; see `get_strictness`.
+SMALL_DISTRICT_SITE_COUNT: Final = 128
+MAX_STRICTNESS: Final = 64
 # A scarcity price is mostly a transfer between sites, while the cost target is relative to what they spend.
 SCARCITY_VALUE_DIVISOR: Final = 32
 # These keep a site's saving within int64.
@@ -48,6 +51,15 @@ def reduce_level(level: int) -> int:
     return max(level * 5 // 8, MIN_LEVEL)
 
 
+def get_strictness(requests: Requests) -> int:
+    """Return the factor by which the district's size tightens the convergence test and delays forced closing.
+
+    Among few sites, one device that slides along a nearly flat cost can hide most of the gap, and a round is
+    cheap.
+    """
+    return min(max(2 * SMALL_DISTRICT_SITE_COUNT // len(requests.step_bits), 1), MAX_STRICTNESS)
+
+
 def has_converged(requests: Requests, observation: Observation) -> bool:
     """Whether moving each site by its step times its cost difference would save next to nothing."""
     prices = requests.prices + observation.imbalance_price
@@ -55,7 +67,8 @@ def has_converged(requests: Requests, observation: Observation) -> bool:
     # balance by omitting a round's bids.
     imbalance_w, imbalance_price = observation.accepted_imbalance_w, observation.accepted_imbalance_price
     imbalance_cost = _multiply_exactly(imbalance_w, imbalance_price) // 2
-    max_saving = _compute_traded_value(prices, observation.answers) // CONVERGENCE_RATIO - imbalance_cost
+    ratio = CONVERGENCE_RATIO * get_strictness(requests)
+    max_saving = _compute_traded_value(prices, observation.answers) // ratio - imbalance_cost
     shift = PRICE_BITS - _SAVING_PRICE_BITS
     is_counted = ~observation.is_held & (observation.is_accepted | observation.has_previous)
     saving = 0
@@ -65,6 +78,8 @@ def has_converged(requests: Requests, observation: Observation) -> bool:
         difference >>= shift
         movement_w = difference << requests.step_bits[sites].astype(np.int64)
         movement_w >>= _SAVING_PRICE_BITS + 1
+        # A site cannot move in a market in which it has no connection.
+        movement_w[requests.step_bits[sites, :, 0] == 0] = 0
         saving += sum(sum_products(movement_w, difference)[is_counted[sites]].tolist()) << shift
         if saving > max_saving:
             return False

@@ -16,7 +16,13 @@ from gridquorum.market.admm.admission import (
     reject_forgeries,
 )
 from gridquorum.market.admm.attendance import MAX_LATE_ROUND_COUNT, MAX_STALE_ROUND_COUNT, Attendance
-from gridquorum.market.admm.closing import Closing, has_converged, is_imbalance_negligible, reduce_level
+from gridquorum.market.admm.closing import (
+    Closing,
+    get_strictness,
+    has_converged,
+    is_imbalance_negligible,
+    reduce_level,
+)
 from gridquorum.market.admm.convexity import Answers
 from gridquorum.market.admm.exchange import Exchange, Observation, WarmStart, observe_round, update_exchange
 from gridquorum.market.arrays import Mask, split_rows
@@ -303,7 +309,9 @@ def _may_begin_closing(solve: Solve, observation: Observation, parameters: Marke
     min_submission_count = parameters.min_round_count * int(solve.find_responsive_sites().sum())
     if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return False
-    forced_round = FORCED_SCARCITY_CLOSING_ROUND if solve.exchange.has_shortage else FORCED_CLOSING_ROUND
+    forced_round = FORCED_SCARCITY_CLOSING_ROUND
+    if not solve.exchange.has_shortage:
+        forced_round = min(FORCED_CLOSING_ROUND * get_strictness(solve.exchange.requests), forced_round)
     if (
         solve.round - solve.grace_round_count >= forced_round
         or solve.time_ms >= _get_forced_closing_time_ms(parameters, solve.task)
