@@ -96,16 +96,29 @@ def test_false_bill_that_a_quorum_signed(history, monkeypatch, change_document, 
 
 
 @pytest.mark.parametrize(
-    ("field_index", "value", "text"),
-    [(8, [0, 0, bytes(32)], "billed intervals"), (7, [[1, 0, 0, 0, 0]], "sum of its parts")],
+    ("field_index", "value", "promise", "text"),
+    [
+        (8, [0, 0, bytes(32)], "billed", "billed intervals"),
+        (7, [[1, 0, 0, 0, 0]] * 2, "repaid", "sum of its parts"),
+        (7, [[1, 1, 0, 0, 0]] * 2, "repaid", "has repaid 1, expected 0"),
+    ],
 )
-def test_header_with_a_false_account(history, field_index, value, text):
+def test_header_with_a_false_account(history, field_index, value, promise, text):
     def create_ledger(*arguments):
         ledger = Ledger(*arguments)
         ledger.get_header(1).outcome[field_index] = value
         return ledger
 
-    assert text in judge_history(history, create_ledger=create_ledger).violations["billed"][0]
+    assert text in judge_history(history, create_ledger=create_ledger).violations[promise][0]
+
+
+def test_shift_beyond_the_first_eight_intervals(history):
+    def create_ledger(*arguments):
+        ledger = Ledger(*arguments)
+        ledger.solves[1].shift = np.eye(2, wire.HORIZON, 7, "<i4").tobytes()
+        return ledger
+
+    assert "after its first" in judge_history(history, create_ledger=create_ledger).violations["repaid"][0]
 
 
 @pytest.mark.parametrize(

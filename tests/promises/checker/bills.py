@@ -2,19 +2,15 @@
 
 from collections import Counter, defaultdict, namedtuple
 
-import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.wire import QWH_PER_KWH
 
 TRADE, DEVIATION, DEVIATION_ADDER, RESTITUTION, PENALTY = 0, 1, 2, 8, 9
-QWH_PER_KWH = 4000
-PRICE_BITS = 24
 
 Bill = namedtuple("Bill", "site interval scheduled_w metered_wh correction_wh is_estimated lines")
 BillsDocument = namedtuple("BillsDocument", "interval height account_payments_micros bills")
-# The prices are by market, and the other arrays by site and market.
-Position = namedtuple("Position", "power_w traded_micros prices_micros_per_kwh")
 
 
 def collect_bills(district, history, ledger, verdict):
@@ -42,8 +38,7 @@ def collect_bills(district, history, ledger, verdict):
     return documents
 
 
-def check_bills(district, ledger, signed, documents, timeline, verdict):
-    positions = _compute_positions(district, ledger)
+def check_bills(district, signed, positions, documents, timeline, verdict):
     for document in documents:
         verdict.count("billed")
         amounts_micros = [amount for bill in document.bills for *_, amount in bill.lines]
@@ -66,34 +61,6 @@ def check_settlement_order(district, ledger, verdict):
     intervals = [interval for interval, *_ in dict.fromkeys(map(tuple, filter(None, references)))]
     if intervals != list(range(district.first_interval, district.first_interval + len(intervals))):
         verdict.fail("billed", f"the billed intervals are {intervals}")
-
-
-def check_drift_accounts(ledger, verdict):
-    for height, block in ledger.blocks.items():
-        if any(drift_qwh != sum(parts_qwh) for drift_qwh, *parts_qwh in block.header.drift_accounts):
-            verdict.fail("billed", f"the drift at height {height} is not the sum of its parts")
-
-
-def _compute_positions(district, ledger):
-    """Each schedule trades the intervals that had not begun by the time of the block after it."""
-    positions = {}
-    for solve in ledger.solves.values():
-        if not solve.is_published or not (successor := ledger.get_header(solve.last_height + 1)):
-            continue
-        leaves = ledger.get_schedule_leaves(solve.last_height) or []
-        if len(leaves) != 1 + len(district.sites):
-            continue  # `balanced` reports this.
-        prices = np.frombuffer(decode(leaves[0])[2], "<i8").reshape(2, wire.HORIZON)
-        prices = (prices * 1_000_000 + (1 << PRICE_BITS - 1)) >> PRICE_BITS
-        power_w = np.array([row.power_w for row in wire.decode_rows(leaves)])
-        for column in range(wire.HORIZON):
-            if (interval := solve.first_interval + column) > successor.time_ms // wire.INTERVAL_MS:
-                old = positions.get(interval, Position(0, 0, None))
-                trade_micros = (power_w[..., column] - old.power_w) * prices[:, column] // QWH_PER_KWH
-                positions[interval] = Position(
-                    power_w[..., column], old.traded_micros + trade_micros, prices[:, column].tolist()
-                )
-    return positions
 
 
 def _list_errors(district, signed, position, bill):

@@ -2,8 +2,9 @@
 
 from collections import Counter, defaultdict
 
-from tests.promises.checker import bills, entries, progress, reads, schedules, tampering, wire
+from tests.promises.checker import bills, drift, entries, progress, reads, schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
+from tests.promises.checker.positions import compute_positions
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.timeline import Timeline
 
@@ -15,6 +16,7 @@ PROMISES = {
     "bounded": "each row is within its site's signed bounds",
     "signed": "each row is its site's signed bid, or its last row and signed fallback",
     "in_force": "only a successful solve replaces the schedule",
+    "repaid": "drift is accounted for exactly, and repaid by the shifts that were published",
     "billed": "bills follow from the schedules and readings, and each interval's payments sum to zero",
     "admitted": "no accepted bid or reading is out of bounds, replayed or against its meter's history",
     "caught": "tampering that a site's own entries prove is flagged in time",
@@ -83,9 +85,11 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     signed = SignedEntries(district, ledger)
     documents = bills.collect_bills(district, history, ledger, verdict)
     schedules.check_schedules(district, ledger, signed, documents, timeline, verdict)
-    bills.check_bills(district, ledger, signed, documents, timeline, verdict)
+    positions = compute_positions(district, ledger)
+    bills.check_bills(district, signed, positions, documents, timeline, verdict)
     bills.check_settlement_order(district, ledger, verdict)
-    bills.check_drift_accounts(ledger, verdict)
+    drift.check_shifts(ledger, verdict)
+    drift.check_accounts(ledger, positions, verdict)
     tampering.check_accepted_bids(district, ledger, signed, verdict)
     tampering.check_accepted_readings(district, history, ledger, verdict)
     tampering.check_flagged_members(ledger, timeline, verdict)

@@ -18,6 +18,8 @@ INFEASIBLE, TIMEOUT, INTERRUPTED = range(3)
 HORIZON = 96
 INTERVAL_MS = 900_000
 REGISTER_MODULUS = 1 << 32
+QWH_PER_KWH = 4000
+PRICE_BITS = 24
 MERKLE_FANOUT = 8
 
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")

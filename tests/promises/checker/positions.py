@@ -1,0 +1,37 @@
+"""What the published schedules have traded for each interval."""
+
+from collections import namedtuple
+
+import numpy as np
+from msgspec.msgpack import decode
+
+from tests.promises.checker import wire
+
+# The first two are by site and market, and the others by market.
+Position = namedtuple("Position", "power_w traded_micros prices_micros_per_kwh shift_w")
+
+
+def compute_positions(district, ledger):
+    """Each schedule trades the intervals that had not begun by the time of the block after it."""
+    positions = {}
+    for solve in ledger.solves.values():
+        if not solve.is_published or not (successor := ledger.get_header(solve.last_height + 1)):
+            continue
+        leaves = ledger.get_schedule_leaves(solve.last_height) or []
+        if len(leaves) != 1 + len(district.sites):
+            continue  # `balanced` reports this.
+        prices = np.frombuffer(decode(leaves[0])[2], "<i8").reshape(2, wire.HORIZON)
+        prices = (prices * 1_000_000 + (1 << wire.PRICE_BITS - 1)) >> wire.PRICE_BITS
+        power_w = np.array([row.power_w for row in wire.decode_rows(leaves)])
+        shift_w = wire.decode_vector(solve.shift)
+        for column in range(wire.HORIZON):
+            if (interval := solve.first_interval + column) > successor.time_ms // wire.INTERVAL_MS:
+                old = positions.get(interval, Position(0, 0, None, None))
+                trade_micros = (power_w[..., column] - old.power_w) * prices[:, column] // wire.QWH_PER_KWH
+                positions[interval] = Position(
+                    power_w[..., column],
+                    old.traded_micros + trade_micros,
+                    prices[:, column].tolist(),
+                    shift_w[:, column],
+                )
+    return positions
