@@ -37,23 +37,30 @@ class Lie(NamedTuple):
 
 
 def record_histories(scenario, day_count):
-    """Return the monitor before each sample and that sample, by feeder and market, and the parameters."""
+    """Return each interval's monitor, sample and district balance, by feeder and market; and parameters."""
     with patch.object(gap_checks, "reconcile", wraps=reconcile) as spy:
         run_metering(scenario, day_count)
     calls = [call.args for call in spy.call_args_list]
     # The last call of each interval is the district's.
     count = MARKET_COUNT * len({site.feeder for site in scenario.sites} - {None})
-    return [[arguments[:2] for arguments in calls[index :: count + 1]] for index in range(count)], calls[0][5]
+    intervals = [(*arguments[:2], arguments[-1]) for arguments in calls]
+    return [intervals[index :: count + 1] for index in range(count)], calls[0][5]
+
+
+def shift_balance(balance, energy_wh):
+    """Return the district's balance if a check meter reads `energy_wh` more."""
+    return balance and balance._replace(residual_wh=balance.residual_wh - energy_wh)
 
 
 def replay_lie(history, lie, parameters):
     """Return the result at the end of `history`, and whether an honest site was ever a suspect."""
     monitor, result = Monitor() if lie.first_share is None else history[0][0], "undetected"
     suspects, has_honest_suspect = set(), False
-    for index, (_, honest) in enumerate(history):
+    for index, (_, honest, balance) in enumerate(history):
         sample, share = honest.copy(), 1 if index or lie.first_share is None else lie.first_share
         sample[lie.rows, lie.meter] = np.rint(honest[lie.rows, lie.meter] * lie.gain**share)
-        monitor, finding = reconcile(monitor, sample, True, False, 1 + index, parameters)
+        balance = shift_balance(balance, int(sample[NET, CHECK_METER] - honest[NET, CHECK_METER]))
+        monitor, finding = reconcile(monitor, sample, True, False, 1 + index, parameters, balance)
         if finding and (named := finding.location.named) is not None:
             return "named" if named == lie.meter else "honest site named", has_honest_suspect
         if finding:
@@ -65,7 +72,7 @@ def replay_lie(history, lie, parameters):
 
 def list_trials(window, generator):
     """Yield a name, a lie and a number of intervals."""
-    energies_wh = sum(sample[GROSS, :-1] for _, sample in window[:TWO_HOURS])
+    energies_wh = sum(sample[GROSS, :-1] for _, sample, _ in window[:TWO_HOURS])
     for site, share in enumerate(energies_wh / max(energies_wh.sum(), 1)):
         lie = Lie(site, SITE_GAIN, generator.random())
         if share >= 0.05:

@@ -105,6 +105,19 @@ def test_deviation_of_the_size_of_a_check_meters_lie_names_no_site(start_index, 
     assert list_findings(district) == [("feeder_gap", None)]
 
 
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("has_grid_meter", [True, False])
+def test_deviation_that_begins_with_a_check_meters_lie_names_no_site(seed, has_grid_meter):
+    """The feeder's meters read exactly as if site 2 read 25% low. Only the grid connection's differs."""
+    district = start_district(seed)
+    district.physics.start_event(
+        LoadStep(sites=("site-2",), market="electricity", delta_kw=-200, at_minute=0)
+    )
+    district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.04))
+    district.run(7, lost_meters=() if has_grid_meter else (len(LOADS_KW),))
+    assert list_findings(district) == [("feeder_gap", None)]
+
+
 def test_site_with_the_same_shape_as_a_deviating_liar_is_not_named():
     district = MeteredDistrict(create_scenario(LOADS_KW, meter_noise_fraction=0.003))
     power_w = np.zeros((len(LOADS_KW) + 1, 2, 96))
@@ -147,6 +160,34 @@ def test_liar_and_site_that_deviates_with_it_are_both_held_and_neither_is_flagge
     district.run(1)
     assert list_held_sites(district) == []
     assert district.sum_lines(1, LineKind.HELD, LineKind.RESTITUTION, LineKind.PENALTY) == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
+    """Site 1 draws so much more that its meter shows a surplus. Only the feeder's meters report."""
+    district = start_district(seed)
+    district.physics.meters[1].adversaries.append(ScaledMeter(0.75))
+    district.physics.start_event(
+        LoadStep(sites=("site-1",), market="electricity", delta_kw=1200, at_minute=0)
+    )
+    district.run(7, lost_meters=(len(LOADS_KW),))
+    assert list_held_sites(district) == [1]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_flat_liar_without_a_district_balance_is_held_and_named_once_its_load_varies(seed):
+    district, lost_meters = start_district(seed), (len(LOADS_KW),)
+    attack(district, "meter_scale", 0.75)
+    district.run(8, lost_meters)
+    assert (0 in list_held_sites(district), list_findings(district)[0]) == (True, ("feeder_gap", None))
+    assert ("false_meter", 0) not in list_findings(district)
+    # Sites 0 and 1 keep the same shape, so the regression alone could not choose between them.
+    power_w = np.zeros((len(LOADS_KW) + 1, 2, 96))
+    power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None]
+    power_w[:2, 0] /= 4
+    district.publish(power_w)
+    district.run(6, lost_meters)
+    assert ("false_meter", 0) in list_findings(district)
 
 
 def test_suspect_has_at_most_its_deposit_held():
@@ -200,7 +241,8 @@ def test_site_without_a_feeder_is_checked_against_the_grid_connection():
         each.run(4)
     event = attack(district, "meter_scale", 0.75)
     district.run(8)
-    assert list_findings(district) == [("district_gap", None), ("false_meter", 0)]
+    # Its load is flat, so the grid connection's meter has the same shape.
+    assert (list_findings(district), list_held_sites(district)) == ([("district_gap", None)], [0])
     assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.2)
     district.physics.end_event(event)
     vote(district, Ruling(0, 1, Verdict.SITE_LIABLE, 0), range(3))

@@ -20,6 +20,7 @@ from gridquorum.market.meters.reconciliation import (
     SCHEDULED,
     Finding,
     Monitor,
+    describe_balance,
     has_unconfirmed_gap,
     reconcile,
 )
@@ -45,13 +46,27 @@ def check_gaps(
     samples = np.stack(
         (net_wh + corrections_wh, gross_wh + np.abs(corrections_wh), scheduled_w // QWH_PER_WH)
     )
+    # A site that has joined adds a column.
+    if accounts.district_meter_count != (meter_count := len(topology.district_meters)):
+        accounts = replace(accounts, district_monitor=Monitor(), district_meter_count=meter_count)
+    district_inputs = (
+        accounts.district_monitor,
+        _select_district_sample(topology, samples[..., ELECTRICITY]),
+        *_get_coverage(accounts, deliveries, topology.district_meters + topology.grid_sites),
+    )
+    balances = {ELECTRICITY: describe_balance(*district_inputs)}
     cases, monitors = accounts.cases, []
     for feeder, pair in enumerate(accounts.monitors):
         meters = topology.list_feeder_meters(feeder)
         coverage, updated = _get_coverage(accounts, deliveries, meters), []
         for market, monitor in enumerate(pair):
             monitor, finding = reconcile(
-                monitor, samples[:, meters, market], *coverage, height, topology.parameters
+                monitor,
+                samples[:, meters, market],
+                *coverage,
+                height,
+                topology.parameters,
+                balances.get(market),
             )
             updated.append(monitor)
             if finding:
@@ -60,7 +75,12 @@ def check_gaps(
     accounts = replace(accounts, cases=cases, monitors=tuple(monitors))
     if not topology.grid_sites:
         return accounts
-    return _check_district(topology, accounts, deliveries, samples[..., ELECTRICITY], height)
+    monitor, finding = reconcile(*district_inputs, height, replace(topology.parameters, feeder_loss_ppm=0))
+    if finding and _is_district_gap_explained(accounts):
+        monitor = Monitor()
+    elif finding:
+        cases = _record_finding(topology, cases, None, ELECTRICITY, finding, height)
+    return replace(accounts, cases=cases, district_monitor=monitor)
 
 
 def _get_coverage(accounts: Accounts, deliveries: Sequence[Delivery], meters: list[int]) -> tuple[bool, bool]:
@@ -71,26 +91,10 @@ def _get_coverage(accounts: Accounts, deliveries: Sequence[Delivery], meters: li
     )
 
 
-def _check_district(
-    topology: Topology, accounts: Accounts, deliveries: Sequence[Delivery], samples: Int64Array, height: int
-) -> Accounts:
-    meters, grid = topology.district_meters, samples[:, topology.grid_sites].sum(1)
+def _select_district_sample(topology: Topology, samples: Int64Array) -> Int64Array:
+    grid = samples[:, topology.grid_sites].sum(1)
     grid[[NET, SCHEDULED]] *= -1
-    # A site that has joined adds a column.
-    monitor = accounts.district_monitor if accounts.district_meter_count == len(meters) else Monitor()
-    monitor, finding = reconcile(
-        monitor,
-        np.column_stack((samples[:, meters], grid)),
-        *_get_coverage(accounts, deliveries, meters + topology.grid_sites),
-        height,
-        replace(topology.parameters, feeder_loss_ppm=0),
-    )
-    cases = accounts.cases
-    if finding and _is_district_gap_explained(accounts):
-        monitor = Monitor()
-    elif finding:
-        cases = _record_finding(topology, cases, None, ELECTRICITY, finding, height)
-    return replace(accounts, cases=cases, district_monitor=monitor, district_meter_count=len(meters))
+    return np.column_stack((samples[:, topology.district_meters], grid))
 
 
 def _is_district_gap_explained(accounts: Accounts) -> bool:
@@ -109,7 +113,7 @@ def _record_finding(
     """A feeder, or the district if that is None, has one such case. It names a site once a finding does."""
     meters = topology.district_meters if feeder is None else topology.feeder_sites[feeder]
     sites = {position: meter for position, meter in enumerate(meters) if meter < topology.site_count}
-    named, suspects = finding.location
+    named, suspects = finding.location.named, finding.location.suspects
     site = None if named is None else sites.get(named)
     gap_rule = RULE_DISTRICT_GAP if feeder is None else RULE_FEEDER_GAP
     rule, numbers = gap_rule if site is None else RULE_FALSE_METER, (("market", market), *finding.numbers)

@@ -4,7 +4,8 @@ A *misfit* is the sum of the squared gap that an explanation leaves, so the chec
 A *shape excess* is the chi-squared of "only this meter is false", less that of the best meter.
 
 An honest site can leave its schedule just when another meter begins to lie. A matching shortfall therefore
-only makes a suspect, whose money is held without a flag. Naming also needs the shape, and no rival.
+only makes a suspect, whose money is held without a flag. Naming also needs the shape, no rival, and evidence
+that the check meter is true.
 """
 
 from collections.abc import Iterable, Sequence
@@ -26,6 +27,8 @@ class Location(NamedTuple):
 
     named: int | None = None
     suspects: frozenset[int] = frozenset()
+    # The site that would be named if the check meter were ruled out.
+    candidate: int | None = None
 
 
 def select_explaining(

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
 from gridquorum.market.meters import gain_steps, locations, regression
-from gridquorum.market.meters.gain_steps import Step
+from gridquorum.market.meters.gain_steps import DistrictBalance, Step
 from gridquorum.market.meters.locations import MIN_LOCATING_SAMPLE_COUNT, Location
 from gridquorum.market.meters.regression import Regression
 from gridquorum.protocol.encoding import Record
@@ -70,6 +70,8 @@ class Monitor(Record, frozen=True):
     step: Step | None = None
     # After a confirmed step only the regression locates, since later shortfalls would match by chance.
     has_stepped: bool = False
+    # That step's candidate. To name it, the regression has only the check meter to rule out.
+    candidate: int | None = None
 
 
 class Finding(NamedTuple):
@@ -91,6 +93,15 @@ def is_undecided(monitor: Monitor) -> bool:
     return bool(monitor.packed_pending) or has_unconfirmed_gap(monitor)
 
 
+def describe_balance(
+    monitor: Monitor, sample: Int64Array, is_complete: bool, has_gap: bool
+) -> DistrictBalance | None:
+    """For the district's monitor. Return None unless all of its meters measured exactly this interval."""
+    if monitor.regression is None or monitor.packed_pending or has_gap or not is_complete:
+        return None
+    return DistrictBalance(monitor.regression, sample[NET].tolist(), _compute_gap_wh(sample))
+
+
 def reconcile(
     monitor: Monitor,
     sample: Int64Array,
@@ -98,6 +109,7 @@ def reconcile(
     has_gap: bool,
     height: int,
     parameters: MeteringParameters,
+    district: DistrictBalance | None = None,
 ) -> tuple[Monitor, Finding | None]:
     """Add one interval. Intervals that lack a reading at their end are judged together with the next."""
     if monitor.packed_pending:
@@ -113,7 +125,7 @@ def reconcile(
 
     gross_wh = int(sample[GROSS, :-1].sum())
     loss_wh = compute_expected_loss_wh(gross_wh, parameters)
-    residual_wh = int(sample[NET, -1] - sample[NET, :-1].sum()) - loss_wh
+    residual_wh = _compute_gap_wh(sample) - loss_wh
     # The check meter's own throughput is left out, or it could widen the band by reading high.
     throughput_wh = gross_wh + THROUGHPUT_FLOOR_WH * sample.shape[1]
     residual_ppm = _convert_to_ppm(residual_wh, throughput_wh)
@@ -127,10 +139,11 @@ def reconcile(
     # An estimate can leave too much energy unexplained, but says nothing about any meter's gain.
     if not has_gap:
         is_outside_band = abs(residual_ppm) > band_ppm
-        monitor, step = _test_step(monitor, sample, residual_wh, throughput_wh, parameters)
+        monitor, step = _test_step(monitor, sample, residual_wh, throughput_wh, parameters, district)
         if step:
             step_score = step.score if step.is_confirmed else 0
             step_location = gain_steps.locate_step(step, sample[GROSS].tolist(), is_outside_band)
+            monitor = replace(monitor, candidate=step_location.candidate)
         monitor, score, regression_position = _test_shapes(monitor, sample, residual_wh, height, parameters)
         misfits = _compute_misfits(sample, residual_ppm, throughput_wh)
         monitor = _record_misfits(monitor, misfits, is_outside_band, excess_ppm)
@@ -157,6 +170,10 @@ def reconcile(
     return monitor, Finding(Location(named, suspects), first_height, numbers)
 
 
+def _compute_gap_wh(sample: Int64Array) -> int:
+    return int(sample[NET, -1] - sample[NET, :-1].sum())
+
+
 def _convert_to_ppm(energy_wh: int, throughput_wh: int) -> int:
     return clip_magnitude(energy_wh * PPM // throughput_wh, MAX_SHORTFALL_PPM)
 
@@ -168,7 +185,12 @@ def _compute_shortfalls_wh(sample: Int64Array) -> Int64Array:
 
 
 def _test_step(
-    monitor: Monitor, sample: Int64Array, residual_wh: int, throughput_wh: int, parameters: MeteringParameters
+    monitor: Monitor,
+    sample: Int64Array,
+    residual_wh: int,
+    throughput_wh: int,
+    parameters: MeteringParameters,
+    district: DistrictBalance | None,
 ) -> tuple[Monitor, Step | None]:
     baseline, step, shortfalls_wh = monitor.packed_baseline, monitor.step, _compute_shortfalls_wh(sample)
     # A meter that was false before makes a step whenever its load changes.
@@ -180,6 +202,8 @@ def _test_step(
             step = gain_steps.extend_step(
                 step or Step(prior), baseline, residual_wh - mean_wh, deviation_wh, sample[NET], shortfalls_wh
             )
+            if district is not None:
+                step = gain_steps.compare_district(step, residual_wh - mean_wh, district, parameters)
             has_stepped = monitor.has_stepped or step.is_confirmed
             return replace(monitor, step=step if step.is_open else None, has_stepped=has_stepped), step
     baseline = gain_steps.extend_baseline(baseline, sample[NET], shortfalls_wh)
@@ -218,7 +242,6 @@ def _locate_shortfall(monitor: Monitor, gross_wh: list[int], residual_wh: int) -
     ):
         scores = regression.compute_scores(shapes)
         excesses = (max(scores) - np.array(scores)).tolist()
-        # Without a step, nothing shows that the shortfall began with the residual.
         if excesses[-1] >= locations.CLOSE_SHAPE_MARGIN:
             site = locations.find_sole_explanation(suspects, misfits.tolist(), excesses, gross_wh)
     if site is not None and 0 < locations.MAX_GAP_PER_METERED * gross_wh[site] < abs(residual_wh):
@@ -254,9 +277,12 @@ def _test_shapes(
     # A large gain error also scales its meter's noise, which the model omits. That favours one meter over
     # another by up to about twice the residual's share in each sample.
     bias = 4 * posterior.sample_count * abs(residual_wh) // (int(sample[GROSS].max()) + 1)
+    margin = score - second_score
+    if monitor.candidate is not None and score - scores[monitor.candidate] < locations.CLOSE_SHAPE_MARGIN:
+        position, margin = monitor.candidate, scores[monitor.candidate] - scores[-1]
     is_located = (
         posterior.sample_count >= MIN_LOCATING_SAMPLE_COUNT
         and position < meter_count - 1
-        and score - second_score >= LOCATING_SCORE_MARGIN + bias
+        and margin >= LOCATING_SCORE_MARGIN + bias
     )
     return replace(monitor, regression=posterior), score, position if is_located else None
