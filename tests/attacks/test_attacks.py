@@ -6,7 +6,7 @@ import pytest
 from gridquorum.market.containment import trading_limits
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
-from gridquorum.protocol.units import HEAT, INTERVAL_MS
+from gridquorum.protocol.units import HEAT, INTERVAL_MS, PRICE_SCALE
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
@@ -66,6 +66,20 @@ def test_attack_stops_no_solve_and_flags_no_honest_site(scenario, mode):
     district = play(scenario, mode, (CENTRE, 1), interval_count=2)
     assert {flag.site for flag in district.flags} <= {CENTRE, 1}
     assert [record.failure for record in district.solves] == [None] * len(district.solves)
+
+
+@pytest.mark.parametrize("attackers", [(5, CENTRE), (CENTRE, 2, 1, 3)])
+def test_pausing_closing_neither_moves_the_prices_nor_prolongs_a_solve_for_long(scenario, attackers):
+    honest, district = ObservedDistrict(scenario), ObservedDistrict(scenario)
+    site_ids = tuple(scenario.sites[site].id for site in attackers)
+    district.add_event(SiteAttack(site_ids, "pause_closing", at_minute=15))
+    for run in (honest, district):
+        run.run_until(16)
+    honest_prices, prices = (run.state.schedule.plan.prices / PRICE_SCALE for run in (honest, district))
+    assert np.abs(prices - honest_prices).max() < 0.02
+    assert district.solves[-1].failure is None
+    assert district.solves[-1].round_count < 100
+    assert district.state.accounts.penalties_micros == {}
 
 
 def test_lying_check_meter_names_no_site(scenario):

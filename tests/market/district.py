@@ -10,7 +10,7 @@ from gridquorum.protocol.genesis import Bounds, Genesis, MeterCard, SiteCard, Va
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Request, ScheduleRow, Trigger
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.payloads import Bid, SolveRequest
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 
@@ -111,6 +111,10 @@ class District:
 
     def sign(self, payload, site):
         return sign_entry(payload, self.keys[site], self.genesis.fingerprint)
+
+    def request_solve(self, site):
+        """As an agent does when its equipment or its forecast has changed."""
+        return self.commit([self.sign(SolveRequest(site, self.height), site)])
 
     def create_bid(self, site, power_w=None):
         solve = self.outcome.open_solve

@@ -160,6 +160,7 @@ def create_radial_district():
 
 def test_suspect_that_sits_at_its_limit_is_held_without_a_penalty():
     district = create_radial_district()
+    district.request_solve(SITE)
     assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
     assert run_with_firm_bid(district, [[385_000], [0]]).is_retried
     assert run_with_firm_bid(district, [[385_000], [0]]).failure is None
@@ -171,11 +172,12 @@ def test_suspect_that_sits_at_its_limit_is_held_without_a_penalty():
     ("draw_w", "has_violator", "expected_suspects"),
     [(370_000, True, (SITE,)), (370_000, False, None), (345_000, True, None)],
 )
-def test_far_higher_draw_inside_the_range_is_held_only_beside_a_violator(
+def test_announced_higher_draw_inside_the_range_is_held_only_beside_a_violator(
     draw_w, has_violator, expected_suspects
 ):
     district = create_radial_district()
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = draw_w
+    district.request_solve(SITE)
 
     def create_bids():
         return [*district.create_bids([3]), district.create_bid(3, (LIMIT_W + 1) * has_violator)]
@@ -192,6 +194,7 @@ def test_far_higher_draw_inside_the_range_is_held_only_beside_a_violator(
 def test_unproven_suspect_does_not_make_a_retry_hold_a_higher_draw():
     district = create_radial_district()
     district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
+    district.request_solve(SITE)
     district.open_solve()
     task = structs.replace(district.state.solve.task, suspects=(3,))
     block = market.BlockInput(district.height, district.term, district.time_ms, False, ())
@@ -204,6 +207,7 @@ def test_unproven_suspect_does_not_make_a_retry_hold_a_higher_draw():
 def test_violator_does_not_make_a_retry_restore_withdrawn_supply():
     district = create_radial_district()
     district.lower_w[2] = 0
+    district.request_solve(2)
     end = district.run_solve(lambda: [*district.create_bids([3]), district.create_bid(3, LIMIT_W + 1)])
     assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
 
@@ -220,6 +224,7 @@ def test_site_that_leaves_after_a_harmful_bid_is_held():
 def test_retry_does_not_restore_withdrawn_supply():
     district = create_radial_district()
     district.lower_w[2, 0] = district.upper_w[2, 0] = 50_000
+    district.request_solve(2)
     assert district.run_solve().is_retried
     district.lower_w[2, 0] = district.upper_w[2, 0] = 10_000
     assert district.run_solve().is_retried
@@ -231,8 +236,56 @@ def test_retry_does_not_restore_withdrawn_supply():
 def test_real_shortage_is_not_retried_and_names_the_site_that_moved():
     district = create_radial_district()
     district.lower_w[2] = 0
+    district.request_solve(2)
+    # One request covers the whole outage.
+    for _ in range(12):
+        end = district.run_solve()
+        assert (end.failure.sites, end.is_retried, district.outcome.flags) == ((2,), False, ())
+
+
+@pytest.mark.parametrize(
+    ("site", "intervals", "power_w"),
+    [(2, slice(None), 0), (2, slice(-4, None), -100_000), (SITE, slice(None), 370_000)],
+    ids=["no supply", "less supply a day ahead", "more draw"],
+)
+def test_defaulter_is_held_in_each_solve_until_it_asks_for_one(site, intervals, power_w):
+    district = create_radial_district()
+    row_w = district.get_schedule_w()[site]
+    district.lower_w[site, 0, intervals] = district.upper_w[site, 0, intervals] = power_w
+    for shift in (1, 2):
+        assert district.run_solve().is_retried
+        assert district.run_solve().failure is None
+        assert district.get_rows()[site].is_held
+        assert np.array_equal(district.get_schedule_w()[site], np.roll(row_w, -shift, axis=1))
+    assert district.state.accounts.penalties_micros == {}
+    district.request_solve(site)
     end = district.run_solve()
-    assert (end.failure.sites, end.is_retried, district.outcome.flags) == ((2,), False, ())
+    assert (end.failure.sites[0], end.is_retried) == (site, False)
+
+
+@pytest.mark.parametrize(
+    ("site", "intervals", "power_w"),
+    [(2, slice(-1, None), 0), (SITE, slice(-4, None), 370_000)],
+    ids=["supply that was never sold", "a peak in demand"],
+)
+def test_shortage_that_enters_the_horizon_needs_no_request(site, intervals, power_w):
+    district = create_radial_district()
+    district.lower_w[site, 0, intervals] = district.upper_w[site, 0, intervals] = power_w
+    end = district.run_solve()
+    assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+def test_request_counts_until_the_site_has_signed_a_row_with_its_new_inputs(is_silent):
+    """The request comes during a solve, whose inputs are frozen, or before one that holds the site."""
+    district = create_radial_district()
+    if not is_silent:
+        district.open_solve()
+    district.request_solve(2)
+    assert district.run_solve(lambda: district.create_bids([2] if is_silent else [])).failure is None
+    district.lower_w[2] = 0
+    end = district.run_solve()
+    assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
 
 
 def test_contained_seller_does_not_gain_from_the_price_that_it_raises():

@@ -174,6 +174,8 @@ def test_infeasible_solve_names_the_shortfall_and_keeps_the_schedule():
     district.commit()
     schedule, prices = district.outcome.schedule, district.outcome.prices
     district.lower_w[:5, HEAT, 17] = 30_000
+    requests = [district.sign(SolveRequest(site, 1), site) for site in range(5)]
+    district.commit(requests, elapsed_ms=INTERVAL_MS)
     solve_end = district.run_solve()
     failure = solve_end.failure
     assert (failure.market, failure.interval, failure.imbalance_w) == (HEAT, FIRST_INTERVAL + 18, 150_000)

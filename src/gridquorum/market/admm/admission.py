@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from typing import Final
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from gridquorum.market.admm.attendance import MAX_LATE_ROUND_COUNT
 from gridquorum.market.admm.convexity import AnswerHistory, Answers, derive_answers
@@ -75,6 +75,12 @@ class Register(Struct, frozen=True):
     @property
     def is_contained(self) -> Mask:
         return self.violation_counts >= MAX_VIOLATION_COUNT
+
+    def contain_sites(self, sites: list[int]) -> "Register":
+        """Keep `sites` at their present vectors for the rest of the solve."""
+        violation_counts = self.violation_counts.copy()
+        violation_counts[sites] = MAX_VIOLATION_COUNT
+        return structs.replace(self, violation_counts=violation_counts)
 
 
 def is_round_answerable(bid_round: int, open_round: int) -> bool:

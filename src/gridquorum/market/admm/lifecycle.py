@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.admm.admission import MAX_VIOLATION_COUNT, Register, Submission
+from gridquorum.market.admm.admission import Register, Submission
 from gridquorum.market.admm.attendance import Attendance
 from gridquorum.market.admm.exchange import start_exchange
 from gridquorum.market.admm.solve import Solve, Task, advance_time, close_round, start_grace
@@ -15,9 +15,10 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.containment.cases import get_quarantined_sites
 from gridquorum.market.containment.conduct import record_suspects
 from gridquorum.market.containment.penalties import charge_quarantine, reclaim_price_gains
-from gridquorum.market.containment.suspects import Diagnosis, diagnose_failure
+from gridquorum.market.containment.suspects import Diagnosis, diagnose_failure, find_commitments
 from gridquorum.market.containment.trading_limits import clip_to_range, compute_limits
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
+from gridquorum.market.standing import record_signed_rows
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
@@ -78,14 +79,12 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     if task.held_w is not None:
         held_w[suspects] = clip_to_range(task.held_w, limits.held_w)[suspects]
     register = Register.create(lower_w, upper_w, held_w, limits)
-    violation_counts = register.violation_counts.copy()
-    violation_counts[get_quarantined_sites(state.accounts.cases) + suspects] = MAX_VIOLATION_COUNT
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
         is_cold=state.warm_start is None,
         exchange=start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval),
-        register=structs.replace(register, violation_counts=violation_counts),
+        register=register.contain_sites(get_quarantined_sites(state.accounts.cases) + suspects),
         attendance=Attendance.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
@@ -112,12 +111,14 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         plan, warm_start = result
         schedule, document = publish_plan(plan, block.height)
         findings.documents.insert(0, document)
-        state = structs.replace(state, schedule=schedule, warm_start=warm_start)
+        standings = record_signed_rows(state.standings, plan.solve, plan.rounds)
+        state = structs.replace(state, schedule=schedule, warm_start=warm_start, standings=standings)
         state = charge_quarantine(reclaim_price_gains(state, solve, plan.prices))
     elif solve.failure_cause != FailureCause.INTERRUPTED:
         standing_w = _compute_standing_vectors(state, task)
         tolerance_w = state.roster.parameters.balance_tolerance_w
-        diagnosis = diagnose_failure(solve, state.conduct, standing_w, tolerance_w)
+        is_committed = find_commitments(state.schedule, state.standings, task.first_interval)
+        diagnosis = diagnose_failure(solve, state.conduct, standing_w, is_committed, tolerance_w)
         named_sites = diagnosis.named_sites
         if solve.failure_cause == FailureCause.INFEASIBLE:
             state = _retry_infeasible(state, solve, diagnosis, block)

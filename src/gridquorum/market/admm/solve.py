@@ -49,6 +49,8 @@ MAX_REFINING_ROUND_COUNT: Final = 20
 # The level stays while sites with this share of all steps have missed this many rounds, and may yet return.
 PAUSE_STEP_DIVISOR: Final = 8
 PAUSE_STALE_ROUND_COUNT: Final = 4
+# Three of the longest pauses. After that, a site that causes one stays at its last vector.
+MAX_PAUSED_ROUND_COUNT: Final = 3 * (MAX_LATE_ROUND_COUNT - PAUSE_STALE_ROUND_COUNT + 1)
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
 # Enough to change relay and to remove a censor, both of which count rounds.
@@ -65,7 +67,7 @@ class Task(Struct, frozen=True):
     first_interval: int
     shift_w: Int64Array
     deadline_ms: int
-    # The sites that a retry holds, and an array by site with their vectors.
+    # The sites that are contained without a violation, and an array by site with their vectors in a retry.
     suspects: tuple[int, ...] = ()
     held_w: Int64Array | None = None
 
@@ -104,6 +106,9 @@ class Solve(Struct, frozen=True, dict=True):
     is_interrupted: bool = False
     # Set by a failed publication check. Otherwise each further forger could restart closing once more.
     checks_signatures: bool = False
+    # The prices of closing up to its first pause. Later ones follow whichever sites choose to answer.
+    unpaused_prices: Int64Array | None = None
+    paused_round_count: int = 0
     # Set when the vectors balance and the solve ends.
     final_prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
@@ -238,10 +243,13 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
             # The publication check: bids may have been authenticated by MAC only, but a schedule is signed.
             forgers = find_forgers(solve.register, roster.district)
             if not forgers:
-                return structs.replace(solve, final_prices=closing.get_prices(), round=solve.round + 1)
+                prices = closing.get_prices() if solve.unpaused_prices is None else solve.unpaused_prices
+                return structs.replace(solve, final_prices=prices, round=solve.round + 1)
             solve, level = _reopen_without(solve, forgers, roster, findings), parameters.warm_level
             observation = _observe_round(solve, previous)
-        elif not _is_paused(solve) and _is_level_answered(solve, observation, parameters):
+        elif _is_paused(solve):
+            solve = _pause_closing(solve)
+        elif _is_level_answered(solve, observation, parameters):
             if closing.round_count > MAX_CLOSING_ROUND_COUNT or _is_price_exhausted(solve, parameters):
                 return structs.replace(solve, failure_cause=FailureCause.INFEASIBLE, round=solve.round + 1)
             level = reduce_level(level)
@@ -336,11 +344,26 @@ def _is_balanced(solve: Solve, parameters: MarketParameters) -> bool:
 
 def _is_paused(solve: Solve) -> bool:
     """Closing without a large site would fix prices that are far from those with it."""
-    register, exchange = solve.register, solve.exchange
+    exchange = solve.exchange
+    return PAUSE_STEP_DIVISOR * _sum_steps(exchange, _find_away(solve)) > int(exchange.total_step_w.sum())
+
+
+def _find_away(solve: Solve) -> Mask:
+    register = solve.register
     stale_round_counts = solve.round - register.accepted_rounds
     is_away = (stale_round_counts >= PAUSE_STALE_ROUND_COUNT) & (stale_round_counts <= MAX_LATE_ROUND_COUNT)
-    is_away &= (register.accepted_rounds > 0) & ~register.is_contained
-    return PAUSE_STEP_DIVISOR * _sum_steps(exchange, is_away) > int(exchange.total_step_w.sum())
+    return is_away & (register.accepted_rounds > 0) & ~register.is_contained
+
+
+def _pause_closing(solve: Solve) -> Solve:
+    if solve.is_closing and solve.unpaused_prices is None:
+        solve = structs.replace(solve, unpaused_prices=solve.closing.get_prices())
+    if solve.paused_round_count < MAX_PAUSED_ROUND_COUNT:
+        return structs.replace(solve, paused_round_count=solve.paused_round_count + 1)
+    # As suspects and not as violators, because a leader or the network may be at fault.
+    sites = np.flatnonzero(_find_away(solve)).tolist()
+    task = structs.replace(solve.task, suspects=(*solve.task.suspects, *sites))
+    return structs.replace(solve, task=task, register=solve.register.contain_sites(sites))
 
 
 def _is_level_answered(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
@@ -372,7 +395,11 @@ def _reopen_without(solve: Solve, forgers: Sequence[int], roster: Roster, findin
     admission = Admission(solve.register, solve.round, solve.is_closing, roster.district, findings)
     admission.contain_forgers(forgers)
     return structs.replace(
-        solve, register=admission.build_register(), closing=Closing(), checks_signatures=True
+        solve,
+        register=admission.build_register(),
+        closing=Closing(),
+        unpaused_prices=None,
+        checks_signatures=True,
     )
 
 

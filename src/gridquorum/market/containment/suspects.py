@@ -1,9 +1,11 @@
 """Which sites the retry of an infeasible solve limits or holds, and which sites a failure names.
 
 A failed solve tests no promise, so being a suspect is no flag and costs no money. An honest site can be one,
-so a retry never restores supply that a site withdraws in consistent bids: that may be an outage.
+so a retry never restores supply that a site withdraws after asking for a re-solve: that may be an outage.
+An agent asks whenever its equipment changes. A site that departs from its row without asking is a defaulter.
 """
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -15,18 +17,20 @@ from gridquorum.market.admm.weights import SCARCITY_PRICE
 from gridquorum.market.arrays import Mask
 from gridquorum.market.containment.conduct import DRAW, SUPPLY, Conduct, measure_range
 from gridquorum.market.containment.trading_limits import clip_to_range
+from gridquorum.market.schedule import Schedule
+from gridquorum.market.standing import Standing
 from gridquorum.protocol.units import HORIZON, Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
-# A plan's mean draw has risen if it exceeds the last row's by the plausible draw divided by this.
+# A plan's mean draw has risen if it exceeds the last row's by the plausible range divided by this.
 RISEN_DRAW_DIVISOR: Final = 8
 
 
 class Diagnosis(NamedTuple):
     # By site, market and direction: where a vector adds to the imbalance beyond the site's plausible range.
     is_implausible: Mask
-    # The sites that add to the imbalance and are violators, their accomplices, unreliable or already limited.
+    # The sites that add to the imbalance and are violators, accomplices, defaulters, unreliable or limited.
     held_sites: tuple[int, ...]
     # By site: where the retry would hold it.
     held_w: Int64Array
@@ -36,26 +40,39 @@ class Diagnosis(NamedTuple):
     named_sites: tuple[int, ...]
 
 
-def diagnose_failure(solve: Solve, conduct: Conduct, standing_w: Int64Array, tolerance_w: int) -> Diagnosis:
+def find_commitments(schedule: Schedule | None, standings: Sequence[Standing], first_interval: int) -> Mask:
+    """Return where a site's last row binds it, by site and interval, with an axis for the markets between."""
+    covered_count = 0 if schedule is None else schedule.plan.count_covered(first_interval)
+    is_unchanged = np.array([standing.changed_solve is None for standing in standings])
+    return np.asarray(is_unchanged[:, None, None] & (np.arange(HORIZON) < covered_count))
+
+
+def diagnose_failure(
+    solve: Solve, conduct: Conduct, standing_w: Int64Array, is_committed: Mask, tolerance_w: int
+) -> Diagnosis:
     """`standing_w` has the sites' last rows extended by their fallbacks, before any limit."""
     register, imbalance_w = solve.register, solve.imbalance_w
     power_w, plausible_w = register.answers.power_w.astype(np.int64), register.limits.plausible_w
     sign = _find_failing_signs(solve, tolerance_w)
     contained_w = clip_to_range(register.held_w, plausible_w)
-    relief_w = ((power_w - contained_w) * sign).clip(0)
+    change_w = power_w - contained_w
+    relief_w = (change_w * sign).clip(0)
     pushing_w = measure_range(np.where(power_w * sign > 0, power_w, 0))
     is_implausible = pushing_w > plausible_w
 
     is_violator = register.violation_counts > 0
     is_limited = ((conduct.suspect_end_intervals >= solve.task.first_interval) & (pushing_w > 0)).any((1, 2))
-    is_disproved = is_violator | _find_unreliable(solve)
+    # A site that reduces the imbalance in one failing interval has only shifted energy to the others.
+    is_unhelpful = (change_w * sign >= -tolerance_w).all((1, 2)) & relief_w.any((1, 2))
+    is_defaulter = is_unhelpful & _find_defaults(change_w, contained_w, is_committed, sign, plausible_w)
+    is_disproved = is_violator | is_defaulter | _find_unreliable(solve)
     has_withdrawn = ((relief_w > 0) & (contained_w * sign < 0)).any((1, 2)) & ~is_disproved
     held_w = np.where(
         has_withdrawn[:, None, None], _trim_vectors(power_w, contained_w, pushing_w > 0), contained_w
     )
     # Only beside a proven violator, since a real rise in demand must make a solve fail.
     has_violator = find_proven_violators(solve, conduct).any()
-    is_accomplice = _find_risen_draw(power_w - contained_w, sign, plausible_w) & has_violator
+    is_accomplice = is_unhelpful & _find_risen_draw(change_w, plausible_w).any(1) & has_violator
     is_held = ((power_w - held_w) * sign > 0).any((1, 2)) & (is_disproved | is_limited | is_accomplice)
     is_suspect = is_held | is_implausible.any((1, 2))
     # Otherwise the shortage is real or the shift's, and containing sites would only cost time.
@@ -106,10 +123,24 @@ def _find_unreliable(solve: Solve) -> Mask:
     return is_unreliable & (register.accepted_rounds > 0)
 
 
-def _find_risen_draw(change_w: Int64Array, sign: Int64Array, plausible_w: Int64Array) -> Mask:
-    """Return the sites that plan to draw far more energy, and reduce the imbalance in no failing interval."""
-    has_risen = RISEN_DRAW_DIVISOR * change_w.sum(-1) > HORIZON * plausible_w[..., DRAW]
-    return np.asarray(has_risen.any(1) & (change_w * sign >= 0).all((1, 2)))
+def _find_risen_draw(change_w: Int64Array, plausible_w: Int64Array) -> Mask:
+    """Return by site and market whether the plan draws far more energy."""
+    return np.asarray(RISEN_DRAW_DIVISOR * change_w.sum(-1) > HORIZON * plausible_w.max(-1))
+
+
+def _find_defaults(
+    change_w: Int64Array, row_w: Int64Array, is_committed: Mask, sign: Int64Array, plausible_w: Int64Array
+) -> Mask:
+    """Return the sites that add to a shortage mostly by withdrawing sold supply, or by far more mean draw.
+
+    More draw in single intervals is no default: an honest site stores energy ahead of a shortage.
+    """
+    is_short = sign > 0
+    added_w, sold_w = change_w.clip(0) * is_short, (-row_w).clip(0) * is_committed
+    withdrawn_w = np.where(2 * added_w > sold_w, np.minimum(added_w, sold_w), 0)
+    has_withdrawn = 2 * withdrawn_w.sum((1, 2)) > added_w.sum((1, 2))
+    has_risen = added_w.any(-1) & _find_risen_draw(change_w * is_committed, plausible_w)
+    return np.asarray(has_withdrawn | has_risen.any(1))
 
 
 def _trim_vectors(power_w: Int64Array, contained_w: Int64Array, is_pushing: Mask) -> Int64Array:
