@@ -15,6 +15,7 @@ from tests.simulator.adversaries.invalid_proposer import InvalidProposer
 from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.adversaries.mutator import Mutator
+from tests.simulator.adversaries.postponer import Postponer
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.adversaries.slow_leader import SlowLeader
 from tests.simulator.adversaries.trickling_peer import TricklingPeer
@@ -42,6 +43,7 @@ ADVERSARIES = (
     [LyingPeer],
     [MacSplitter],
     [Mutator],
+    [Postponer],
     [Silent],
     [SlowLeader],
     [TricklingPeer],

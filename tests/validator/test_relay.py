@@ -30,7 +30,7 @@ def test_batch_delay(arrival_times_ms, window_end_ms, expected_ms):
     relay = Relay(0, district.genesis.fingerprint, Limits(SITE_COUNT, 4))
     relay.sites = set(district.sites)
     collection = Collection(market.get_open_round(district.state), 0)
-    collection.window_end_ms = window_end_ms
+    collection._full_end_ms = window_end_ms
     for now_ms in range(expected_ms + 1):
         if bid := bids.get(now_ms):
             relay.submit(bid, bid.public_key, district.state, now_ms, 0)

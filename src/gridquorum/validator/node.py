@@ -231,6 +231,8 @@ class Node:
             self.clients.announce(blocks, finalization, now_ms)
             closes_round = blocks[-1].context.closes_round
             self.pacemaker.record_block(now_ms, self.stage_times.finish_block(closes_round), closes_round)
+        if len(blocks) == 1:
+            self.oversight.record_block(blocks[0].block, now_ms)
         for executed in blocks:
             self._commit_count += 1
             context, batches = executed.context, executed.block.batches

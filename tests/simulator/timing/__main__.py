@@ -5,15 +5,25 @@ import logging
 from multiprocessing import Pool
 
 from tests.simulator.__main__ import parse_seeds
+from tests.simulator.checkers import CheckError
 from tests.simulator.timing.run import MODES, time_solves
 
 
 def describe_run(task):
     mode, seed, arguments = task
     logging.disable()
-    times = time_solves(
-        mode, seed, arguments.validators, arguments.rounds, arguments.solves, arguments.latency_ms
-    )
+    try:
+        times = time_solves(
+            mode,
+            seed,
+            arguments.validators,
+            arguments.rounds,
+            arguments.solves,
+            arguments.latency_ms,
+            arguments.max_cost_factor,
+        )
+    except CheckError as error:
+        return f"{mode:16}seed {seed}: {str(error).splitlines()[0]}"
     columns = (
         f"{item.duration_ms / 1000:6.2f} s {item.round_count:3} rounds {item.leader_change_count:2} terms "
         f"{item.held_site_count} held"
@@ -29,6 +39,9 @@ def main():
     parser.add_argument("--rounds", type=int, default=12, help="the least number of rounds per solve")
     parser.add_argument("--solves", type=int, default=2)
     parser.add_argument("--latency-ms", type=float, default=0.5, help="of one message")
+    parser.add_argument(
+        "--max-cost-factor", type=float, default=1.0, help="the slowest machine against the fastest"
+    )
     parser.add_argument("--seeds", type=parse_seeds, default="0", help="A, or A:B without B")
     parser.add_argument("--jobs", type=int, default=1)
     arguments = parser.parse_args()

@@ -1,8 +1,10 @@
 """One run: a healthy solve, and then solves in which the next f leaders are faulty."""
 
+from itertools import cycle
 from random import Random
 from typing import NamedTuple
 
+from benchmarks.faults import MIXED_MODES
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
 from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.scripting import FOREVER_MS
@@ -20,13 +22,20 @@ MODES = (
     "withhold-steady",
     "censor",
     "delay",
+    "delay-greedy",
+    "delay-relay",
+    "postpone",
+    "postpone-some",
     "forge",
+    "mix",
     "silent-site",
+    "overload",
 )
 SITES_PER_VALIDATOR = 3
 FAULT_ROUND = 3
 CENSORED_SITES = (1, 2, 3, 4, 5)
 IDLE_MS = 1000.0
+OVERLOAD_FACTOR = 3.0
 
 
 class SolveTime(NamedTuple):
@@ -41,17 +50,28 @@ def start_fault(cluster, mode):
     indexes = tuple((first_index + offset) % committee.size for offset in range(committee.max_faulty))
     if mode == "silent-site":
         cluster.sites[-1].is_silent = True
-    for index in () if mode in ("none", "silent-site") else indexes:
-        host = cluster.hosts[index]
-        cluster.byzantine_indexes.add(index)
-        if mode == "crash":
-            host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
-        elif mode == "pause":
-            host.is_paused = True
-        elif mode == "pause-leading":
-            host.pauses_when_leading = True
-        else:
-            host.start_fault(mode, indexes, CENSORED_SITES)
+    elif mode == "overload":
+        for host in cluster.hosts:
+            host.cost_factor *= OVERLOAD_FACTOR
+    elif mode == "mix":
+        for index, host_mode in zip(indexes, cycle(MIXED_MODES)):
+            start_host_fault(cluster.hosts[index], host_mode, (index,))
+    elif mode != "none":
+        for index in indexes:
+            start_host_fault(cluster.hosts[index], mode, indexes)
+
+
+def start_host_fault(host, mode, colluders):
+    host.cluster.byzantine_indexes.add(host.index)
+    # The disk faults keep a validator down until the event ends.
+    if mode in ("crash", "wipe", "rollback"):
+        host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    elif mode == "pause":
+        host.is_paused = True
+    elif mode == "pause-leading":
+        host.pauses_when_leading = True
+    else:
+        host.start_fault(mode, colluders, CENSORED_SITES)
 
 
 def time_solve(cluster, mode="none"):
@@ -91,8 +111,10 @@ def time_solve(cluster, mode="none"):
     return solve_time
 
 
-def time_solves(mode, seed, validator_count=31, round_count=12, solve_count=2, latency_ms=0.5):
-    """The fault starts in the first of the timed solves, and lasts."""
+def time_solves(
+    mode, seed, validator_count=31, round_count=12, solve_count=2, latency_ms=0.5, max_cost_factor=1.0
+):
+    """The fault starts in the first of the timed solves, and lasts. Validator 0 has the slowest machine."""
     settings = Settings(
         validator_count=validator_count,
         site_count=SITES_PER_VALIDATOR * validator_count,
@@ -104,6 +126,8 @@ def time_solves(mode, seed, validator_count=31, round_count=12, solve_count=2, l
         site_class=TimedSite,
     )
     with start_cluster(settings, Random(seed)) as cluster, connect_sites(cluster):
+        for host in cluster.hosts:
+            host.cost_factor = max_cost_factor ** (1 - host.index / (validator_count - 1))
         wait_until(
             cluster,
             "the cold solve ends",

@@ -6,11 +6,10 @@ from types import SimpleNamespace
 from gridquorum.protocol.encoding import decode_union, encode
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.simulation import control
-from gridquorum.simulation.byzantine.withholder import Withholder
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
-from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
 from gridquorum.validator.messages import BatchMessage, PeerMessage, Proposal, SyncResponse
 from tests.simulator.host import Host
+from tests.simulator.timing.faults import FAULTS
 
 # Fitted to 400 sites on one saturated machine. A message to or from a site stands for those of several.
 EXECUTION_MS = 16.0
@@ -25,20 +24,11 @@ PREEMPTION_PROBABILITY = 0.05
 PREEMPTION_MS = 5.0
 
 
-class SteadyWithholder(Withholder):
-    """Sends all its batches, so that its blocks are finalized and it stays in office."""
-
-    def rewrite_to_peer(self, peer, message):
-        return [message] if isinstance(message, BatchMessage) else super().rewrite_to_peer(peer, message)
-
-
-FAULTS = FAULT_BY_MODE | {"withhold-steady": SteadyWithholder}
-
-
 class TimedHost(Host):
     def __init__(self, cluster, index):
         super().__init__(cluster, index)
         self.is_paused = False
+        self.cost_factor = 1.0
         # If set, the host pauses when its next proposal has reached half of its peers.
         self.pauses_when_leading = False
         self._fault = None
@@ -106,7 +96,9 @@ class TimedHost(Host):
 
     def _spend(self, duration_ms):
         """The scheduler's next event restores the true time, so only this host sees the time advance."""
-        self._scheduler.now_ms += duration_ms * self.cluster.random.lognormvariate(0, NOISE_SIGMA)
+        self._scheduler.now_ms += (
+            self.cost_factor * duration_ms * self.cluster.random.lognormvariate(0, NOISE_SIGMA)
+        )
 
     def _add_cost(self, owner, method_name, duration_ms):
         method = getattr(owner, method_name)

@@ -53,6 +53,12 @@ class Delayer(Colluder):
             return []
         return [message]
 
+    def get_paced_deadline_ms(self, collection: Collection) -> float:
+        """Return the latest finalization that keeps the lateness of the rounds within its share."""
+        oversight = self.node.oversight
+        credit_ms = LATENESS_SHARE * self.node.pacemaker.timeout_ms - oversight.pace.lateness_ms
+        return collection.opened_ms + oversight.get_expected_round_ms(collection) + credit_ms / 2
+
     def _create_proposal(self, timer: Timer) -> Proposal | None:
         pacemaker = self.node.pacemaker
         if self._last_proposal and self.node.chain.tip.context.view >= self._last_proposal[0]:
@@ -60,11 +66,12 @@ class Delayer(Colluder):
             self._last_proposal = None
         if collection := self.node.dissemination.collection:
             credit_ms = LATENESS_SHARE * pacemaker.timeout_ms - pacemaker.lateness_ms
-            due_ms = max(collection.proposal_deadline_ms, self.node.proposer.term_start_ms)
+            due_ms = max(collection.due_ms, self.node.proposer.term_start_ms)
             delay_ms = min(
                 pacemaker.allowance_ms + credit_ms / 2, TIMEOUT_SHARE * pacemaker.leader_timeout_ms
             )
-            if not timer.has_passed(due_ms + delay_ms - self._latency_ms):
+            deadline_ms = min(due_ms + delay_ms, self.get_paced_deadline_ms(collection))
+            if not timer.has_passed(deadline_ms - self._latency_ms):
                 return None
         if proposal := self._propose_honestly(timer):
             self._last_proposal = (proposal.context.view, timer.now_ms)

@@ -1,50 +1,135 @@
 """How long one round waits for bids.
 
 The window is set by the pace of the majority, so no site or relay can stretch it, not even by answering
-just before it ends.
+just before it ends. They could still use all of it in every round. So the waits beyond a shorter window
+add up over a solve, and a long solve that exceeds their budget continues with that shorter window.
 """
 
 from collections.abc import Iterable
-from typing import Final
+from typing import Final, NamedTuple
 
 from gridquorum import market
 from gridquorum.protocol.payloads import RoundId
 from gridquorum.validator.batches.pool import PooledBatch
 
+
+class _WindowRule(NamedTuple):
+    """Once `share` of the awaited sites is in, the rest get `factor` times the time so far, and the slack."""
+
+    share: float
+    factor: float
+    slack_ms: float
+
+
+class _Arrival(NamedTuple):
+    time_ms: float
+    relay: int
+    # The awaited sites whose first bid it was.
+    sites: set[int]
+
+
 # Covers a relay's batching delay, and scheduling noise in a fast round.
 SLACK_MS: Final = 20.0
-# Once this share of the awaited sites is in, the rest get this multiple of the time so far, and the slack.
 # Faulty relays can hold more than half of the bids, but a quick minority must not set the pace of the rest.
-_WINDOW_RULES: Final = ((0.25, 1.5, 500.0), (0.5, 1.5, SLACK_MS), (0.85, 0.75, SLACK_MS))
+_WINDOW_RULES: Final = (
+    _WindowRule(0.25, 1.5, 500.0),
+    _WindowRule(0.5, 1.5, SLACK_MS),
+    _WindowRule(0.85, 0.75, SLACK_MS),
+)
+# Honest relays serve two thirds of the sites.
+_SHORT_WINDOW_RULE: Final = _WindowRule(0.65, 0.5, SLACK_MS / 2)
+# An ordinary solve ends before this round. It waits for its slow sites, and tolerates a change of pace.
+LONG_SOLVE_ROUND: Final = 40
+# In short windows; for a solve, and the most that one round is charged.
+MAX_EXCESS_WAIT: Final = 3.0
+_MAX_ROUND_EXCESS_WAIT: Final = 0.5
 # Applies when most sites are silent.
 MAX_WINDOW_MS: Final = 2000.0
+# A bid that reaches one validator within this share of its window reaches the others within theirs.
+TIMELY_WINDOW_SHARE: Final = 2 / 3
 
 
 class Collection:
-    def __init__(self, open_round: market.OpenRound, now_ms: float) -> None:
+    def __init__(
+        self, open_round: market.OpenRound, now_ms: float, previous: "Collection | None" = None
+    ) -> None:
         self.round_id: RoundId = (open_round.solve, open_round.round)
         self.awaited_sites = open_round.awaited_sites
         self.missing_sites = set(open_round.awaited_sites)
         self.opened_ms = now_ms
-        self.window_end_ms = now_ms + (MAX_WINDOW_MS if self.missing_sites else SLACK_MS)
+        self._excess_wait: float = 0.0
+        if previous is not None and previous.round_id[0] == open_round.solve:
+            self._excess_wait = previous._sum_excess_wait()
+        self.is_long_solve = open_round.round >= LONG_SOLVE_ROUND
+        self._is_short = self.is_long_solve and self._excess_wait > MAX_EXCESS_WAIT
+        self._full_end_ms = self._short_end_ms = now_ms + (MAX_WINDOW_MS if self.missing_sites else SLACK_MS)
+        self._arrivals: list[_Arrival] = []
+
+    @property
+    def window_end_ms(self) -> float:
+        return self._short_end_ms if self._is_short else self._full_end_ms
 
     @property
     def proposal_deadline_ms(self) -> float:
         """When the leader stops waiting for the acknowledgements that were sent at the window's end."""
-        return self.window_end_ms + (self.window_end_ms - self.opened_ms) / 4
+        return self._add_acknowledgement_wait(self.window_end_ms)
+
+    @property
+    def due_ms(self) -> float:
+        """When the leader's timeout starts. Its window may be the full one, although this one is short."""
+        return self._add_acknowledgement_wait(self._full_end_ms)
+
+    @property
+    def end_ms(self) -> float:
+        """When the leader could propose, if it has received what this validator has."""
+        return min(self._get_completion_ms(), self.proposal_deadline_ms)
 
     def add(self, pooled: PooledBatch, now_ms: float) -> None:
-        if not pooled.is_authentic or self.round_id not in pooled.bidders:
+        if not (
+            pooled.is_authentic
+            and (sites := self.missing_sites.intersection(pooled.bidders.get(self.round_id, ())))
+        ):
             return
-        self.missing_sites -= pooled.bidders[self.round_id]
-        heard_count = len(self.awaited_sites) - len(self.missing_sites)
-        for share, factor, slack_ms in _WINDOW_RULES:
-            if heard_count >= share * len(self.awaited_sites):
-                window_end_ms = now_ms + factor * (now_ms - self.opened_ms) + slack_ms
-                self.window_end_ms = min(self.window_end_ms, window_end_ms)
+        self.missing_sites -= sites
+        self._arrivals.append(_Arrival(now_ms, pooled.batch.relay, sites))
+        for rule in _WINDOW_RULES:
+            self._full_end_ms = self._apply_rule(rule, self._full_end_ms, now_ms)
+        self._short_end_ms = min(
+            self._apply_rule(_SHORT_WINDOW_RULE, self._short_end_ms, now_ms), self._full_end_ms
+        )
 
-    def count_missing(self, batches: Iterable[PooledBatch]) -> int:
+    def find_missing(self, batches: Iterable[PooledBatch]) -> set[int]:
         missing_sites = set(self.awaited_sites)
         for pooled in batches:
             missing_sites.difference_update(pooled.bidders.get(self.round_id, ()))
-        return len(missing_sites)
+        return missing_sites
+
+    def find_omitted_relays(self, batches: Iterable[PooledBatch]) -> set[int]:
+        """Return the relays that delivered a timely bid of a site which has none in `batches`."""
+        missing_sites = self.find_missing(batches)
+        deadline_ms = self.opened_ms + TIMELY_WINDOW_SHARE * (self.window_end_ms - self.opened_ms)
+        return {
+            relay
+            for arrival_ms, relay, sites in self._arrivals
+            if arrival_ms <= deadline_ms and not sites.isdisjoint(missing_sites)
+        }
+
+    def _apply_rule(self, rule: _WindowRule, end_ms: float, now_ms: float) -> float:
+        heard_count = len(self.awaited_sites) - len(self.missing_sites)
+        if heard_count < rule.share * len(self.awaited_sites):
+            return end_ms
+        return min(end_ms, now_ms + rule.factor * (now_ms - self.opened_ms) + rule.slack_ms)
+
+    def _add_acknowledgement_wait(self, end_ms: float) -> float:
+        return end_ms + (end_ms - self.opened_ms) / 4
+
+    def _get_completion_ms(self) -> float:
+        return self._arrivals[-1].time_ms if self._arrivals and not self.missing_sites else float("inf")
+
+    def _sum_excess_wait(self) -> float:
+        """Return the solve's total after this round. Once it exceeds the budget, it no longer falls."""
+        if self._is_short:
+            return self._excess_wait
+        wait_ms = min(self._get_completion_ms(), self._full_end_ms) - self.opened_ms
+        excess_wait = min(wait_ms / (self._short_end_ms - self.opened_ms) - 1, _MAX_ROUND_EXCESS_WAIT)
+        return max(self._excess_wait + excess_wait, 0.0)

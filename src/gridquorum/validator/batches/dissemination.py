@@ -213,7 +213,7 @@ class Dissemination:
         if open_round is None:
             self.collection = None
         elif self.collection is None or self.collection.round_id != (open_round.solve, open_round.round):
-            self.collection = Collection(open_round, now_ms)
+            self.collection = Collection(open_round, now_ms, self.collection)
             for pooled in self.pool.batches.values():
                 self.collection.add(pooled, now_ms)
 

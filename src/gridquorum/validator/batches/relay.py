@@ -136,9 +136,9 @@ class Relay:
         """`pooled_digests` are those of the batches that remain in the pool after this finalized block."""
         counts = self._unfinalized_counts
         self._unfinalized_counts = {digest: counts[digest] for digest in counts if digest in pooled_digests}
-        for item in list(self._queue.values()):
-            # Another relay has committed it, and its client gets the receipt from that block.
-            if not item.is_bid and item.entry.digest in block.entry_indexes:
+        # Another relay has committed these, and their clients get the receipts from that block.
+        for digest in self._queue.keys() & block.entry_indexes.keys() if self._queue else ():
+            if not (item := self._queue[digest]).is_bid:
                 self._dequeue(item)
 
     def _list_sendable(self) -> list[_QueuedEntry]:

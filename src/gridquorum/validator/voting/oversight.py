@@ -5,15 +5,19 @@ from math import isqrt
 from typing import Final
 
 from gridquorum.common.token_bucket import TokenBucket
+from gridquorum.consensus.pace import PaceMonitor, RoundTiming
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, Pacemaker
 from gridquorum.consensus.reputation import Reputation
 from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.votes import Committee, VoteKind
+from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.voting.postponement import PostponementMonitor
 from gridquorum.validator.voting.proposals import Proposer
 
 # A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
@@ -41,6 +45,8 @@ class Oversight:
         pacemaker: Pacemaker,
         proposer: Proposer,
     ) -> None:
+        self.pace = PaceMonitor(simplex.committee.max_faulty)
+        self._postponement = PostponementMonitor(simplex.committee.max_faulty)
         self._index = index
         self._simplex = simplex
         self._chain = chain
@@ -69,6 +75,25 @@ class Oversight:
         ):
             self._rejoin_term = simplex.term
 
+    def record_block(self, block: Block, now_ms: float) -> None:
+        """Call before the batches of the finalized `block` leave the pool, and the next round opens."""
+        context, collection, pacemaker = block.header.context, self._dissemination.collection, self._pacemaker
+        is_current_term = self._simplex.committee.get_term(context.view) == self._term
+        if not (collection and context.closes_round and is_current_term):
+            return
+        pool = self._dissemination.pool.batches
+        # A validator that has fetched the finalized block may lack its batches.
+        if all(batch.digest in pool for batch in block.batches):
+            batches = [pool[batch.digest] for batch in block.batches]
+            self._postponement.record_round(collection.find_omitted_relays(batches))
+        if collection.opened_ms >= self._proposer.term_start_ms:
+            timing = RoundTiming(now_ms - collection.opened_ms, pacemaker.round_trip_ms)
+            self.pace.record_round(timing, self.get_expected_round_ms(collection), pacemaker.timeout_ms)
+
+    def get_expected_round_ms(self, collection: Collection) -> float:
+        estimate_ms = collection.end_ms - collection.opened_ms + self._pacemaker.allowance_ms
+        return self.pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms, collection.is_long_solve)
+
     def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
         simplex, pacemaker = self._simplex, self._pacemaker
         if simplex.term != self._term:
@@ -86,13 +111,18 @@ class Oversight:
         self._is_leader_failing = (
             simplex.term == faulty_term
             or self._dissemination.is_leader_censoring
+            or self._postponement.is_leader_postponing
             or (deadline_ms is not None and timer.has_passed(deadline_ms))
         )
-        return self._is_leader_failing or self._is_leader_down(timer)
+        # An honest leader can be slow, so that costs it no reputation.
+        is_slow = self.pace.lateness_ms > pacemaker.timeout_ms
+        return self._is_leader_failing or is_slow or self._is_leader_down(timer)
 
     def _end_term(self, timer: Timer) -> None:
         simplex, collection = self._simplex, self._dissemination.collection
         self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
+        self.pace.end_term(self._leader)
+        self._postponement.end_term(self._leader)
         solve = collection.round_id[0] if collection else None
         was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
         if was_removed and not self._is_leader_down(timer):
@@ -121,6 +151,8 @@ class Oversight:
     def _watch_progress(self, timer: Timer) -> None:
         if self._dissemination.collection is None:
             self._pacemaker.end_probation()
+            self.pace.end_solve()
+            self._postponement.end_solve()
         idle_since_ms = self._proposer.get_idle_since_ms(timer)
         self._dissemination.report_omissions(idle_since_ms, self._pacemaker.timeout_ms, timer)
         vote = self._simplex.own_votes.get(VoteKind.NOTARIZE)

@@ -72,7 +72,7 @@ class Proposer:
         if not self._simplex.can_extend(self._chain.tip_id):
             return True
         if collection := self._dissemination.collection:
-            return timer.has_passed(collection.proposal_deadline_ms)
+            return timer.has_passed(collection.due_ms)
         is_entry_due = self._dissemination.has_obligations and self.get_idle_since_ms(timer) is not None
         return is_entry_due or self._is_market_due(timer)
 
@@ -118,7 +118,7 @@ class Proposer:
         is_fetching = not pool.omissions.attested.keys() <= pool.batches.keys()
         if is_fetching and not timer.has_passed(self.term_start_ms + delay_ms):
             return False
-        missing_count = collection.count_missing(batches)
+        missing_count = len(collection.find_missing(batches))
         if missing_count == 0:
             return True
         if len(batches) == len(pool.batches):

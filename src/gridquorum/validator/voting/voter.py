@@ -217,7 +217,7 @@ class Voter:
         collection = self._dissemination.collection
         return collection is not None and (
             vote_count > self._simplex.committee.max_faulty
-            or collection.count_missing(batches) == 0
+            or not collection.find_missing(batches)
             or timer.has_passed(collection.window_end_ms)
         )
 

@@ -1,0 +1,76 @@
+"""Decides when a leader that meets every timeout makes a solve's rounds too long.
+
+The pacemaker's deadlines assume the slowest collection of bids, and a leader can always use that time.
+Here a round is compared with two references, and its excess adds up over the leader's rounds in one solve:
+
+- The estimate: the time in which this validator really collected the bids, plus the allowance.
+- The pace: the shortest rounds that any of the last f + 1 leaders has sustained.
+
+The estimate is too low for a validator that is faster than its quorum, or that faulty relays serve first.
+One of f + 1 leaders is honest, so once that many are known their pace is accepted, which ends the leader
+changes. But the estimate has slack, and a leader can slow the collection, so a long solve requires the pace.
+"""
+
+from collections import deque
+from statistics import median
+from typing import Final, NamedTuple
+
+PACE_TOLERANCE: Final = 1.25
+# A leader's pace is the median of this many consecutive rounds, or of all if it was replaced earlier.
+PACE_ROUND_COUNT: Final = 16
+# It takes this many rounds to exceed the limit on lateness, so every slow leader has a pace.
+MIN_PACE_ROUND_COUNT: Final = 3
+_MAX_ROUND_EXCESS_SHARE: Final = 0.4
+# Keeps the noise in a short round trip from counting as load.
+_ROUND_TRIP_OFFSET_MS: Final = 5.0
+
+
+class RoundTiming(NamedTuple):
+    duration_ms: float
+    # To a quorum. It grows when the links or the machines are overloaded, and no leader controls it.
+    round_trip_ms: float
+
+    def scale_duration_ms(self, round_trip_ms: float) -> float:
+        load = (round_trip_ms + _ROUND_TRIP_OFFSET_MS) / (self.round_trip_ms + _ROUND_TRIP_OFFSET_MS)
+        return self.duration_ms * max(load, 1.0)
+
+
+class PaceMonitor:
+    def __init__(self, max_faulty: int) -> None:
+        self.lateness_ms = 0.0
+        self._max_faulty = max_faulty
+        # Of the last f + 1 leaders before the current term, oldest first.
+        self._paces: dict[int, RoundTiming] = {}
+        self._term_pace: RoundTiming | None = None
+        self._term_rounds: deque[RoundTiming] = deque(maxlen=PACE_ROUND_COUNT)
+
+    def get_expected_ms(self, estimate_ms: float, round_trip_ms: float, is_long_solve: bool) -> float:
+        """Return the duration of a round that adds no lateness."""
+        best_pace = min(filter(None, [self._term_pace, *self._paces.values()]), default=None)
+        if best_pace is None:
+            return estimate_ms
+        paced_ms = PACE_TOLERANCE * best_pace.scale_duration_ms(round_trip_ms)
+        expected_ms = max(estimate_ms, paced_ms) if len(self._paces) > self._max_faulty else estimate_ms
+        return min(expected_ms, paced_ms) if is_long_solve else expected_ms
+
+    def record_round(self, timing: RoundTiming, expected_ms: float, max_lateness_ms: float) -> None:
+        excess_ms = min(timing.duration_ms - expected_ms, _MAX_ROUND_EXCESS_SHARE * max_lateness_ms)
+        self.lateness_ms = min(max(self.lateness_ms + excess_ms, 0.0), 2 * max_lateness_ms)
+        self._term_rounds.append(timing)
+        if len(self._term_rounds) == PACE_ROUND_COUNT:
+            self._term_pace = self._compute_term_pace()
+
+    def end_solve(self) -> None:
+        self.lateness_ms = 0.0
+
+    def end_term(self, leader: int) -> None:
+        if len(self._term_rounds) >= MIN_PACE_ROUND_COUNT:
+            self._paces.pop(leader, None)
+            self._paces[leader] = self._compute_term_pace()
+            self._paces = dict(list(self._paces.items())[-self._max_faulty - 1 :])
+        self._term_rounds.clear()
+        self._term_pace, self.lateness_ms = None, 0.0
+
+    def _compute_term_pace(self) -> RoundTiming:
+        pace = RoundTiming(*map(median, zip(*self._term_rounds, strict=True)))
+        return min(pace, self._term_pace or pace)

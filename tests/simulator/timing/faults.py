@@ -1,0 +1,55 @@
+"""The scenarios' Byzantine modes, and variants of them that try to keep their terms."""
+
+from gridquorum.simulation.byzantine.colluder import Colluder
+from gridquorum.simulation.byzantine.delayer import Delayer
+from gridquorum.simulation.byzantine.withholder import Withholder
+from gridquorum.simulation.worker.validator_faults import FAULT_BY_MODE
+from gridquorum.validator.messages import BatchMessage
+from tests.simulator.adversaries.postponer import MAX_DELAY_BLOCK_COUNT, postpone_batches
+
+
+class SteadyWithholder(Withholder):
+    """Sends all its batches, so that its blocks are finalized."""
+
+    def rewrite_to_peer(self, peer, message):
+        return [message] if isinstance(message, BatchMessage) else super().rewrite_to_peer(peer, message)
+
+
+class GreedyDelayer(Delayer):
+    """Stays within the pacemaker's limits, whatever the pace of the rounds."""
+
+    def get_paced_deadline_ms(self, collection):
+        return float("inf")
+
+
+class DelayingRelay(Delayer):
+    """Leads promptly."""
+
+    def _create_proposal(self, timer):
+        return self._propose_honestly(timer)
+
+
+class PostponingColluder(Colluder):
+    def __init__(self, context):
+        super().__init__(context)
+        postpone_batches(self.node, MAX_DELAY_BLOCK_COUNT, self.is_target)
+
+    def is_target(self, _batch):
+        return True
+
+
+class SelectivePostponer(PostponingColluder):
+    """Delays the batches of f relays in each round, and those of the next f in the next round."""
+
+    def is_target(self, batch):
+        round_number, max_faulty = getattr(batch.entries[0].payload, "round", 0), self.committee.max_faulty
+        return (batch.relay - round_number * max_faulty) % self.committee.size < max_faulty
+
+
+FAULTS = FAULT_BY_MODE | {
+    "withhold-steady": SteadyWithholder,
+    "delay-greedy": GreedyDelayer,
+    "delay-relay": DelayingRelay,
+    "postpone": PostponingColluder,
+    "postpone-some": SelectivePostponer,
+}

@@ -1,0 +1,55 @@
+from types import SimpleNamespace
+
+import pytest
+
+from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND, Collection
+
+SITES = frozenset(range(10))
+QUICK_MS = 40.0
+FULL_WINDOW_MS = 120.0
+SHORT_WINDOW_MS = 70.0
+
+
+def create_batch(collection, relay, sites):
+    bidders = {collection.round_id: set(sites)}
+    return SimpleNamespace(is_authentic=True, bidders=bidders, batch=SimpleNamespace(relay=relay))
+
+
+def collect_round(solve, round_number, previous, last_bid_ms):
+    """Relay 0 delivers seven bids after QUICK_MS, and relay 1 the other three."""
+    open_round = SimpleNamespace(solve=solve, round=round_number, awaited_sites=SITES)
+    collection = Collection(open_round, 0.0, previous)
+    collection.add(create_batch(collection, 0, range(7)), QUICK_MS)
+    collection.add(create_batch(collection, 1, range(7, 10)), last_bid_ms)
+    return collection
+
+
+def collect_rounds(last_bid_times_ms):
+    collections = [None]
+    for round_number, last_bid_ms in enumerate(last_bid_times_ms, start=1):
+        collections.append(collect_round(1, round_number, collections[-1], last_bid_ms))
+    return collections[1:]
+
+
+def test_long_solve_stops_waiting_for_bids_that_keep_using_the_window():
+    collections = collect_rounds(LONG_SOLVE_ROUND * [110.0] + 50 * [60.0])
+    expected_ms = (LONG_SOLVE_ROUND - 1) * [FULL_WINDOW_MS] + 51 * [SHORT_WINDOW_MS]
+    assert [collection.window_end_ms for collection in collections] == expected_ms
+
+
+def test_short_window_neither_advances_the_timeout_nor_outlasts_the_solve():
+    first, *_, last = collect_rounds(LONG_SOLVE_ROUND * [110.0])
+    assert last.proposal_deadline_ms < last.due_ms == first.due_ms
+    assert collect_round(2, LONG_SOLVE_ROUND, last, 110.0).window_end_ms == FULL_WINDOW_MS
+
+
+def test_occasional_waits_keep_the_full_window():
+    collections = collect_rounds(50 * [5000.0, 55.0, 55.0, 55.0])
+    assert min(collection.window_end_ms for collection in collections) > 1.5 * SHORT_WINDOW_MS
+
+
+@pytest.mark.parametrize(("last_bid_ms", "expected_relays"), [(75.0, {0, 1}), (85.0, {0})])
+def test_only_bids_well_within_the_window_count_as_omitted(last_bid_ms, expected_relays):
+    collection = collect_round(1, 1, None, last_bid_ms)
+    assert collection.find_omitted_relays([]) == expected_relays
+    assert not collection.find_omitted_relays([create_batch(collection, 2, SITES)])
