@@ -19,10 +19,10 @@ def monitor():
     return PaceMonitor(MAX_FAULTY)
 
 
-def count_rounds_until_late(monitor, duration_ms, is_long_solve=False, round_trip_ms=ROUND_TRIP_MS):
+def count_rounds_until_late(monitor, duration_ms, round_trip_ms=ROUND_TRIP_MS):
     """Return None if 200 rounds stay within MAX_LATENESS_MS."""
     for round_count in range(1, 201):
-        expected_ms = monitor.get_expected_ms(ESTIMATE_MS, round_trip_ms, is_long_solve)
+        expected_ms = monitor.get_expected_ms(ESTIMATE_MS, round_trip_ms)
         monitor.record_round(RoundTiming(duration_ms, round_trip_ms), expected_ms, MAX_LATENESS_MS)
         if monitor.lateness_ms > MAX_LATENESS_MS:
             return round_count
@@ -37,7 +37,7 @@ def test_excess_over_the_estimate_adds_up(monitor, duration_ms, expected_count):
 
 
 def test_quick_rounds_earn_no_credit(monitor):
-    count_rounds_until_late(monitor, 10.0)
+    count_rounds_until_late(monitor, 170.0)
     assert count_rounds_until_late(monitor, 210.0) == 41
 
 
@@ -48,38 +48,36 @@ def test_lateness_ends_with_the_solve(monitor):
 
 
 @pytest.mark.parametrize("is_same_leader", [False, True])
-def test_only_a_long_solve_requires_the_best_pace(monitor, is_same_leader):
+def test_best_pace_is_required_below_the_estimate(monitor, is_same_leader):
     count_rounds_until_late(monitor, 100.0)
     if not is_same_leader:
         monitor.end_term(0)
-    assert count_rounds_until_late(monitor, 190.0) is None
-    assert count_rounds_until_late(monitor, PACE_TOLERANCE * 100.0, is_long_solve=True) is None
-    assert count_rounds_until_late(monitor, 190.0, is_long_solve=True) == 7
+    assert count_rounds_until_late(monitor, PACE_TOLERANCE * 100.0) is None
+    assert count_rounds_until_late(monitor, 190.0) == 7
 
 
 def test_pace_follows_a_longer_round_trip(monitor):
     count_rounds_until_late(monitor, 100.0)
-    assert count_rounds_until_late(monitor, 190.0, True, round_trip_ms=2 * ROUND_TRIP_MS) is None
+    assert count_rounds_until_late(monitor, 190.0, round_trip_ms=2 * ROUND_TRIP_MS) is None
 
 
-@pytest.mark.parametrize("is_long_solve", [False, True])
-def test_pace_of_f_plus_one_different_leaders_is_accepted(monitor, is_long_solve):
+def test_pace_of_f_plus_one_different_leaders_is_accepted(monitor):
     count_rounds_until_late(monitor, 100.0)
     monitor.end_term(0)
     for leader in [1, 2, 1, 2, 3]:
-        assert count_rounds_until_late(monitor, 500.0, is_long_solve) == MIN_PACE_ROUND_COUNT
+        assert count_rounds_until_late(monitor, 500.0) == MIN_PACE_ROUND_COUNT
         monitor.end_term(leader)
-    assert count_rounds_until_late(monitor, 500.0, is_long_solve) is None
+    assert count_rounds_until_late(monitor, 500.0) is None
 
 
 def test_f_slow_leaders_do_not_raise_the_accepted_pace(monitor):
     for leader, duration_ms in enumerate([300.0, 1000.0, 1000.0]):
         count_rounds_until_late(monitor, duration_ms)
         monitor.end_term(leader)
-    assert monitor.get_expected_ms(ESTIMATE_MS, ROUND_TRIP_MS, False) == PACE_TOLERANCE * 300.0
+    assert monitor.get_expected_ms(ESTIMATE_MS, ROUND_TRIP_MS) == PACE_TOLERANCE * 300.0
 
 
 def test_few_quick_rounds_set_no_pace(monitor):
     for duration_ms in [1.0] * (PACE_ROUND_COUNT // 2 - 1) + [180.0] * PACE_ROUND_COUNT:
         monitor.record_round(RoundTiming(duration_ms, ROUND_TRIP_MS), ESTIMATE_MS, MAX_LATENESS_MS)
-    assert count_rounds_until_late(monitor, 180.0, is_long_solve=True) is None
+    assert count_rounds_until_late(monitor, 180.0) is None

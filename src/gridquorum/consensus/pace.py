@@ -1,14 +1,13 @@
-"""Decides when a leader that meets every timeout makes a solve's rounds too long.
+"""Decides when a leader that meets every timeout makes a long solve's rounds too long.
 
 The pacemaker's deadlines assume the slowest collection of bids, and a leader can always use that time.
-Here a round is compared with two references, and its excess adds up over the leader's rounds in one solve:
+Here a round's excess over the lower of two references adds up over the leader's rounds in one solve:
 
-- The estimate: the time in which this validator really collected the bids, plus the allowance.
-- The pace: the shortest rounds that any of the last f + 1 leaders has sustained.
+- The pace: the shortest rounds that this leader or any of the last f + 1 has sustained.
+- The caller's estimate, since a faulty leader may be the only one whose pace is known.
 
-The estimate is too low for a validator that is faster than its quorum, or that faulty relays serve first.
-One of f + 1 leaders is honest, so once that many are known their pace is accepted, which ends the leader
-changes. But the estimate has slack, and a leader can slow the collection, so a long solve requires the pace.
+Faulty relays and slower sites make an honest leader exceed both. But one of f + 1 leaders is honest,
+so once that many are known their pace alone counts, which ends the leader changes.
 """
 
 from collections import deque
@@ -44,14 +43,11 @@ class PaceMonitor:
         self._term_pace: RoundTiming | None = None
         self._term_rounds: deque[RoundTiming] = deque(maxlen=PACE_ROUND_COUNT)
 
-    def get_expected_ms(self, estimate_ms: float, round_trip_ms: float, is_long_solve: bool) -> float:
+    def get_expected_ms(self, estimate_ms: float, round_trip_ms: float) -> float:
         """Return the duration of a round that adds no lateness."""
-        best_pace = min(filter(None, [self._term_pace, *self._paces.values()]), default=None)
-        if best_pace is None:
-            return estimate_ms
-        paced_ms = PACE_TOLERANCE * best_pace.scale_duration_ms(round_trip_ms)
-        expected_ms = max(estimate_ms, paced_ms) if len(self._paces) > self._max_faulty else estimate_ms
-        return min(expected_ms, paced_ms) if is_long_solve else expected_ms
+        paces = filter(None, [self._term_pace, *self._paces.values()])
+        durations_ms = [PACE_TOLERANCE * pace.scale_duration_ms(round_trip_ms) for pace in paces]
+        return min(durations_ms if len(self._paces) > self._max_faulty else [estimate_ms, *durations_ms])
 
     def record_round(self, timing: RoundTiming, expected_ms: float, max_lateness_ms: float) -> None:
         excess_ms = min(timing.duration_ms - expected_ms, _MAX_ROUND_EXCESS_SHARE * max_lateness_ms)
@@ -73,4 +69,4 @@ class PaceMonitor:
 
     def _compute_term_pace(self) -> RoundTiming:
         pace = RoundTiming(*map(median, zip(*self._term_rounds, strict=True)))
-        return min(pace, self._term_pace or pace)
+        return min(pace, self._term_pace or pace, key=lambda item: item.scale_duration_ms(pace.round_trip_ms))

@@ -38,8 +38,8 @@ _WINDOW_RULES: Final = (
 )
 # Honest relays serve two thirds of the sites.
 _SHORT_WINDOW_RULE: Final = _WindowRule(0.65, 0.5, SLACK_MS / 2)
-# An ordinary solve ends before this round. It waits for its slow sites, and tolerates a change of pace.
-LONG_SOLVE_ROUND: Final = 40
+# Re-solves end well before this round, and cold solves near it. Until then the pace is not enforced.
+LONG_SOLVE_ROUND: Final = 32
 # In short windows; for a solve, and the most that one round is charged.
 MAX_EXCESS_WAIT: Final = 3.0
 _MAX_ROUND_EXCESS_WAIT: Final = 0.5

@@ -91,8 +91,11 @@ class Oversight:
             self.pace.record_round(timing, self.get_expected_round_ms(collection), pacemaker.timeout_ms)
 
     def get_expected_round_ms(self, collection: Collection) -> float:
+        """An ordinary solve has no such limit, so that no site or relay can end an honest term in it."""
+        if not collection.is_long_solve:
+            return float("inf")
         estimate_ms = collection.end_ms - collection.opened_ms + self._pacemaker.allowance_ms
-        return self.pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms, collection.is_long_solve)
+        return self.pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms)
 
     def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
         simplex, pacemaker = self._simplex, self._pacemaker
