@@ -3,7 +3,9 @@
 from dataclasses import replace
 from random import Random
 
+from gridquorum.consensus.pace import PACE_ROUND_COUNT
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
+from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND
 from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.certificate_hider import CertificateHider
@@ -18,6 +20,7 @@ from tests.simulator.adversaries.mutator import Mutator
 from tests.simulator.adversaries.postponer import Postponer
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.adversaries.slow_leader import SlowLeader
+from tests.simulator.adversaries.steady_slow_leader import SteadySlowLeader
 from tests.simulator.adversaries.trickling_peer import TricklingPeer
 from tests.simulator.adversaries.twin import Twin
 from tests.simulator.adversaries.withholder import Withholder
@@ -29,6 +32,7 @@ from tests.simulator.faults import TRANSIENT_FAULTS
 
 MIN_VIEW_COUNT = 50
 MIN_FAULT_COUNT = 5
+LONG_SOLVE_SHARE = 0.125
 MAX_FAULT_PHASE_MS = 600_000.0
 FAULT_DURATIONS_MS = (30.0, 150.0, 500.0, 1000.0, 2000.0)
 ADVERSARIES = (
@@ -46,6 +50,7 @@ ADVERSARIES = (
     [Postponer],
     [Silent],
     [SlowLeader],
+    [SteadySlowLeader],
     [TricklingPeer],
     [Twin, Twin],
     [Withholder],
@@ -73,6 +78,7 @@ def draw_settings(random, validator_count):
         # A node with more peers reads more messages between two steps.
         step_delay_ms=max(random.choice([0.2, 1.0, 3.0]), validator_count / 20),
         adversaries={index: random.choice(kinds) for index in indexes},
+        min_round_count=LONG_SOLVE_ROUND + PACE_ROUND_COUNT if random.random() < LONG_SOLVE_SHARE else 0,
     )
 
 

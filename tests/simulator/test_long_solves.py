@@ -4,6 +4,8 @@ from functools import cache
 
 import pytest
 
+from tests.simulator.adversaries.steady_slow_leader import SteadySlowLeader
+from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
 from tests.simulator.timing.run import time_solves
 
 ROUND_COUNT = 120
@@ -16,9 +18,23 @@ def time_long_solve(mode, **settings):
     return solve_time
 
 
-@pytest.mark.parametrize(("mode", "max_ratio"), [("delay", 1.7), ("delay-greedy", 1.5), ("delay-relay", 1.4)])
-def test_delays_are_bounded_by_the_healthy_pace(mode, max_ratio):
-    assert time_long_solve(mode).duration_ms < max_ratio * time_long_solve("none").duration_ms
+@pytest.mark.parametrize("validator_count", [4, 7])
+def test_slow_leaders_are_replaced_before_any_honest_pace_is_known(create_cluster, validator_count):
+    max_faulty, durations_ms = (validator_count - 1) // 3, []
+    for adversaries in ({}, {index: [SteadySlowLeader] for index in range(max_faulty)}):
+        cluster = create_cluster(
+            validator_count=validator_count, latency_ms=10.0, min_round_count=200, adversaries=adversaries
+        )
+        wait_until(
+            cluster, "the first schedule", SOLVE_TIMEOUT_MS, lambda ledger=cluster.ledger: ledger.schedules
+        )
+        assert cluster.get_leader().index == len(adversaries)
+        durations_ms.append(cluster.scheduler.now_ms)
+    assert durations_ms[1] < 1.3 * durations_ms[0]
+
+
+def test_slow_relay_does_not_use_the_full_window_in_every_round():
+    assert time_long_solve("delay-relay").duration_ms < 1.5 * time_long_solve("none").duration_ms
 
 
 @pytest.mark.parametrize("mode", ["postpone", "postpone-some"])

@@ -82,10 +82,9 @@ class Oversight:
         if not (collection and context.closes_round and is_current_term):
             return
         pool = self._dissemination.pool.batches
-        # A validator that has fetched the finalized block may lack its batches.
-        if all(batch.digest in pool for batch in block.batches):
-            batches = [pool[batch.digest] for batch in block.batches]
-            self._postponement.record_round(collection.find_omitted_relays(batches))
+        # Any other batch never arrived here, or its faulty relay has evicted it.
+        batches = [pool[batch.digest] for batch in block.batches if batch.digest in pool]
+        self._postponement.record_round(collection.find_omitted_relays(batches))
         if collection.opened_ms >= self._proposer.term_start_ms:
             timing = RoundTiming(now_ms - collection.opened_ms, pacemaker.round_trip_ms)
             self.pace.record_round(timing, self.get_expected_round_ms(collection), pacemaker.timeout_ms)
