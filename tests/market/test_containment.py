@@ -245,7 +245,7 @@ def test_real_shortage_is_not_retried_and_names_the_site_that_moved():
 
 @pytest.mark.parametrize(
     ("site", "intervals", "power_w"),
-    [(2, slice(None), 0), (2, slice(-4, None), -100_000), (SITE, slice(None), 370_000)],
+    [(2, slice(None), 0), (2, slice(-4, None), -100_000), (SITE, slice(None), 345_000)],
     ids=["no supply", "less supply a day ahead", "more draw"],
 )
 def test_defaulter_is_held_in_each_solve_until_it_asks_for_one(site, intervals, power_w):

@@ -23,8 +23,10 @@ from gridquorum.protocol.units import HORIZON, Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
-# A plan's mean draw has risen if it exceeds the last row's by the plausible range divided by this.
-RISEN_DRAW_DIVISOR: Final = 8
+# A plan's mean draw has risen if it exceeds the last row's by the plausible range divided by these. A
+# defaulter, unlike an accomplice, can undo its hold by asking for a re-solve.
+ACCOMPLICE_RISE_DIVISOR: Final = 8
+DEFAULTER_RISE_DIVISOR: Final = 16
 
 
 class Diagnosis(NamedTuple):
@@ -72,7 +74,8 @@ def diagnose_failure(
     )
     # Only beside a proven violator, since a real rise in demand must make a solve fail.
     has_violator = find_proven_violators(solve, conduct).any()
-    is_accomplice = is_unhelpful & _find_risen_draw(change_w, plausible_w).any(1) & has_violator
+    has_risen = _find_risen_draw(change_w, plausible_w, ACCOMPLICE_RISE_DIVISOR).any(1)
+    is_accomplice = is_unhelpful & has_risen & has_violator
     is_held = ((power_w - held_w) * sign > 0).any((1, 2)) & (is_disproved | is_limited | is_accomplice)
     is_suspect = is_held | is_implausible.any((1, 2))
     # Otherwise the shortage is real or the shift's, and containing sites would only cost time.
@@ -123,9 +126,9 @@ def _find_unreliable(solve: Solve) -> Mask:
     return is_unreliable & (register.accepted_rounds > 0)
 
 
-def _find_risen_draw(change_w: Int64Array, plausible_w: Int64Array) -> Mask:
+def _find_risen_draw(change_w: Int64Array, plausible_w: Int64Array, divisor: int) -> Mask:
     """Return by site and market whether the plan draws far more energy."""
-    return np.asarray(RISEN_DRAW_DIVISOR * change_w.sum(-1) > HORIZON * plausible_w.max(-1))
+    return np.asarray(divisor * change_w.sum(-1) > HORIZON * plausible_w.max(-1))
 
 
 def _find_defaults(
@@ -139,7 +142,9 @@ def _find_defaults(
     added_w, sold_w = change_w.clip(0) * is_short, (-row_w).clip(0) * is_committed
     withdrawn_w = np.where(2 * added_w > sold_w, np.minimum(added_w, sold_w), 0)
     has_withdrawn = 2 * withdrawn_w.sum((1, 2)) > added_w.sum((1, 2))
-    has_risen = added_w.any(-1) & _find_risen_draw(change_w * is_committed, plausible_w)
+    has_risen = added_w.any(-1) & _find_risen_draw(
+        change_w * is_committed, plausible_w, DEFAULTER_RISE_DIVISOR
+    )
     return np.asarray(has_withdrawn | has_risen.any(1))
 
 
