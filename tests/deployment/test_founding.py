@@ -1,5 +1,6 @@
 import json
 import random
+import re
 import shutil
 import stat
 
@@ -14,6 +15,7 @@ from gridquorum.config.versioned_files import encode_versioned_file
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Bounds, sign_card
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.site.inputs.device_file import read_device_file
 from tests.deployment.founders import GRID_DEVICES, STORE_DEVICES, create_genesis, create_meter, run_command
 
 
@@ -200,6 +202,30 @@ def test_connection_limits_must_let_each_device_run(tmp_path, devices, expected)
     options = ("--devices", path, "--meter-card", create_meter(tmp_path, "M-1"))
     output = run_command("card", "site", tmp_path, *options, exit_code=2 if expected else 0)
     assert (expected or "Publish") in output
+
+
+SHIFTABLE_LOAD = """[[devices]]
+type = "shiftable_load"
+market = "electricity"
+energy_kwh = 1
+max_kw = 1
+window_start = "22:00"
+window_end = 06:00:00
+"""
+
+
+@pytest.mark.parametrize(
+    ("devices", "expected"),
+    [
+        ("[[sites]]" + GRID_DEVICES, "a device's header is [[sites.devices]]"),
+        (GRID_DEVICES.replace("[[devices]]", "[devices]"), "double brackets"),
+        (STORE_DEVICES + SHIFTABLE_LOAD, "write a time of day such as 22:00:00"),
+    ],
+)
+def test_toml_mistake_names_its_correction(tmp_path, devices, expected):
+    (path := tmp_path / "devices.toml").write_text(devices)
+    with pytest.raises(InputError, match=re.escape(expected)):
+        read_device_file(path)
 
 
 def test_names_that_only_look_equal_are_explained():

@@ -3,7 +3,7 @@
 import difflib
 import re
 import unicodedata
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Any, TypeVar
 
 import msgspec
@@ -18,6 +18,11 @@ _ERROR_PARTS = re.compile(r"(.*?)(?: - at `\$(.*)`)?", re.DOTALL)
 _PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+)\])?")
 _UNKNOWN_KEY = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _ITEM_NAMES = {"sites": "site", "devices": "device", "events": "event"}
+_HINT_BY_PROBLEM = {
+    "datetime": "write a time such as 2027-01-11T07:30:00Z",
+    "encoded time": "write a time of day such as 22:00:00",
+    "`array`, got `object`": "give the table's header double brackets",
+}
 
 
 def convert_document(source: str, document: Any, struct_type: type[StructT]) -> StructT:
@@ -66,9 +71,7 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
 
     if unknown_key := _UNKNOWN_KEY.fullmatch(problem):
         key = unknown_key.group(1)
-        hint = suggest_name(key, _get_field_types(value_type, value))
-        if key in outer_keys:
-            hint += "; if it is meant for an outer table, move it above the [header] of this one"
+        hint = _suggest_key(key, _get_field_types(value_type, value), outer_keys)
         return f"{location}: unknown key `{key}`{hint}"
     if isinstance(value_type, msgspec.inspect.LiteralType):
         return (
@@ -77,9 +80,17 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
     problem = problem.replace("Object missing required field", "missing key").replace(" | null", "")
     if not isinstance(value, dict | list):
         problem += f" (the value is {quote_cell(value) if isinstance(value, str) else value})"
-    if "datetime" in problem:
-        problem += "; write a time such as 2027-01-11T07:30:00Z"
+    problem += next((f"; {hint}" for text, hint in _HINT_BY_PROBLEM.items() if text in problem), "")
     return f"{location}: {problem[0].lower()}{problem[1:]}"
+
+
+def _suggest_key(key: str, valid_keys: Collection[str], outer_keys: Collection[str]) -> str:
+    if key == "devices" and "sites" in valid_keys:
+        return "; below [[sites]], a device's header is [[sites.devices]]"
+    hint = suggest_name(key, valid_keys)
+    if key in outer_keys:
+        hint += "; if it is meant for an outer table, move it above the [header] of this one"
+    return hint
 
 
 def _describe_item(item_name: str, index: int, table: dict[str, Any]) -> str:
