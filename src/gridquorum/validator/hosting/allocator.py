@@ -20,7 +20,7 @@ _IS_GLIBC: Final = hasattr(_libc, "gnu_get_libc_version")
 
 
 def tune_allocator(site_count: int) -> None:
-    """Call before the maintenance thread starts."""
+    """Call before any thread starts, such as the event loop's resolver, and gets an arena."""
     if _IS_GLIBC:
         # By default the threshold rises to the largest buffer freed so far, and later ones fragment the heap.
         threshold_bytes = max(MMAP_THRESHOLD_BYTES_PER_SITE * site_count, MIN_MMAP_THRESHOLD_BYTES)

@@ -77,11 +77,11 @@ class ValidatorProcess:
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
+        tune_allocator(len(self.node.genesis.sites))
         failure, district = self._stepper.start(), self.node.committee.district
         listener = await network.listen(*self._address, self._tls_key, district, self._authorize)
         self.peer_links.connect_committee()
         tune_runtime()
-        tune_allocator(len(self.node.genesis.sites))
         self._stepper.queue_step()
         try:
             while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
