@@ -18,8 +18,8 @@ MIN_LEVEL: Final = 4
 CONVERGENCE_RATIO: Final = 80_000
 # The same, for the value of the remaining imbalance.
 IMBALANCE_VALUE_RATIO: Final = 16_000
-# Up to this many sites, closing is stricter; see `get_strictness`.
-SMALL_DISTRICT_SITE_COUNT: Final = 128
+# Closing gets stricter as a district shrinks below this size; see `get_strictness`.
+SMALL_DISTRICT_SITE_COUNT: Final = 32
 MAX_STRICTNESS: Final = 64
 # A scarcity price is mostly a transfer between sites, while the cost target is relative to what they spend.
 SCARCITY_VALUE_DIVISOR: Final = 32
@@ -57,7 +57,7 @@ def get_strictness(requests: Requests) -> int:
     Among few sites, one device that slides along a nearly flat cost can hide most of the gap, and a round is
     cheap.
     """
-    return min(max(2 * SMALL_DISTRICT_SITE_COUNT // len(requests.step_bits), 1), MAX_STRICTNESS)
+    return min(max(SMALL_DISTRICT_SITE_COUNT**2 // len(requests.step_bits) ** 2, 1), MAX_STRICTNESS)
 
 
 def has_converged(requests: Requests, observation: Observation) -> bool:
