@@ -212,6 +212,18 @@ def test_violator_does_not_make_a_retry_restore_withdrawn_supply():
     assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
 
 
+def test_row_under_a_suspects_limit_does_not_make_it_a_defaulter():
+    district = create_radial_district()
+    is_suspect = np.zeros_like(district.state.conduct.miss_bits, bool)
+    is_suspect[SITE, 1] = True
+    record = conduct.record_suspects(district.state.conduct, is_suspect, district.get_interval())
+    district.state = replace(district.state, conduct=record)
+    assert district.run_solve().failure is None
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 370_000
+    end = district.run_solve()
+    assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
+
+
 def test_site_that_leaves_after_a_harmful_bid_is_held():
     district = create_radial_district()
     district.open_solve()

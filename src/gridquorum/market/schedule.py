@@ -23,10 +23,6 @@ class Plan(Record, frozen=True):
     # The round of each site's bid; 0 if the site is held.
     rounds: Int64Array
 
-    def count_covered(self, first_interval: int) -> int:
-        """Return how many of the plan's intervals begin at or after `first_interval`."""
-        return max(self.first_interval + HORIZON - first_interval, 0)
-
 
 class Schedule(Record, frozen=True):
     plan: Plan
@@ -64,7 +60,7 @@ def compute_held_vectors(
     if schedule is not None:
         elapsed_count = first_interval - schedule.plan.first_interval
         power_w = np.roll(schedule.plan.power_w, -elapsed_count % HORIZON, axis=2)
-        covered_count = schedule.plan.count_covered(first_interval)
+        covered_count = max(HORIZON - elapsed_count, 0)
     intervals = np.arange(covered_count, HORIZON) + first_interval
     for site, standing in enumerate(standings):
         if fallback := standing.fallback:

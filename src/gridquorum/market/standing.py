@@ -1,6 +1,5 @@
 """What a site has signed that outlasts a solve: its bounds, its fallback and its requests for a re-solve."""
 
-from collections.abc import Sequence
 from typing import Final
 
 from msgspec import structs
@@ -12,7 +11,6 @@ from gridquorum.protocol.genesis import Bounds, SiteCard
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
-from gridquorum.protocol.units import Int64Array
 
 Declaration = Fallback | BoundsChange | SolveRequest
 # Each type has its own sequence, so that entries of different types may overtake each other.
@@ -31,8 +29,8 @@ class Standing(Record, frozen=True):
     request_debt_end_ms: int = 0
     # For its requests; from the last entry, whose signature only validators and the site can read.
     salt: bytes = b""
-    # The first solve after the site joined or last asked for one; None once it has signed a row since.
-    changed_solve: int | None = 0
+    # The first solve that began after the site last asked for one.
+    changed_solve: int = 0
 
 
 def is_fresh(standing: Standing, declaration: Declaration) -> bool:
@@ -66,16 +64,6 @@ def limit_request_rate(standing: Standing, time_ms: int) -> tuple[Standing, Reas
     max_end_ms = time_ms + MAX_REQUEST_BURST_COUNT * REQUEST_PERIOD_MS
     standing = structs.replace(standing, request_debt_end_ms=min(end_ms, max_end_ms))
     return standing, Reason.RATE_LIMITED if end_ms > max_end_ms else None
-
-
-def record_signed_rows(standings: Sequence[Standing], solve: int, rounds: Int64Array) -> tuple[Standing, ...]:
-    """`rounds` is by site, and 0 where the published solve held the site."""
-    return tuple(
-        structs.replace(standing, changed_solve=None)
-        if standing.changed_solve is not None and standing.changed_solve <= solve and rounds[site]
-        else standing
-        for site, standing in enumerate(standings)
-    )
 
 
 def _is_within_bounds(card: SiteCard, declaration: Declaration) -> bool:

@@ -13,12 +13,11 @@ from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.billing.accounts import plan_target
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.containment.cases import get_quarantined_sites
-from gridquorum.market.containment.conduct import record_suspects
+from gridquorum.market.containment.conduct import record_commitments, record_suspects
 from gridquorum.market.containment.penalties import charge_quarantine, reclaim_price_gains
 from gridquorum.market.containment.suspects import Diagnosis, diagnose_failure, find_commitments
 from gridquorum.market.containment.trading_limits import clip_to_range, compute_limits
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
-from gridquorum.market.standing import record_signed_rows
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
@@ -111,13 +110,13 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         plan, warm_start = result
         schedule, document = publish_plan(plan, block.height)
         findings.documents.insert(0, document)
-        standings = record_signed_rows(state.standings, plan.solve, plan.rounds)
-        state = structs.replace(state, schedule=schedule, warm_start=warm_start, standings=standings)
+        conduct = record_commitments(state.conduct, plan, task.defaulters)
+        state = structs.replace(state, schedule=schedule, warm_start=warm_start, conduct=conduct)
         state = charge_quarantine(reclaim_price_gains(state, solve, plan.prices))
     elif solve.failure_cause != FailureCause.INTERRUPTED:
         standing_w = _compute_standing_vectors(state, task)
         tolerance_w = state.roster.parameters.balance_tolerance_w
-        is_committed = find_commitments(state.schedule, state.standings, task.first_interval)
+        is_committed = find_commitments(state.conduct, state.standings, task.first_interval)
         diagnosis = diagnose_failure(solve, state.conduct, standing_w, is_committed, tolerance_w)
         named_sites = diagnosis.named_sites
         if solve.failure_cause == FailureCause.INFEASIBLE:
@@ -140,7 +139,10 @@ def _retry_infeasible(state: State, solve: Solve, diagnosis: Diagnosis, block: B
     if diagnosis.is_containable:
         conduct = record_suspects(state.conduct, diagnosis.is_implausible, task.first_interval - 1)
         task = structs.replace(
-            task, suspects=(*task.suspects, *diagnosis.held_sites), held_w=diagnosis.held_w
+            task,
+            suspects=(*task.suspects, *diagnosis.held_sites),
+            held_w=diagnosis.held_w,
+            defaulters=(*task.defaulters, *diagnosis.defaulters),
         )
         return _open_solve(structs.replace(state, conduct=conduct), block, task)
     if task.shift_w.any():

@@ -70,6 +70,8 @@ class Task(Struct, frozen=True):
     # The sites that are contained without a violation, and an array by site with their vectors in a retry.
     suspects: tuple[int, ...] = ()
     held_w: Int64Array | None = None
+    # The suspects that are defaulters. See containment/suspects.py.
+    defaulters: tuple[int, ...] = ()
 
 
 class Grace(Struct, frozen=True):

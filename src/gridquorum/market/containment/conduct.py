@@ -42,6 +42,9 @@ class Conduct(Record, frozen=True):
     cap_end_intervals: Int64Array
     suspect_end_intervals: Int64Array
     uncovered_end_intervals: Int64Array
+    # By site: the last solve in which it signed a row, and the first interval in which no row binds it.
+    signed_solves: Int64Array
+    commitment_end_intervals: Int64Array
     # By unsettled interval: the sites that bid in a plan which began with it.
     signers: dict[int, Mask]
     # By market and interval modulo HORIZON: the prices of the last plan without a violator.
@@ -50,7 +53,7 @@ class Conduct(Record, frozen=True):
 
 def create_conduct(site_count: int) -> Conduct:
     by_direction, by_site = np.zeros((site_count, MARKET_COUNT, 2), np.int64), np.zeros(site_count, np.int64)
-    return Conduct(by_direction, by_direction, by_direction, by_site, {})
+    return Conduct(by_direction, by_direction, by_direction, by_site, by_site, by_site, {})
 
 
 def measure_range(power_w: Int64Array) -> Int64Array:
@@ -85,6 +88,16 @@ def count_recent_misses(topology: Topology, history: MeterHistory) -> Int64Array
 def record_signers(conduct: Conduct, plan: Plan) -> Conduct:
     """Only a plan's first interval is a promise: a later one may predate an outage that no solve covered."""
     return replace(conduct, signers={**conduct.signers, plan.first_interval: plan.rounds > 0})
+
+
+def record_commitments(conduct: Conduct, plan: Plan, defaulters: Sequence[int]) -> Conduct:
+    """A row binds the site that signed it, unless a suspect's limit kept it from bidding what it needs."""
+    is_signed, end_interval = plan.rounds > 0, plan.first_interval + HORIZON
+    end_intervals = np.where(is_signed, end_interval, conduct.commitment_end_intervals)
+    end_intervals[(conduct.suspect_end_intervals >= plan.first_interval).any((1, 2))] = 0
+    end_intervals[list(defaulters)] = end_interval
+    signed_solves = np.where(is_signed, plan.solve, conduct.signed_solves)
+    return replace(conduct, signed_solves=signed_solves, commitment_end_intervals=end_intervals)
 
 
 def record_deliveries(topology: Topology, conduct: Conduct, history: MeterHistory) -> Conduct:

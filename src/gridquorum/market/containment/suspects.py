@@ -17,7 +17,6 @@ from gridquorum.market.admm.weights import SCARCITY_PRICE
 from gridquorum.market.arrays import Mask
 from gridquorum.market.containment.conduct import DRAW, SUPPLY, Conduct, measure_range
 from gridquorum.market.containment.trading_limits import clip_to_range
-from gridquorum.market.schedule import Schedule
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.units import HORIZON, Int64Array
 
@@ -34,6 +33,8 @@ class Diagnosis(NamedTuple):
     is_implausible: Mask
     # The sites that add to the imbalance and are violators, accomplices, defaulters, unreliable or limited.
     held_sites: tuple[int, ...]
+    # Those of them that are defaulters.
+    defaulters: tuple[int, ...]
     # By site: where the retry would hold it.
     held_w: Int64Array
     # Whether these measures could restore the balance, and dropping the demand-response shift could not.
@@ -42,11 +43,11 @@ class Diagnosis(NamedTuple):
     named_sites: tuple[int, ...]
 
 
-def find_commitments(schedule: Schedule | None, standings: Sequence[Standing], first_interval: int) -> Mask:
+def find_commitments(conduct: Conduct, standings: Sequence[Standing], first_interval: int) -> Mask:
     """Return where a site's last row binds it, by site and interval, with an axis for the markets between."""
-    covered_count = 0 if schedule is None else schedule.plan.count_covered(first_interval)
-    is_unchanged = np.array([standing.changed_solve is None for standing in standings])
-    return np.asarray(is_unchanged[:, None, None] & (np.arange(HORIZON) < covered_count))
+    is_unchanged = conduct.signed_solves >= [standing.changed_solve for standing in standings]
+    end_intervals = conduct.commitment_end_intervals * is_unchanged
+    return np.asarray(first_interval + np.arange(HORIZON) < end_intervals[:, None, None])
 
 
 def diagnose_failure(
@@ -91,6 +92,7 @@ def diagnose_failure(
     return Diagnosis(
         is_implausible,
         tuple(np.flatnonzero(is_held).tolist()),
+        tuple(np.flatnonzero(is_defaulter).tolist()),
         held_w,
         bool(is_suspect.any() and can_balance and exceeds_shift),
         tuple(named_sites.tolist()),

@@ -122,5 +122,7 @@ def _extend_conduct(conduct: Conduct) -> Conduct:
         cap_end_intervals=_append_row(conduct.cap_end_intervals),
         suspect_end_intervals=_append_row(conduct.suspect_end_intervals),
         uncovered_end_intervals=_append_row(conduct.uncovered_end_intervals),
+        signed_solves=_append_row(conduct.signed_solves),
+        commitment_end_intervals=_append_row(conduct.commitment_end_intervals),
         signers={interval: _append_row(sites) for interval, sites in conduct.signers.items()},
     )
