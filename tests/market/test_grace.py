@@ -2,7 +2,9 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gridquorum.market.admm.solve import MAX_PAUSED_ROUND_COUNT, PAUSE_STALE_ROUND_COUNT
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.validator.clients import FAILOVER_ROUND_COUNT
 from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS
@@ -77,3 +79,19 @@ def test_site_that_is_omitted_until_a_solve_ends_keeps_its_grace_period_in_the_n
     district.open_solve()
     omit_victim(district, FAILOVER_ROUND_COUNT)
     check_victim_is_scheduled(district)
+
+
+@pytest.mark.parametrize(("grace_ms", "is_contained"), [(50, True), (20_000, False)])
+def test_omitted_site_is_contained_only_after_the_pauses_and_the_grace_period(grace_ms, is_contained):
+    district = District(balance_tolerance_w=20, grace_ms=grace_ms)
+    district.run_solve()
+    district.open_solve()
+    while not district.state.solve.is_closing:
+        district.commit(district.create_bids())
+    solve = replace(district.state.solve, paused_round_count=MAX_PAUSED_ROUND_COUNT)
+    district.state = replace(district.state, solve=solve)
+    for _ in range(PAUSE_STALE_ROUND_COUNT):
+        district.commit(district.create_bids([VICTIM, 1]))
+    assert district.state.solve.register.is_contained[VICTIM] == is_contained
+    assert district.run_solve().failure is None
+    assert district.state.accounts.penalties_micros == {}

@@ -49,7 +49,7 @@ MAX_REFINING_ROUND_COUNT: Final = 20
 # The level stays while sites with this share of all steps have missed this many rounds, and may yet return.
 PAUSE_STEP_DIVISOR: Final = 8
 PAUSE_STALE_ROUND_COUNT: Final = 4
-# Three of the longest pauses. After that, a site that causes one stays at its last vector.
+# Three of the longest pauses. After that and the grace period, a site that is away keeps its last vector.
 MAX_PAUSED_ROUND_COUNT: Final = 3 * (MAX_LATE_ROUND_COUNT - PAUSE_STALE_ROUND_COUNT + 1)
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
@@ -360,7 +360,7 @@ def _find_away(solve: Solve) -> Mask:
 def _pause_closing(solve: Solve) -> Solve:
     if solve.is_closing and solve.unpaused_prices is None:
         solve = structs.replace(solve, unpaused_prices=solve.closing.get_prices())
-    if solve.paused_round_count < MAX_PAUSED_ROUND_COUNT:
+    if solve.paused_round_count < MAX_PAUSED_ROUND_COUNT or solve.is_in_grace:
         return structs.replace(solve, paused_round_count=solve.paused_round_count + 1)
     # As suspects and not as violators, because a leader or the network may be at fault.
     sites = np.flatnonzero(_find_away(solve)).tolist()

@@ -2,7 +2,7 @@
 
 A failed solve tests no promise, so being a suspect is no flag and costs no money. An honest site can be one,
 so a retry never restores supply that a site withdraws after asking for a re-solve: that may be an outage.
-An agent asks whenever its equipment changes. A site that departs from its row without asking is a defaulter.
+A site that departs from its row without asking is a defaulter. An agent asks at an outage, or once held.
 """
 
 from collections.abc import Sequence

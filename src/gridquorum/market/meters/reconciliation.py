@@ -114,6 +114,8 @@ def reconcile(
     """Add one interval. Intervals that lack a reading at their end are judged together with the next."""
     if monitor.packed_pending:
         sample = sample + unpack_array(monitor.packed_pending, sample.shape[1])
+        # The district's balance covers only the last of these intervals.
+        district = None
     has_gap |= monitor.has_pending_gap
     if not is_complete:
         return replace(monitor, packed_pending=pack_array(sample), has_pending_gap=has_gap), None
