@@ -181,9 +181,37 @@ alternating runs, the medians were 6.4 and 7.5 ms before it and 7.9 and 7.8 ms a
 | District | Gap | Cause |
 | --- | --- | --- |
 | 32 sites of a few kW | 0.42% | I first suspected the closing rule. But with half a watt of free deviation per row the gap is 0.023%: thermal zones with a violation cost of 500 pay for the rounding. |
-| 6 sites of a few kW | 0.13% | Not traced; rounding is likely. |
-| 7 sites, cold solve of 41 rounds | 0.23% | Open. The next three solves are within 0.043%. |
+| 6 sites of a few kW | 0.13% | Its last solve moves by 0.03% with that half watt, so at least a part is rounding. |
+| 7 sites, cold solve of 41 rounds | 0.23% | Closing began too early. |
 
-The third has two lossy stores, a thermal zone, a curtailable load, a grid connection that is too small at the peak, and a
-950 kW generator at 0.60 per kWh. Its traded value is five times its cost, and closing is relative to the traded value, which
-is the untested suspect.
+The third is `tests/market/sliding_stores`. A standby generator sets every price, so only the stores' losses of 0.5% an hour
+decide when it runs. The stores slide along that nearly flat cost for 0.11 a round, just under the closing threshold of 0.12, while the
+remaining gap is 4.2, or 40 such rounds. I had suspected the traded value, which is five times the cost there. That contributes,
+but other misses have a ratio of 0.8 to 2. What they share is their size: of 1,500 such districts in one process, 13 of 4,500
+solves were above 0.1%, all among at most 7 sites. (These runs leave half a watt of each row free.) 100 districts of 100 sites stayed within 0.041%,
+and 120 of 140 sites, a few of them dominant, within 0.052%. One site that slides can be the whole gap only if there are few.
+
+The options ran on the 32 districts with a solve above 0.05%, three solves each; the last three rows have 3 to 6 districts more.
+
+| Option | Above 0.1% | Worst gap | Mean rounds: cold, roll |
+| --- | --- | --- | --- |
+| Unchanged | 13 | 0.23% | 33, 11 |
+| A fourth of the imbalance's allowed value | 10 | 0.19% | 35, 12 |
+| Threshold / 4 | 4 | 0.16% | 43, 15 |
+| Threshold / 16 | 3 | 0.16% | 54, 21 |
+| Threshold / 64 | 2 | 0.12% | 63, 31 |
+| Threshold / min(128 / sites, 16), forced closing in round 120 instead of 60 | 1 | 0.16% | 55, 15 |
+| Threshold / min(256 / sites, 64), and forced closing later by that factor, up to round 160 (6f37674) | 0 | 0.035% | 70, 26 |
+| **The same with the factor (32 / sites)^2** | 0 | 0.065% | 71, 26 |
+
+The linear factor took the warm solves of generated districts with 12 to 100 sites from a median of 7 rounds and at most 23 to 11 and 76, for
+a gap that was 0.03% before. The quadratic one takes 8 and 29, and changes nothing above 22 sites. A stricter threshold for all sizes would have cost the
+400-site re-solve about a third more rounds, going by the third row, for no observed miss. The test remains a heuristic: a site's
+remaining gap cannot be bounded from its marginal costs without knowing how far it can move.
+
+The same runs showed a second fault. 62 solves reached the optimum and then ran on to round 160. The test counted a saving for
+a market to which a site has no connection, since a step of 0 has the shift 0, like the smallest step. That rounds to nothing
+below a price of 2 units, which is why no generated district showed it. Three such districts now take 5 to 45 rounds.
+
+With `tests/scenario/random_districts.py`, which was written afterwards, 8 of 596 districts had that fault before the change. One
+had a gap of -0.5%: it left a shortage within the balance tolerance before its price had risen. The oracle's fit of a row failed on 4, until it got another setting to try.
