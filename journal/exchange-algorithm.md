@@ -214,4 +214,5 @@ a market to which a site has no connection, since a step of 0 has the shift 0, l
 below a price of 2 units, which is why no generated district showed it. Three such districts now take 5 to 45 rounds.
 
 With `tests/scenario/random_districts.py`, which was written afterwards, 8 of 596 districts had that fault before the change. One
-had a gap of -0.5%: it left a shortage within the balance tolerance before its price had risen. The oracle's fit of a row failed on 4, until it got another setting to try.
+had a gap of -0.5%: it left a shortage within the balance tolerance before its price had risen. The oracle's fit of a row failed on 4, until it got two more settings to try.
+On 300 further seeds the largest gap is 0.082% with the quadratic factor, and 0.078% with the linear one.

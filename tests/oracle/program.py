@@ -16,6 +16,7 @@ SOLVER_ATTEMPTS = (
     (True, 1e-12, 1),
     (True, 1e-8, 100),
     (False, 1e-8, 100),
+    (True, 1e-7, 100),
 )
 
 
