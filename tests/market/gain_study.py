@@ -78,6 +78,7 @@ def list_trials(window, generator):
         if share >= 0.05:
             yield "large site" if share >= 0.1 else "site with 5-10%", lie, TWO_HOURS
         if share >= 0.1 and generator.random() < VARIANT_PROBABILITY:
+            yield "large site, after a day", lie, HORIZON
             yield "large site that bids as it meters", lie._replace(rows=(NET, GROSS, SCHEDULED)), TWO_HOURS
             name = f"site with {'20% or more' if share >= 0.2 else '10-20%'}, since the founding"
             yield name, lie._replace(first_share=None), TWO_HOURS
