@@ -68,6 +68,28 @@ range, so they broke no rule, and drew 1.2 MW more heat than the others could su
 
 Attackers that commit no violation avoid this rule, and `join_in_turn` does. They are then exactly sites whose demand rose.
 
+### Defaulters
+The tight district still failed 27 of 360 solves, and 6 of the 21 judged were feasible with the attackers at their last rows. They
+withdrew supply or raised their draw, and broke no rule.
+
+| Option | Result |
+| --- | --- |
+| As a last resort, hold every site that moved towards the imbalance | Not built. A real outage would publish supply that does not exist. |
+| Hold those whose meter still follows their row | Not built. The meter shows nothing of a failed standby boiler or of a claim 23 hours ahead. |
+| Hold a site that offers again what it refused in the last failed solve | Not built. It always costs one failure, and a claim for one fixed hour evades it for a day. |
+| Hold a site that departs from its row without having asked for a re-solve | `phantom_ahead:0.1`: 6 failures before, 0 after. `join_in_turn`: 6 before, 2 after. |
+| ... from a rise of 1/16 of its range, not 1/8 | `join_in_turn`: 0. Four of its sites had risen by 0.12, so this constant was chosen after seeing them. |
+| **... only from a row that it signed without a suspect's limit** | The same, and no honest defaulter |
+
+The last row repairs a mistake. Honest districts whose load quadrupled as the next day entered the horizon had up to 40 defaulters in a
+solve, and one published 7 schedules that had failed before: a retry had limited those sites, and their real load then looked like a rise from
+that row. With the repair, three such districts have exactly the outcomes that they have without the rule. In four with a smaller rise, and in two
+with outages that made them infeasible, no site was ever a defaulter. Letting every held row bind nobody was the other extreme, and silence
+in one solve then freed an attacker for the next.
+
+The rule stops a broken or careless site, and makes a deliberate one sign a request. It cannot stop that one: with a single request,
+`phantom_ahead:0.1` failed 4 of 4 solves, and its entries are those of an honest site whose plant has failed.
+
 ## Keeping a solve open
 A shortage postpones forced closing to round 160, but no attack had come near that: the longest took 83 rounds. Two were
 written for it, and neither breaks a rule. The runs use 40 attackers on the generated district, with two intervals of history.
@@ -80,9 +102,20 @@ written for it, and neither breaks a rule. The runs use 40 attackers on the gene
 | 38 sites of the first, and the two largest of the second | 250 | 200 | 50 s |
 | | 400 | 146 | 58 s |
 
-Forced closing at half the timeout bounds the first. Nothing bounds the second but the deadline, so together they can time out a
-solve whose rounds take over about 400 ms. Ending all pauses in the last quarter of the timeout was tried: it changed nothing at 250 ms,
-and at 400 ms the solve timed out.
+Forced closing at half the timeout bounds the first. Nothing bounded the second but the deadline. Ending all pauses in the last quarter
+of the timeout was tried: it changed nothing at 250 ms, and at 400 ms the solve timed out.
+
+`pause_closing` also gained 62,320 in the tight district, which was first put down to market power. That was wrong. With small steps and the large
+sites away, the prices swung far from their converged values, and those rounds entered the published mean: heat averaged 0.217 instead of 0.057.
+
+| Change | Gain of 40 sites, tight | Largest price error, 2 of 6 sites | Rounds, 4 of 6 sites | Honest grid connection missing 12 of 30 rounds: worst lost opportunity |
+| --- | --- | --- | --- | --- |
+| None | 62,320 | 0.281 | 600, a timeout | 0.607% |
+| Publish the mean of the rounds before the first pause | Not measured; heat averaged 0.057 | 0.002 | 600 | 0.099% |
+| **... and after 27 paused rounds, keep the sites that are away at their last vectors** | 500 | 0.002 | 50 | Not measured again |
+
+With quadratic costs the first change costs a little: the largest price error after a pause rose from 0.0004 to 0.0014. The second waits for the
+end of the grace period, or a leader could freeze an honest site by omitting it for four rounds.
 
 ## Money
 | Rule | Why |

@@ -97,8 +97,8 @@ within two hours in 51% of the trials instead of 95%, and the rest are held. See
 
 The price is that honest sites are sometimes suspects, though only on a feeder that has a false meter.
 
-## The coincidence that remains
-Seeds 51-53, whose figures are in `docs/market.md`, named an honest site for 2 of 18,000 lying check meters, so the 0 of seeds
+## The coincidence of a lie and a deviation
+Seeds 51-53 named an honest site for 2 of 18,000 lying check meters, so the 0 of seeds
 41-43 was luck. In both, a check meter erred by 2% and an honest site's shortfall moved with it, leaving a ninth of the gap
 where a name needs an eighth. To compare rules, 13,171 check meters were made to lie exactly when an honest site left its
 schedule by about as much, beside 1,514 large thieves (seeds 7 and 21).
@@ -112,7 +112,38 @@ schedule by about as much, beside 1,514 large thieves (seeds 7 and 21).
 
 The thieves that are not named are held as suspects. The best honest match left 1/52, and half of the thieves leave more than
 1/32, so no margin separates them. 1/12 would have cleared the two known cases and little else, and it left a tested thief
-with a tenth of its feeder unnamed. The rule stays, since a name only holds money until a ruling.
+with a tenth of its feeder unnamed. The rule stayed at first, since a name only holds money until a ruling.
+
+### Ruling out the check meter
+That weighed the wrong things. The promise is that a thief's money is held and that no honest site is flagged; an early name is
+neither. So the last row was built, with two more sources of evidence that win back part of the names. Seeds 51-53:
+
+| Rule, each on top of the last | Honest sites named | Large thieves named in 2 h | Of the others, named in 24 h |
+| --- | --- | --- | --- |
+| Before | 2 of 18,000; 23 of 13,171 coincidences | 96% | Not measured |
+| Name only once the check meter is ruled out, by its shape or by the district's balance | 0 of 7,200; 0 of 13,053 | 44% | 54% |
+| The regression then has only the check meter to rule out for that site (seed 53) | 0 of 6,000; 0 of 4,269 | Unchanged | 91% |
+
+The district's balance is compared with its regression from before the step, because a young regression learns a false check
+meter within a few samples and would then clear it. With 20 feeders the grid meter's noise is about 3% of a feeder, so it decides only
+large gaps; with one feeder it decides them all. A site without a feeder has no such witness, and is held but not named while its load is flat.
+
+### Thieves whose money was not held
+Of 77,958 large thieves on seeds 51-53, 25 were not held within two hours. Most were off their schedules for reasons of their own, so no
+shortfall matched the step. The rest scored 65 to 97 against a threshold of 100, just after the regression's restart or with a small load.
+
+| Change | Still missed, of the 25 | Lying check meters with an honest suspect |
+| --- | --- | --- |
+| None | 25 | 8% |
+| Confirm a step at a score of 49 if a shortfall matches it | 22 | 8% |
+| ... and without a match, suspect the sites with the shape that are off schedule by half of the step | 3 | 22% |
+| ... only those that would be reading low, by up to a third | 3 | 14% |
+| ... and not if the district's balance points to the check meter (rejected) | 4 | 13% |
+| **The fourth row with a score of 64, and only if no shortfall explains half** | 4 | 14% |
+
+The highest honest score was 10 on these seeds and 29 on the next. 64 is the cautious choice: just after a restart the prediction's error
+is the same in every sample, so 49 needs only 3.9 standard deviations of one sample's noise. Fresh seeds 61-63 are in `docs/market.md`. Their
+13,410 coincidences named no honest site.
 
 ## A false alarm from noise
 The honest run of seed 22 opened `feeder_gap` after 10 days, on the energy centre's feeder. The other seeds' highest scores
