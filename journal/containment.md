@@ -78,12 +78,12 @@ withdrew supply or raised their draw, and broke no rule.
 | Hold those whose meter still follows their row | Not built. The meter shows nothing of a failed standby boiler or of a claim 23 hours ahead. |
 | Hold a site that offers again what it refused in the last failed solve | Not built. It always costs one failure, and a claim for one fixed hour evades it for a day. |
 | Hold a site that departs from its row without having asked for a re-solve | `phantom_ahead:0.1`: 6 failures before, 0 after. `join_in_turn`: 6 before, 2 after. |
-| ... from a rise of 1/16 of its range, not 1/8 | `join_in_turn`: 0. Four of its sites had risen by 0.12, so this constant was chosen after seeing them. |
+| ... from a rise of 1/16 of its range, not 1/8 | `join_in_turn`: 0. Three of its sites had risen by 0.12, so this constant was chosen after seeing them. |
 | **... only from a row that it signed without a suspect's limit** | The same, and no honest defaulter |
 
 The last row repairs a mistake. Honest districts whose load quadrupled as the next day entered the horizon had up to 40 defaulters in a
 solve, and one published 7 schedules that had failed before: a retry had limited those sites, and their real load then looked like a rise from
-that row. With the repair, three such districts have exactly the outcomes that they have without the rule. In four with a smaller rise, and in two
+that row. With the repair, three such districts have exactly the outcomes that they have without the rule. In one with a smaller rise, and in two
 with outages that made them infeasible, no site was ever a defaulter. Letting every held row bind nobody was the other extreme, and silence
 in one solve then freed an attacker for the next.
 

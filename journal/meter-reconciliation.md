@@ -121,7 +121,7 @@ neither. So the last row was built, with two more sources of evidence that win b
 | Rule, each on top of the last | Honest sites named | Large thieves named in 2 h | Of the others, named in 24 h |
 | --- | --- | --- | --- |
 | Before | 2 of 18,000; 23 of 13,171 coincidences | 96% | Not measured |
-| Name only once the check meter is ruled out, by its shape or by the district's balance | 0 of 7,200; 0 of 13,053 | 44% | 54% |
+| Name only once the check meter is ruled out, by its shape or by the district's balance | 0 of 7,200; 0 of 13,053 | 44% | 52% |
 | The regression then has only the check meter to rule out for that site (seed 53) | 0 of 6,000; 0 of 4,269 | Unchanged | 91% |
 
 The district's balance is compared with its regression from before the step, because a young regression learns a false check

@@ -8,7 +8,8 @@ The residual is the check meter's energy less the sites' and the expected losses
 
 Three tests locate. They name a site only without a rival, and otherwise find suspects. See locations.py.
 
-- Step: it has the shape of one site's load, whose shortfall against its schedule changed with it.
+- Step: it has the shape of one site's load, whose shortfall against its schedule changed with it. The
+  check meter must be ruled out, at once or later by the regression.
 - Shortfall: a residual that came without a step has a site's shape and not the check meter's, and equals
   its shortfall.
 - Regression: the residual has the shape of one site's load. It also finds a site that bids as it meters.
