@@ -264,6 +264,7 @@ class Node:
         self.pacemaker.end_term(previous_leader, timer.now_ms)
         self._term = self.simplex.term
         self.dissemination.start_term()
+        self.voter.start_term()
         self.proposer.term_start_ms = timer.now_ms
         self.chain.discard_abandoned(self.simplex.notarizations)
 

@@ -91,6 +91,13 @@ class Voter:
         """Drop the proposals that the previous committee made for later views."""
         self._candidates.clear()
 
+    def start_term(self) -> None:
+        """Drop the proposals of past terms. An executed one holds a whole market state."""
+        first_view = self._simplex.committee.get_term_start(self._simplex.term)
+        for candidates in self._candidates.values():
+            for view in [view for view in candidates if view < first_view]:
+                del candidates[view]
+
     def receive(self, sender: int, proposal: Proposal, now_ms: float) -> None:
         context = proposal.context
         if (
