@@ -29,6 +29,11 @@ FAULT_HELP = (
 Faults = Literal["none", ValidatorFaultMode, "mix", "crash-silent", "kill-leader", "kill-leaders"]
 
 
+def get_min_round_count(faults, is_repeated):
+    """In a shorter solve a repeated fault would start at the end, and overlap that of the next solve."""
+    return FAULT_ROUND if is_repeated or faults.startswith("kill-") else 0
+
+
 def create_fault_events(scenario, solve_count, validator_count, faults, is_repeated):
     """`is_repeated` starts the faults in round FAULT_ROUND of every re-solve, and ends them with it."""
     if faults == "none":
@@ -37,7 +42,7 @@ def create_fault_events(scenario, solve_count, validator_count, faults, is_repea
     if max_faulty == 0:
         raise InputError(f"--faults needs at least 4 validators, not {validator_count}")
     triggers = [{"at_minute": 0}]
-    if is_repeated or faults.startswith("kill-"):
+    if get_min_round_count(faults, is_repeated):
         triggers = [
             {"at_solve": solve, "at_round": FAULT_ROUND, "duration_solves": 1}
             for solve in range(2, solve_count + 1)

@@ -12,7 +12,7 @@ from typing import Annotated
 import numpy as np
 import typer
 
-from benchmarks.faults import FAULT_HELP, Faults, create_fault_events
+from benchmarks.faults import FAULT_HELP, Faults, create_fault_events, get_min_round_count
 from gridquorum.cli import simulate
 from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import InputError
@@ -135,7 +135,7 @@ def run_benchmark(
                 directory,
                 validator_count,
                 solve_count + 1,
-                min_round_count=min_round_count,
+                min_round_count=max(min_round_count, get_min_round_count(faults, is_repeated)),
                 workers=workers,
                 awaits_recovery=is_repeated,
             )
