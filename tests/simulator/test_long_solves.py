@@ -33,8 +33,9 @@ def test_slow_leaders_are_replaced_before_any_honest_pace_is_known(create_cluste
     assert durations_ms[1] < 1.3 * durations_ms[0]
 
 
-def test_slow_relay_does_not_use_the_full_window_in_every_round():
-    assert time_long_solve("delay-relay").duration_ms < 1.5 * time_long_solve("none").duration_ms
+@pytest.mark.parametrize("mode", ["delay-relay", "delay-pulsing"])
+def test_slow_relay_costs_neither_the_full_window_nor_many_terms(mode):
+    assert time_long_solve(mode).duration_ms < 1.5 * time_long_solve("none").duration_ms
 
 
 @pytest.mark.parametrize("mode", ["postpone", "postpone-some"])

@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND, Collection
+from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND, SLACK_MS, Collection
 
 SITES = frozenset(range(10))
 QUICK_MS = 40.0
@@ -53,3 +53,9 @@ def test_only_bids_well_within_the_window_count_as_omitted(last_bid_ms, expected
     collection = collect_round(1, 1, None, last_bid_ms)
     assert collection.find_omitted_relays([]) == expected_relays
     assert not collection.find_omitted_relays([create_batch(collection, 2, SITES)])
+
+
+def test_batch_with_a_time_before_the_opening_leaves_the_slack():
+    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=SITES), 100.0)
+    collection.add(create_batch(collection, 0, range(7)), 80.0)
+    assert collection.window_end_ms == 100.0 + SLACK_MS

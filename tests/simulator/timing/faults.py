@@ -1,5 +1,6 @@
 """The scenarios' Byzantine modes, and variants of them that try to keep their terms."""
 
+from gridquorum.consensus.pace import PACE_ROUND_COUNT
 from gridquorum.simulation.byzantine.colluder import Colluder
 from gridquorum.simulation.byzantine.delayer import Delayer
 from gridquorum.simulation.byzantine.withholder import Withholder
@@ -29,6 +30,27 @@ class DelayingRelay(Delayer):
         return self._propose_honestly(timer)
 
 
+class PulsingDelayer(Delayer):
+    """Lets honest leaders renew a quick pace, so that their successors are replaced for missing it.
+
+    As a leader it stalls, so each return of the lead to the colluders costs their timeouts.
+    """
+
+    @property
+    def is_quiet(self):
+        collection = self.node.dissemination.collection
+        return collection is not None and collection.round_id[1] // PACE_ROUND_COUNT % 4 == 3
+
+    def rewrite_to_peer(self, peer, message):
+        return [message] if self.is_quiet else super().rewrite_to_peer(peer, message)
+
+    def _create_proposal(self, _timer):
+        return None
+
+    def _take_batch(self, *arguments):
+        return self._relay_honestly(*arguments) if self.is_quiet else super()._take_batch(*arguments)
+
+
 class PostponingColluder(Colluder):
     def __init__(self, context):
         super().__init__(context)
@@ -49,6 +71,7 @@ class SelectivePostponer(PostponingColluder):
 FAULTS = FAULT_BY_MODE | {
     "withhold-steady": SteadyWithholder,
     "delay-greedy": GreedyDelayer,
+    "delay-pulsing": PulsingDelayer,
     "delay-relay": DelayingRelay,
     "postpone": PostponingColluder,
     "postpone-some": SelectivePostponer,

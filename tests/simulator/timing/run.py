@@ -23,6 +23,7 @@ MODES = (
     "censor",
     "delay",
     "delay-greedy",
+    "delay-pulsing",
     "delay-relay",
     "postpone",
     "postpone-some",

@@ -90,6 +90,8 @@ class Collection:
             and (sites := self.missing_sites.intersection(pooled.bidders.get(self.round_id, ())))
         ):
             return
+        # A step that commits a block and then publishes a batch has read its clock before both.
+        now_ms = max(now_ms, self.opened_ms)
         self.missing_sites -= sites
         self._arrivals.append(_Arrival(now_ms, pooled.batch.relay, sites))
         for rule in _WINDOW_RULES:
