@@ -60,15 +60,77 @@ on different machines, and the first includes others' changes to the round.
 ## Not built
 
 - **A fixed jump** over the leaders after two failures would only move the worst set from "the next ten" to another.
-- **Judging a leader from the time at which a follower holds all bids** would remove `delay`. But relays that send
-  late to the leader alone could then remove every honest one. A faulty leader can always take what an honest one may
-  need: 1.25 windows and an allowance, 150 ms against 65 ms. **So 200 forced rounds under `delay` take about 30 s, and
-  miss the 20 s.** A shorter window with a budget for extensions was estimated to gain a fifth, and would make slow
-  honest sites late.
+- **Judging a leader from the time at which a follower holds all bids**, in every solve. Relays that send late to the
+  leader alone could then remove every honest one. A faulty leader can always take what an honest one may need: 1.25
+  windows and an allowance, 150 ms against 65 ms. Long solves now have such a rule; see below.
 - **Echoing proposals** to validators that a leader leaves out. Such a leader stays in office, since only f can
   complain. Its victims fetch each block, and the solve takes 2.4 s in series B (`withhold-steady`).
 - **Rejecting a censor's proposal at once** saves a round per censor, but a batch that no leader can fetch would then
   stop all blocks.
+
+## Long solves
+
+On separate machines with 20 ms round trips and 20 Mbit/s, 200 forced rounds under `mix` failed after 173 rounds in
+60 s. Healthy they took 32 s. On the LAN they took 26.5 s, against 16.6 s with ten validators down. Separately, a leader
+could commit every bid four rounds late and keep its term.
+
+| Cause | Change |
+| --- | --- |
+| The pacemaker's clock starts at 1.25 windows, and an allowance is twice a block's real cost. A leader could use both in every round. | **Pace** (`consensus/pace.py`). From round 32, a round's excess over 1.25 times the best pace of the last f + 1 leaders adds up. |
+| A relay that sends just before the window ends cost as much as the slow leader, under any leader. | **Short window** (`collection.py`). From round 32, once the waits have used their budget. |
+| Censorship takes five blocks to show. | **Postponement** (`postponement.py`). Four rounds of 16 that omit timely bids of more than f relays. |
+
+Each change's own gain, from `python -m tests.simulator.timing --validators 10 --rounds 200 --solves 1 --latency-ms 10`
+with the others disabled. Seconds of virtual time, seed 0; a healthy solve takes 28.7 s.
+
+| Next three leaders | Before | Pace | Short window | Postponement | All |
+| --- | --- | --- | --- | --- | --- |
+| `delay` | Fails at 60 | 49.8 | 53.0 | | 41.1 |
+| `mix` | 46.5 | 43.4 | 36.9 | | 36.9 |
+| `delay-relay`, which leads promptly | 45.9 | 45.5 | 37.6 | | 37.2 |
+| `withhold-steady` | 44.5 | 35.9 | 43.4 | | 35.3 |
+| `delay-pulsing`, which aims at the pace rule | 43.2 | | | | 39.2, with 7 terms instead of 3 |
+| `postpone`: all bids | 38.8 | | | 29.6 | |
+| `postpone-some`: another f relays in each round | 59.8, in 296 rounds | | | 30.1, in 206 rounds | |
+
+With 31 validators a healthy solve takes 33.4 s in the model. With all changes `mix` takes 45.1 s (before: 52.2), `delay`
+48.3 s, `withhold-steady` 46.4 s, and `delay-pulsing` 45.8 s, in which it ends two honest terms. The `delay` mode reads
+the new account too, so that it still leads as slowly as it may; `delay-greedy` ignores it, as the mode did before.
+
+Real processes under `benchmarks/link_model` with `LINK=20,20`: 13 validators, 160 sites, 200 rounds, `mix`, on a 32-vCPU
+machine that had a load average of 16 to 32. All schedules passed the oracle.
+
+| Seed | 2a25054: healthy, `mix` | 7bc529b: healthy, `mix` |
+| --- | --- | --- |
+| 22 | 21.6 s, 46.3 s | 22.9 s, 41.4 s |
+| 23 | 20.6 s, 47.3 s | 21.1 s, 35.9 s |
+| 24 | 21.0 s, 39.8 s | 29.4 s, 46.5 s, at the highest load |
+
+Honest leaders kept their terms in the model with machines that differ by a factor of 3, with the slowest one leading,
+and when all costs tripled during a solve. With 12 of 80 sites answering 45 to 85 ms late in real processes, 24 solves of
+37 to 50 rounds were within 0.003% of the optimal cost, and one honest leader was replaced.
+
+### Wrong guesses
+
+- **The pace rule in every solve** (2ede7e7, limited in 91723ac) would also remove `delay` from short solves. But one
+  dishonest site and relay, with a MAC that fails only at the leader, then ended an honest term within ten rounds, and
+  an existing test caught it. Two more tests failed because the round trip estimate starts at 0.
+- **The slow leader was thought to be most of the loss.** Three slow relays under a prompt leader already cost 60%.
+- **Starting after 20 s instead of round 32** left `delay` at 43.1 s instead of 41.6 s (from round 40, 7 validators), and would
+  never act on a LAN.
+- **Scaling the pace by the allowance** was rejected on paper: a leader can raise that by padding. The round trip followed
+  the load just as well, at 100 and 51 ms against allowances of 580 and 335 ms.
+- **Skipping the postponement check when a batch has left the pool** would have let a faulty relay disable it.
+
+### Open
+
+- In a long solve, faulty relays or slow sites can end honest terms, and again after 16 quick rounds. One honest follower
+  and f colluders suffice, and a follower cannot see whom the leader waits for. Broadcast acknowledgements would show it,
+  at n^2 messages per round.
+- The first 31 rounds still take 2 to 2.3 times as long under `delay`, and slow relays add up to 40% to the later ones.
+- A leader that is faulty before any honest pace is known is held only to the estimate, which padding can raise. That
+  combination was not measured.
+- A leader can still delay the bids of f relays, and of sites that rounds no longer await.
 
 ## Weaknesses of the safety review
 
