@@ -20,7 +20,7 @@ MAX_ABANDONED_BLOCK_COUNT: Final = 16
 
 class Chain:
     def __init__(self, genesis: Genesis, store: Store) -> None:
-        self._genesis = genesis
+        self.genesis = genesis
         self._store = store
         self.tip = self._load_snapshot() or execute_genesis(genesis)
         self._blocks = {
@@ -161,7 +161,7 @@ class Chain:
         header = block.header
         if not header.is_checkpoint:
             raise VerificationError(f"height {header.context.height} is not a checkpoint")
-        return ExecutedBlock(block, market.restore_state(self._genesis, state_bytes, header.state_root))
+        return ExecutedBlock(block, market.restore_state(self.genesis, state_bytes, header.state_root))
 
     def _load_snapshot(self) -> ExecutedBlock | None:
         snapshot = self._store.read_snapshot()

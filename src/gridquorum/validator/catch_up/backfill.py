@@ -8,7 +8,10 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.storage.store import Store
 from gridquorum.validator.catch_up import verification
 from gridquorum.validator.catch_up.peer_rotation import PeerRotation
+from gridquorum.validator.catch_up.serving import compute_refill_time_ms
+from gridquorum.validator.catch_up.sync_server import estimate_size
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import HistoryRequest, HistoryResponse, PeerTransport
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
@@ -32,15 +35,23 @@ class Backfill:
         self._transport = transport
         self._rotation = PeerRotation(nonce, committee)
         self._deadline_ms = 0.0
-        self._asked_peers: set[int] = set()
+        self._limits = Limits(len(chain.genesis.sites), committee.size)
+        # By peer, the time of its unanswered request.
+        self._request_times_ms: dict[int, float] = {}
+        # By peer. An earlier request could exceed its budget, and would be dropped and cost a timeout.
+        self._refill_times_ms = [0.0] * committee.size
+        self._next_peer: int | None = None
 
     def step(self, timer: Timer) -> None:
         # Fetching is faster than sealing, so the log would otherwise grow with the gap.
         gap = None if self._store.is_sealing else self._store.get_gap()
         if gap and timer.has_passed(self._deadline_ms) and (candidates := self._peers.list_connected()):
             # One peer would serve a long history only at the rate of its budgets for this validator.
-            peer = self._rotation.select(candidates, keep_current=False)
-            self._asked_peers.add(peer)
+            if (peer := self._next_peer) is None or peer not in candidates:
+                peer = self._next_peer = self._rotation.select(candidates, keep_current=False)
+            if not timer.has_passed(self._refill_times_ms[peer]):
+                return
+            self._next_peer, self._request_times_ms[peer] = None, timer.now_ms
             self._deadline_ms = timer.now_ms + HISTORY_TIMEOUT_MS
             # Damage shows only on reading, and a gap that grew meanwhile would void the response.
             while self._store.read_block(gap.stop) is None and gap.stop in (self._store.get_gap() or ()):
@@ -49,9 +60,9 @@ class Backfill:
 
     def receive(self, peer: int, response: HistoryResponse) -> None:
         gap = self._store.get_gap()
-        if peer not in self._asked_peers or not gap:
+        if peer not in self._request_times_ms or not gap:
             return
-        self._asked_peers.remove(peer)
+        request_ms = self._request_times_ms.pop(peer)
         blocks = [item for item in response.finalized_blocks if item.block.header.context.height in gap]
         if not blocks or blocks[-1].block.header.digest != self._get_expected_digest(gap[-1]):
             return
@@ -64,6 +75,8 @@ class Backfill:
         # Otherwise a peer could strip every certificate, leaving no short proof of these heights.
         if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
             self._store.fill_gap(blocks)
+            size = estimate_size(finalized.block for finalized in blocks)
+            self._refill_times_ms[peer] = request_ms + compute_refill_time_ms(size, self._limits)
             # A peer that trickles blocks must not stay the only one that is asked.
             is_complete = blocks[0].block.header.context.height == gap[0] or verification.is_full_page(blocks)
             self._rotation.record_answer(peer, is_useful=is_complete)

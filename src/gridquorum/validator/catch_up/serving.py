@@ -13,7 +13,7 @@ from gridquorum.validator.catch_up.sync_server import (
     estimate_size,
 )
 from gridquorum.validator.chain import Chain
-from gridquorum.validator.limits import Limits
+from gridquorum.validator.limits import TICK_MS, Limits
 
 # What one peer may fetch. Catching up needs more than a block per tick.
 SERVED_BLOCKS_PER_TICK: Final = 0.5
@@ -21,6 +21,12 @@ SERVED_BLOCK_BURST: Final = 4
 MIN_REQUEST_COST_BYTES: Final = 16 * 1024
 
 PeerRequest = messages.BatchRequest | messages.SyncRequest | messages.HistoryRequest
+
+
+def compute_refill_time_ms(response_bytes: int, limits: Limits) -> float:
+    """Return the longest time in which a peer's budget regains the cost of one response."""
+    cost_bytes = MIN_REQUEST_COST_BYTES + response_bytes
+    return TICK_MS * cost_bytes / (SERVED_BLOCKS_PER_TICK * limits.max_block_bytes)
 
 
 class PeerService:
