@@ -5,7 +5,7 @@ A validator runs unattended for years, but the longest run so far had covered 8 
 sites under rolling faults with flat memory, time and quality; under 500 MB a day; restart in 5 s and rejoin in 60 s with a
 month of history; an audit 500 times faster than the time that it covers.
 
-The last section has the final runs. The other figures are from one 32-core virtual machine whose load average was 25 to 70
+The last section has the final runs. Unless stated, the other figures are from one 32-core virtual machine whose load average was 25 to 70
 from other jobs, so their wall times are about twice those of an idle machine, and noisy.
 
 ## Making a month fit
@@ -92,7 +92,7 @@ and 20 times its server part from a validator, whose clients get 5% of a core. T
 in the drive's cache, so it now uses `F_FULLFSYNC` (not run). A symbolic link to `/dev/full` gives a real `ENOSPC`, and one to
 `/dev/null` a real `fdatasync` error, without privileges.
 
-## The final runs
+## Two months that failed
 These ran on 8-core virtual machines. In the months the sites had two such machines of their own.
 
 ### A month
@@ -152,3 +152,59 @@ was 218 MB and the archive 170 MB. The audit was clean, and 1,550 times faster t
 **It missed the 5 s.** Ten validators return at once, and each has a quarter of a core: they voted after at most 9.9 s (pause), 6.4 s
 (partition), 8.6 s (crash) and 5.3 s (wipe). That solve's rounds took 1.5 to 2.1 times as long, since the returning validators use
 the others' cores. The day was not repeated with a core per validator.
+
+## The causes
+A probe in each process logged `mallinfo2` and the statistics of Python's own allocator every simulated hour. Every second day a
+forked copy summed the reachable objects by attribute, and listed the cyclic garbage. Shorter runs had a wipe every 8 hours.
+Both guesses above were wrong: the steps needed no second backfill, and there was a leak as well.
+
+### A validator's memory
+Reachable objects took 9 MB. The steps were free space in glibc's heap: from hour 1 to hour 55 the resident size went from 85 to
+136 MB, and the free space from 16 to 51 MB. glibc raises its mmap threshold to the largest buffer freed so far, so after the first
+seal every 8 MiB chunk came from the heap, and the heap kept the largest peak that it had seen.
+
+| Option | Resident MB, without / while serving a backfill | |
+| --- | --- | --- |
+| Before | 136 / not measured here; 160 to 226 in the months | |
+| One arena, and `malloc_trim` after every snapshot and seal | 98 / 99 to 139 | Serving refills the heap at once. At the real block rate, every solve would fault its pages in again. |
+| Chunks of 4 or 2 MiB | Not run | A segment grows from 45 MB to 53 or 64 MB |
+| A fixed mmap threshold above a round's buffers, one arena, the cached chunk freed before the next is read, and a trim after each seal | 114 / 134 | Chosen. Minor page faults fell by a tenth, at 400 and at 4,000 sites. A trim with a full collection takes 13 to 35 ms of CPU. |
+
+The heap in use still jumped by 8 MB and back, for hours at a time. The guess was TLS buffers of sites that had changed
+validator, but the number of sockets was constant. The census showed a second, mid-solve market state: the voter pruned only the
+current leader's proposals, so each replaced leader's last one kept a state alive until that validator led again. That is at most
+24 MB with 4 validators, but 240 MB with 31, after enough leader changes in the middle of a solve. No run at 31 had been long enough.
+
+### A site's memory
+Each solve's problem was in a reference cycle, through a bound method that its solver held. The collector counts objects, not
+the bytes of their arrays, and a site host's thresholds are high, so the problems that reached an older generation stayed for days.
+A host of 67 sites had 18 MB of reachable objects, and grew to 270 MB in 58 hours. Without the cycle it held 149 MB after 29 hours.
+The remaining garbage is uvloop's exceptions of refused connections, which the young generation frees.
+
+### A restart
+Of 3.2 s, 2.3 s was the execution of the 187 blocks since the snapshot, at 12 ms each. Opening the store took 0.16 s, and fetching
+the 37 missed blocks 0.7 s. A soak's blocks are nearly all rounds, so up to 256 of them explain the 5.5 s. The default is now a
+snapshot every 128 blocks: the longest replay seen was 1.4 s. 64 would halve that again, but the snapshots' writes, now
+about 0.4 GB a day, would double, and more of them would overlap a solve. A solve has no checkpoint, so a crash in a very long one adds its rounds.
+
+### A wiped validator's cost
+A peer spends 8 ms on the snapshot, and 2 ms on each later request. The rest was the simulator: it removed the old directory when
+the validator returned, on the disk that the others use. Removing 2 GB takes 0.6 s, longer than the solve, and raised the mean
+`fdatasync` from 2.7 to 5.2 ms, of which a round has two. The files are now removed at the kill. With nine samples a month, noise is
+not excluded as a second cause.
+
+### The backfill
+It fetched 6 MB/s from an idle district, although one response of 1.3 MB takes 20 ms. That pace exceeds the peers' budgets; a request
+over the budget is dropped, and cost a timeout of 2 s. It also drained the budget that the same validator needs to fetch a batch.
+The backfill now waits until a peer's budget has regained the last response. One day's history took 52 s with 18 dropped requests, and
+now takes 19 s with none. A range of 200 MB is still sealed up to four times while it fills; a real ledger's ranges are too small for that.
+
+### Smaller changes
+- Publishing a seal takes 50 to 290 ms on the event loop, for syncs and removals. It now waits for the end of a solve, like the seal.
+- The audit restored each snapshot twice, and read it three times. It now restores it once. The first read stays, since the ranges of
+  the parallel replays depend on which snapshots are intact.
+- The verdict accepted any number of `wrong_solve` rejections. A site may now have three per paused validator, which is how many rounds it
+  stays unheard before it broadcasts. In 16 days the largest count was 7, against a limit of 51.
+
+A soak of 16 days, before the voter's and the backfill's fixes and at a load of 25 to 55, passed: a validator held 128 MB in the first week and
+134 MB in the last, a site host 117 and 121 MB, and the slowest of 17 restarts took 3.3 s.
