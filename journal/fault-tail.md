@@ -94,7 +94,7 @@ with the others disabled. Seconds of virtual time, seed 0; a healthy solve takes
 | `postpone-some`: another f relays in each round | 59.8, in 296 rounds | | | 30.1, in 206 rounds | |
 
 With 31 validators a healthy solve takes 33.4 s in the model. With all changes `mix` takes 45.1 s (before: 52.2), `delay`
-48.3 s, `withhold-steady` 46.4 s, and `delay-pulsing` 45.8 s, in which it ends two honest terms. The `delay` mode reads
+48.3 s (before: fails), `withhold-steady` 46.4 s, and `delay-pulsing` 45.8 s, in which it ends two honest terms. The `delay` mode reads
 the new account too, so that it still leads as slowly as it may; `delay-greedy` ignores it, as the mode did before.
 
 Real processes under `benchmarks/link_model` with `LINK=20,20`: 13 validators, 160 sites, 200 rounds, `mix`, on a 32-vCPU
@@ -105,6 +105,9 @@ machine that had a load average of 16 to 32. All schedules passed the oracle.
 | 22 | 21.6 s, 46.3 s | 22.9 s, 41.4 s |
 | 23 | 20.6 s, 47.3 s | 21.1 s, 35.9 s |
 | 24 | 21.0 s, 39.8 s | 29.4 s, 46.5 s, at the highest load |
+
+At full size, in one run each with the seed that had failed: `mix` took 49.3 s before and 46.6 s after, and ten `delay`
+validators 45.0 s after, against 30 to 31 s healthy. So the link model on one machine did not reproduce the failure.
 
 Honest leaders kept their terms in the model with machines that differ by a factor of 3, with the slowest one leading,
 and when all costs tripled during a solve. With 12 of 80 sites answering 45 to 85 ms late in real processes, 24 solves of
