@@ -1,8 +1,8 @@
 # Safety review
 
-Two reviews, each by a model that wrote none of the code that it reviewed; the fixes are the reviewers' own. They
-read consensus, recovery, sync, epochs, the log and the market against the invariants. They found no fork, no loss of
-acknowledged data, and no way to flag an honest site. That is the result of reading, not a proof.
+Three reviews, each by a model that wrote none of the logic that it reviewed. They read consensus, recovery, sync,
+epochs, the log and the market against the invariants. They found no fork, no loss of acknowledged data, and no way to
+flag an honest site. That is the result of reading, not a proof. The first two reviews made their own fixes.
 
 ## First review
 
@@ -64,6 +64,10 @@ it makes closing up to five times as long.
 Not built: replacing a leader as soon as batches of more than f relays are reported. One of those relays is honest, but
 late acknowledgements under overload look the same, and a delay of one round would remain.
 
+Such a leader then kept its term. In 144 solves of 12 to 60 sites with bids 2 or 4 rounds late, all were published
+within 0.08% of the optimal cost, but took up to 232 rounds. The lost opportunity was below 1%, except for 2.8% in one
+cold solve. It is now replaced; see "Long solves" in `fault-tail.md`.
+
 ### Padded blocks
 
 Most entries execute in about 20 us, but evidence and membership approvals check signatures. At 400 sites a block of
@@ -90,11 +94,39 @@ approval, and would thereby block its new one.
 | Once one request to each honest peer was lost, a peer that trickled blocks stayed the backfill's only source. Catching up had the same fault, at 4 blocks per second. | Only a full page, or reaching the end, counts as a peer's progress. |
 | After five disk faults in 15 s, the peers refused to end the term for the fifth rejoin. | The burst is 8 instead of 4. That moves the limit and does not remove it, and liars get the same burst. |
 
+## Third review
+
+It read every later change to `consensus`, `validator`, `storage` and `market`, from b15d748 to e0d51f1: the pace of
+long solves, postponed bids, defaulters, pauses in closing, the check meter's test, the allocator and the backfill's
+pacing. None of them changes a voting rule, the order of sync and send, or the verification of fetched blocks. The
+market still uses only integers and modifies no state in place. The findings come from reading, except the allocator's.
+
+| Finding | Effect | Result |
+| --- | --- | --- |
+| After 27 paused rounds, a site that had missed 4 rounds was contained, also within the grace period. | A leader could freeze a large honest site without reaching the censorship threshold. | Fixed in ed679fd, with a test: a pause contains no site within that period. |
+| A feeder's sample of several intervals was compared with the district's last one. | From three intervals on, a false check meter counted as ruled out. | Fixed in ed679fd. |
+| `M_ARENA_MAX` was set after the event loop's resolver threads had started. glibc hands out existing arenas in turn. | With peers dialed by name, a worker thread got its own arena in 4 of 4 trials, and `malloc_trim` does not shrink its top. The soak dials addresses, so it could not show that. | Fixed in b2fde42. Set first, 8 of 8 trials used the main arena. |
+| A batch's arrival could precede its round's opening, since a step reads the clock once. | A window of zero or negative length, which is a divisor. | Fixed in 7a53a2e. |
+| The pace rule lets a site and a relay oust an honest leader, which an invariant forbids. | Only from round 32 on, and it costs only time. | Open, and stated in `docs/protocol.md`. |
+| The rule for defaulters assumed that an agent asks for a re-solve at every change. The live agent ignores changes of its forecast beyond the next interval. | See "Open". | Open, and stated in `docs/threat-model.md` and the site guide. |
+
+A wrong guess: fixing the prices at closing's first pause seemed to let a leader choose them. The test omitted the
+grid connection and the energy centre for the first 4 rounds of closing, with the planners of `benchmarks.rounds`.
+
+| Closing begins | Solves | Worst lost opportunity without the rule | With it |
+| --- | --- | --- | --- |
+| At convergence | 55, in 11 districts | 0.046% | 0.071% |
+| By force, in round 8 | 35, in 7 districts | 37% | 37% |
+
+With forced closing the rule made single solves worse, at most from 1.3% to 4.9%, but the early closing itself costs
+far more. Real closing is forced only from round 60, or after 30 s.
+
 ## Open
 
-- A leader that delays all bids keeps its term. In 144 solves of 12 to 60 sites with bids 2 or 4 rounds late, all
-  were published within 0.08% of the optimal cost, but took up to 232 rounds. The lost opportunity was below 1%,
-  except for 2.8% in one cold solve. On slow links such a solve may time out; that was not measured.
+- In a long solve, faulty relays or slow sites can have honest leaders replaced, repeatedly.
+- An honest live site whose forecast has changed for later hours can count as a defaulter. The retry of an infeasible
+  solve then publishes its old row, marked as held, and only the next solve reports the shortage. A liar avoids the
+  rule by asking for a re-solve.
 - One proven violator still lets the retry of an infeasible solve hold honest sites whose draw has risen.
 - One padded block can still stall the followers for about a second before its leader is replaced.
 - Faulty relays that get spam reported make an honest leader fetch and serve full blocks. The cost on real links was
