@@ -87,6 +87,8 @@ that row. With the repair, three such districts have exactly the outcomes that t
 with outages that made them infeasible, no site was ever a defaulter. Letting every held row bind nobody was the other extreme, and silence
 in one solve then freed an attacker for the next.
 
+It has a cost: a defaulter is held before it can break a limit, so `always_maximum` with 10 or 40 sites is flagged after 15 minutes instead of at once.
+
 The rule stops a broken or careless site, and makes a deliberate one sign a request. It cannot stop that one: with a single request,
 `phantom_ahead:0.1` failed 4 of 4 solves, and its entries are those of an honest site whose plant has failed.
 
