@@ -93,11 +93,11 @@ def create_scenario(directory):
     return build_scenario(directory, document, rows)
 
 
-def certify(district, header, signers=(0, 1, 2)):
-    committee = Committee.from_genesis(district.genesis)
+def certify(district, header):
+    committee, signers = Committee.from_genesis(district.genesis), (0, 1, 2)
     statement = Statement(VoteKind.FINALIZE, 0, header.context.view, header.digest)
     votes = [committee.sign_vote(statement, i, district.keys.validators[i].signing) for i in signers]
-    return Certificate(statement, tuple(signers), tuple(vote.signature for vote in votes))
+    return Certificate(statement, signers, tuple(vote.signature for vote in votes))
 
 
 def seal_blocks(district, contents):

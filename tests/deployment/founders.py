@@ -119,14 +119,14 @@ def create_site(root, name, devices):
     )
 
 
-def create_cards(root, store_devices=STORE_DEVICES, parameters=""):
+def create_cards(root, parameters=""):
     """Only the cards reach the shared directory."""
     for index, port in enumerate(find_free_ports(4)):
         name = f"validator-{index}"
         run_command("card", "validator", root / name, "--name", name, "--host", "127.0.0.1", "--port", port)
         (root / name / "validator.toml").write_text(VALIDATOR_CONFIG)
     create_site(root, "grid", GRID_DEVICES)
-    create_site(root, "cold-store", store_devices)
+    create_site(root, "cold-store", STORE_DEVICES)
     run_command(
         "card", "feeder", root / "feeder", "--name", "feeder-1", "--meter-card", create_meter(root, "M-check")
     )

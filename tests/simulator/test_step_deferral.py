@@ -15,8 +15,8 @@ def record_calls(monkeypatch, owner, name):
     return calls
 
 
-def sign_vote(node, signer, kind, digest=b"d" * 32):
-    statement = Statement(kind, 0, node.simplex.view, digest)
+def sign_vote(node, signer, kind):
+    statement = Statement(kind, 0, node.simplex.view, b"d" * 32)
     return node.committee.sign_vote(statement, signer, get_key("validator", signer))
 
 

@@ -74,9 +74,9 @@ def run_rounds(store, last_height, synced_votes=None):
         run_maintenance(store)
 
 
-def fill_gaps(store, step=3):
+def fill_gaps(store):
     while gap := store.get_gap():
-        store.fill_gap([make_finalized(height) for height in gap[-step:]])
+        store.fill_gap([make_finalized(height) for height in gap[-3:]])
         run_maintenance(store)
 
 

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from msgspec.msgpack import decode, encode
 
 HEADER_QUERY, BLOCK_QUERY, SCHEDULE_QUERY = range(3)
-READ_RESULT_TAG, READ_FAILURE_TAG, BLOCK_TAG = 3, 4, 3
+READ_FAILURE_TAG, BLOCK_TAG = 4, 3
 BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG = 1, 2, 3, 5
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED = range(3)
