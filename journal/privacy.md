@@ -73,3 +73,10 @@ uses that a competitor has. Of these options, only secure aggregation would keep
 The tables above predate the shorter warm solves. With those, 49 solves in four runs took 448 rounds without the
 default and 442 with it, and the attack found as much as before. In six solves on real processes, the largest total
 gap was 0.023% without it and 0.020% with it, though that run took 70 rounds against 64.
+
+## A larger gap at 400 sites
+Two 200-round runs of one generated district had gaps of 0.0005% and 0.036%, and differed only in their keys. One factory there can curtail 877 kW at
+0.4117 per kWh, against a peak price of 0.4119. In one process, its cold solve has a gap of 0.009% without masks, 0.010% with every factor at 0.95,
+0.026% with every factor at 1.05, and 0.009 to 0.030% over six random draws. So the two draws of one district above understated the mask's
+cost tenfold. The loss is at most the mask's 5% of the curtailment that it prevents or causes, so it reaches 0.1% only if curtailment worth 2% of
+the district's cost lies within 5% of the price. The mask stays on.
