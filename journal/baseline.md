@@ -43,3 +43,31 @@ its check. With 20 re-solves the p99 is the maximum.
 
 About half of the gain is fewer rounds ([exchange-algorithm.md](exchange-algorithm.md)), and half is cheaper ones
 ([round-latency.md](round-latency.md)).
+
+### e0d51f1
+
+The same method with `--seed 291 --season autumn`, for which both commits generate identical scenario files: `--solves 20`, and
+then `--solves 0 --min-rounds 200`. No solve failed, and every schedule passed its check.
+
+| Figure | `baseline` | e0d51f1 |
+| --- | --- | --- |
+| Re-solve p50, s | 2.43, 2.38, 2.59 | 0.40, 0.50, 0.59 |
+| Re-solve p99, s | 3.37, 3.52, 4.33 | 0.58, 0.71, 0.83 |
+| Roll p50, s | 3.12, 2.98, 3.09 | 0.41, 0.52, 0.63 |
+| Drift solve p50, s | 2.25, 1.79, 2.06 | 0.39, 0.49, 0.55 |
+| Median rounds | 15, 14, 14 | 6, 5, 6 |
+| Cold solve, s | 8.51, 7.72, 8.68 | 1.87, 1.66, 2.65 |
+| Cold solve, rounds | 49, 49, 49 | 29, 27, 30 |
+| Load step to schedule p50, s (8 and 5 steps) | 128, 127, 129 | 10.4, 10.4, 10.6 |
+| Largest cost gap | 0.012%, 0.012%, 0.012% | 0.015%, 0.020%, 0.012% |
+| Largest peak memory of a validator, MB | 130, 129, 129 | 99, 99, 100 |
+| 200 forced rounds, s | 31.98, 30.55, 34.80 | 11.52, 16.12, 15.51 |
+| Median validator's CPU per forced round, ms | 125, 117, 116 | 42, 45, 45 |
+| Median validator's traffic per forced round, kB sent / received | 461 / 363, 462 / 363, 463 / 364 | 118 / 82, 118 / 82, 118 / 82 |
+| Site hosts' CPU per forced round, ms | 434, 408, 470 | 448, 492, 488 |
+| Time that the vCPUs waited for the host in both commands, s | 17, 1, 532 | 1, 234, 257 |
+
+By the medians of the three runs, a re-solve is 4.9 times as fast, and 200 forced rounds are 2.1 times as fast. The host was contended
+in the last three of the six runs, two of which are e0d51f1's; the uncontended run also misses the 10 s target for 200 rounds.
+The sites' CPU time per round did not improve. The 20 re-solves are not the same ones: 9 were rolls on `baseline`, and 5 or 6 on
+e0d51f1.
