@@ -1,6 +1,7 @@
 """The members of a running district change through the commands, while solves go on."""
 
 import asyncio
+import json
 import re
 import time
 from contextlib import ExitStack, closing
@@ -43,6 +44,12 @@ def read(root, method):
             return (await getattr(reader, method)()).value
 
     return asyncio.run(read_once())
+
+
+def get_height(validator):
+    return json.loads(run_command("validator", "status", validator.config, "--json", "--wait", TIMEOUT_S))[
+        "height"
+    ]
 
 
 def run_member(root, command, *options, key_name="feeder/owner.key", exit_code=0):
@@ -122,6 +129,8 @@ def test_members_change_while_solves_go_on(tmp_path):
         grid.start()
         for validator in validators:
             run_command("validator", "status", validator.config, "--wait", TIMEOUT_S)
+        # A validator is healthy before the first block, but can answer no read until then.
+        wait_until(lambda: get_height(validators[0]))
         wait_until(lambda: read(root, "read_schedule"))
 
         assert "belongs to no member" in run_command("site", "init", bakery.config, exit_code=2)
