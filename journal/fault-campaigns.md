@@ -188,15 +188,30 @@ without a warning. They were rollbacks to a copy that had no floor.
 | Commit | Run, on separate machines | Result |
 | --- | --- | --- |
 | 76576bb | All campaigns but `lying` | Passed; the slowest solve with a quorum took 4.9 s |
-| 7b81749 | `lying floods` | Passed once the checker knew the cap; 6.8 s |
+| 748cc6c, before a rebase | `lying floods` | Passed once the checker knew the cap; 6.8 s |
 | d99bcc5 | Network partitions and two power losses | Passed; a block 1.9 s after healing, and 4.5 and 6.7 s after the restarts |
 | 6a42cd1 | 101,000 simulator seeds; all campaigns but `lying`; `lying` | Passed |
-| feeaa80 | All campaigns in one district; network partitions and two power losses | Passed; the tables of `docs/promises.md` |
+| feeaa80 | All campaigns in one district; network partitions and two power losses | Passed; 6.8 s, and 21.5 s under a flood |
 | f7bd474 | `outages halts lying`; 1,000 simulator seeds | Passed |
+| e0d51f1 | `phases outages halts`; `byzantine mixed lying floods` with 10 ms of added round trip; network partitions and two power losses | Passed, with `billed` and `repaid`; the tables of `docs/promises.md` |
 
 - **A flood of batches is the slowest case, and varies most**: 4.0 s without lying sites, and 6.1 and 21.5 s with them.
-  The last had 59 rounds, and its cause was not traced.
-- **A restart after power loss takes 4.5 to 7.0 s of the 10 allowed**, against 1.6 to 3.0 s after SIGKILL. It includes
+  The last had 59 rounds, and its cause was not traced. At e0d51f1 it took 7.4 s.
+- **A restart after power loss takes 4.1 to 7.0 s of the 10 allowed**, against 1.6 to 3.0 s after SIGKILL. It includes
   starting the worker's interpreter, and its solves were longer; the parts were not timed.
 - **Ten paused leaders once stalled the ledger for 6.7 s**, in a run's second solve, which took 10.7 s. In the three other
   runs that step came twelfth and took 3.1 to 3.9 s. The cause was not traced.
+
+## Changes to other checks, b15d748 to e0d51f1
+
+A reader who wrote none of them compared every changed test, the soak's verdict and the Byzantine modes with their earlier versions.
+
+| Change | Judgement |
+| --- | --- |
+| `delay` also holds back to the pace of a long solve | A different adversary, so the earlier "200 rounds, mix" is not comparable. The earlier one, `delay-greedy`, runs only in virtual time. |
+| A liar with a flat load and no feeder was expected to be named, and now only to have its money held | Less strict, because the rule changed (fcb6ecc): those readings also fit an honest site. |
+| Several tests of a real shortage or higher draw now send a solve request first | The rule changed: without one, the retry holds the site at its last row. New tests cover that case. |
+| `tests.simulator.timing` prints a failed check and exits 0 | Less strict. It is a measuring tool. |
+| The simulator draws long solves, and has two more adversaries | Every seed is a new schedule, so earlier sweeps do not cover this code. |
+| The oracle has two more solver attempts | As strict: they accept no larger error than the last one did. |
+| The soak limits `wrong_solve` rejections by the number of pauses | Stricter. |

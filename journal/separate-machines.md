@@ -64,3 +64,16 @@ reads 10%, log writes 4.5%, and `Throttle.charge` 4%.
 
 Such a leader about doubles a round, so at 20 Mbit/s it can fail a solve that needs more than about 170 rounds. The
 re-solves under `mix` on that link needed at most 13.
+
+With the rule for a long solve's pace ([fault-tail.md](fault-tail.md)), at e0d51f1, on a third set with four site hosts instead of six and
+a LAN round trip of 3 ms. The `delay` leader now holds back to that rule.
+
+| Link | Healthy, every run | 10 validators down | `--faults mix` |
+| --- | --- | --- | --- |
+| LAN | 12.9 / 13.1 | 15.7 | 19.9 |
+| 10 ms, 100 Mbit/s | 18.9 / 19.9 | 25.9 | 26.4 |
+| 20 ms, 20 Mbit/s | 35.2 / 37.4 | 43.5 | 57.6 |
+
+- The solve at 20 Mbit/s now ends, with 2.4 s to spare. The model in virtual time had predicted 45 s.
+- Ten validators down cost 1.2 to 1.4 times a healthy solve, against 1.1 before. With exactly a quorum alive, every round waits for
+  the slowest of those machines, so the set of machines may explain it. The two commits were not run on the same set.
