@@ -20,6 +20,7 @@ adversaries go on. One seeded generator feeds everything, `os.urandom` included.
 | A connection that lost a frame is reset by the time the network heals | Silent loss for good | TLS cannot lose a frame and stay open, and greetings are sent once per connection. |
 | Walk the node's objects and limit every container | A list of known queues | It found `_unacknowledged`, which was on nobody's list. The walk runs every 500th step and at the end; the other checks run at every step. |
 | A keyed hash for Ed25519 | Real signatures | A view at n = 31 has 1,860 signature checks. MACs are real. |
+| One seed in 20 has solves of 48 rounds | Short solves only | The pace rule and the short window start in round 32. Such a seed costs twice as much. |
 | Hand the last solve to an adversary as leader | Whoever leads after the faults | The planted tolerance of censorship passed all 64 seeds, because the censor had lost its term long before. |
 
 A seed costs about 0.7 s of CPU at n = 4, 1.5 s at n = 7 and 16 s (at most 45 s) at n = 31, on a loaded 32-core virtual machine.
@@ -53,6 +54,8 @@ liveness and bounds. A seed number holds only for the commit before its fix, sin
 - Seeds 2183 and 3431 looked like votes that skip a view. The checker had cached which views could be nullified before
   a missed rollback added a Byzantine signer. It now evaluates that at each vote.
 - Seeds 4118 and 4252 looked like votes from a wiped disk. A backup with all the votes had been restored over the wipe.
+- Seed 36291 looked the same. That backup held a vote that had been synced before the wipe but never sent, so the checker
+  first saw it at boot. It now excuses a recovered vote whose signature was on the wiped disk, and no other.
 - Seed 623: a Byzantine validator refused the correct answer to its own mutated request, which counted as a refusal
   between honest validators.
 - A MAC attack seemed to remove the leader between two solves. The test's clock jump had aged a proposal in flight.

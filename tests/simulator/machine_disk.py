@@ -8,6 +8,7 @@ class MachineDisk:
     def __init__(self, random, fingerprint, limits):
         self._fingerprint = fingerprint
         self._limits = limits
+        self._wiped_files = []
         self.device = SimulatedDisk(random)
         Store.create(self.device, fingerprint, limits)
 
@@ -18,6 +19,7 @@ class MachineDisk:
         self.device.schedule_crash(operation_count)
 
     def wipe(self):
+        self._wiped_files += self.device.files.values()
         self.device = SimulatedDisk(self.device.rng)
 
     def corrupt_byte(self):
@@ -27,6 +29,9 @@ class MachineDisk:
     def restore(self, backup):
         self.device = backup
         backup.crash()
+
+    def was_wiped(self, data):
+        return any(data in file.content for file in self._wiped_files)
 
     def is_durable(self, data):
         """Whether a file holds these bytes, and not through an unsynced write."""

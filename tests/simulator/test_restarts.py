@@ -7,6 +7,7 @@ from gridquorum.storage.store import StorageError, StoreLimits
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, Proposal, Status
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.checkers.progress import check_next_solve, check_progress, check_recovery, wait_until
+from tests.simulator.disk_faults import damage_disk
 from tests.simulator.faults import HOUR_MS, cut_all_power
 from tests.simulator.scripting import (
     FOREVER_MS,
@@ -16,6 +17,7 @@ from tests.simulator.scripting import (
     run_to_height,
     wait_for_votes,
 )
+from tests.storage.simulated_disk import SimulatedCrash
 
 SMALL_STORE = {"checkpoint_block_count": 2, "store_limits": StoreLimits(1 << 15, 8)}
 
@@ -162,3 +164,24 @@ def test_power_loss_keeps_a_rejoined_validator_in_the_term_from_which_it_votes(c
     host.crash()
     host.boot()
     assert host.node.simplex.view >= host.node.store.voting_floor == cluster.committee.term_length
+
+
+def test_backup_may_restore_an_unsent_vote_over_a_wiped_disk(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    host, unsent_votes = cluster.hosts[2], []
+    broadcast = host.broadcast
+
+    def crash_before_sending(*votes):
+        unsent_votes.extend(votes)
+        host.broadcast = broadcast
+        raise SimulatedCrash
+
+    host.broadcast = crash_before_sending
+    assert cluster.scheduler.run_until(lambda: unsent_votes, 1000, poll_interval_ms=0.1)
+    backup = host.disk.device.copy()
+    damage_disk(cluster, host, 10.0, host.disk.wipe, may_go_unnoticed=False)
+    damage_disk(cluster, host, 10.0, lambda: host.disk.restore(backup), may_go_unnoticed=True)
+    host.boot()
+    assert unsent_votes[0] in host.node.store.recovered_records
+    check_progress(cluster)

@@ -76,7 +76,10 @@ class VoteChecker:
         key = (host.index, self._committee.get_term(view))
         if earlier is not None:
             return "for two blocks"
-        if key[1] <= self._forgotten_terms.get(host.index, -1):
+        is_recovered = vote in host.node.store.recovered_records
+        # A backup can restore a vote that was logged before the wipe, but never sent.
+        is_restored = is_recovered and host.disk.was_wiped(vote.signature)
+        if key[1] <= self._forgotten_terms.get(host.index, -1) and not is_restored:
             return "in a term whose votes it has lost"
         if not host.disk.is_durable(vote.signature):
             return "before its sync"
@@ -88,7 +91,6 @@ class VoteChecker:
             if not self.could_be_certified(VoteKind.NOTARIZE, view, digest):
                 return "without a notarization"
         # The clock, and after damage the block, are no longer those with which a recovered vote was cast.
-        is_recovered = vote in host.node.store.recovered_records
         return None if is_recovered else self._find_block_violation(host, statement)
 
     def _find_block_violation(self, host, statement):
