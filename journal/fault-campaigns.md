@@ -195,6 +195,8 @@ without a warning. They were rollbacks to a copy that had no floor.
 | f7bd474 | `outages halts lying`; 1,000 simulator seeds | Passed |
 | e0d51f1 | `phases outages halts`; `byzantine mixed lying floods` with 10 ms of added round trip; network partitions and two power losses | Passed, with `billed` and `repaid`; the tables of `docs/promises.md` |
 
+On one overloaded machine (20 of 32 vCPUs, at a load of 33 to 65), all campaigns of e0d51f1 passed in one district. Solves took 7 to 30 s.
+
 - **A flood of batches is the slowest case, and varies most**: 4.0 s without lying sites, and 6.1 and 21.5 s with them.
   The last had 59 rounds, and its cause was not traced. At e0d51f1 it took 7.4 s.
 - **A restart after power loss takes 4.1 to 7.0 s of the 10 allowed**, against 1.6 to 3.0 s after SIGKILL. It includes
