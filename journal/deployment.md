@@ -85,11 +85,13 @@ and then change the owner of the files.
 
 ## On separate machines
 
-At 6a42cd1, seven one-core virtual machines followed the guides: four installed the wheel and three a git URL, and a
+At 6a42cd1 and again at e0d51f1, seven one-core virtual machines followed the guides: four installed the wheel and three a git URL, and a
 validator and the MQTT site ran under the systemd units. Only cards, the genesis, proposals and one public key travelled.
 The charter set `min_solve_spacing_ms` to 3,000. Each validator was stopped in turn for 12 s, a site joined, its bidding key was
 revoked, and a validator was replaced; then a second one was stopped, so that the quorum needed the successor. All 11 solves
-were published. A new forecast reached the MQTT set-points in 0.5 to 0.8 s, and the successor's ledger passed the audit.
+were published each time, and the successor's ledger passed the audit. A new forecast reached the MQTT set-points in 0.5 to 0.8 s
+in the first run, and in 0.8 to 1.3 s in the second (five forecasts each, on other machines; the cause was not looked for). The second run
+lasted three minutes, so it covered no quarter-hour boundary and no bill.
 
 ## Files that people write
 
@@ -130,3 +132,9 @@ The live test failed once, on two cores, when it began 30 s before a quarter-hou
 every 5 s, up to three times, and no re-solve starts in an interval's last minute. That left three of its six requests
 for four changes of forecast. With the default 60 s between solves, every held site would have lost the same two. The
 ledger keeps a request until a solve starts, so the agent now asks again only after another schedule has held it.
+
+## Healthy before the first block
+
+The membership test failed once on two busy cores. It read the schedule as soon as all validators reported healthy, which they do
+once a quorum is connected, and a read at height 0 is an error. Requiring a block for health would mark a district unhealthy
+whose `start` lies ahead, so the test now waits for the first block.
