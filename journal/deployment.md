@@ -138,3 +138,9 @@ ledger keeps a request until a solve starts, so the agent now asks again only af
 The membership test failed once on two busy cores. It read the schedule as soon as all validators reported healthy, which they do
 once a quorum is connected, and a read at height 0 is an error. Requiring a block for health would mark a district unhealthy
 whose `start` lies ahead, so the test now waits for the first block.
+
+## A gateway that ignored SIGTERM
+
+On two busy cores, `serve` once kept running after SIGTERM, and its test waited for good. All its tasks had ended but one validator's
+status poll. In Python 3.11, `asyncio.wait_for` returns the result and drops the cancellation if both arrive in one iteration of the
+event loop. The poll now uses `asyncio.timeout`.

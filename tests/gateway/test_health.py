@@ -1,3 +1,6 @@
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from msgspec import structs
 
@@ -44,3 +47,19 @@ def test_leader_needs_more_reports_than_the_faulty_validators_can_make(report_co
     assert (
         create_monitor(*[ValidatorHealth(Condition.HEALTHY, REPORT)] * report_count).find_leader() == expected
     )
+
+
+def test_poll_ends_if_it_is_cancelled_as_a_report_arrives():
+    async def run_poll():
+        async def read_status(validator):
+            if not task.cancelling():
+                task.cancel()
+            return REPORT
+
+        task = asyncio.create_task(
+            create_monitor().poll_validator(SimpleNamespace(read_status=read_status), 0)
+        )
+        await asyncio.wait([task], timeout=5)
+        return task.cancelled()
+
+    assert asyncio.run(run_poll())

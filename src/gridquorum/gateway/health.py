@@ -63,7 +63,9 @@ class HealthMonitor:
         while True:
             height = self._get_height()
             try:
-                report = await asyncio.wait_for(reader.read_status(validator), STATUS_TIMEOUT_S)
+                # Python 3.11's `wait_for` drops a cancellation that coincides with the result.
+                async with asyncio.timeout(STATUS_TIMEOUT_S):
+                    report = await reader.read_status(validator)
             except (ReadError, TimeoutError) as error:
                 health = ValidatorHealth(Condition.UNREACHABLE, error=str(error) or "timed out")
             else:
