@@ -188,10 +188,10 @@ snapshot every 128 blocks: the longest replay seen was 1.4 s. 64 would halve tha
 about 0.4 GB a day, would double, and more of them would overlap a solve. A solve has no checkpoint, so a crash in a very long one adds its rounds.
 
 ### A wiped validator's cost
-A peer spends 8 ms on the snapshot, and 2 ms on each later request. The rest was the simulator: it removed the old directory when
+A peer spends 8 ms on the snapshot, and 2 ms on each later request. The guess was that the rest is the simulator: it removed the old directory when
 the validator returned, on the disk that the others use. Removing 2 GB takes 0.6 s, longer than the solve, and raised the mean
-`fdatasync` from 2.7 to 5.2 ms, of which a round has two. The files are now removed at the kill. With nine samples a month, noise is
-not excluded as a second cause.
+`fdatasync` from 2.7 to 5.2 ms, of which a round has two. The files are now removed at the kill. **That was not the cause**, or not
+the main one: the final month has the same slowdown.
 
 ### The backfill
 It fetched 6 MB/s from an idle district, although one response of 1.3 MB takes 20 ms. That pace exceeds the peers' budgets; a request
@@ -208,3 +208,40 @@ now takes 19 s with none. A range of 200 MB is still sealed up to four times whi
 
 A soak of 16 days, before the voter's and the backfill's fixes and at a load of 25 to 55, passed: a validator held 128 MB in the first week and
 134 MB in the last, a site host 117 and 121 MB, and the slowest of 17 restarts took 3.3 s.
+
+With the voter's fix, the reachable objects stayed under 10 MB, and a validator that served a backfill held 125 MB.
+
+## The final runs
+`python -m benchmarks.soak DIRECTORY --reading-seconds 900 --seed 84` at e0d51f1, in one piece, with everything on 12 cores of the 32-core
+machine. Other jobs kept the remaining cores busy, and shared the disk. It had 3,159 solves in 46,593 blocks and 102 faults. No solve
+failed, and nobody was flagged. The four replicas were identical, the audit was clean (11.5 million signatures in 126 s), and **the verdict was a pass**.
+
+| Median | Days 2 to 8 | Days 24 to 30 |
+| --- | --- | --- |
+| Re-solve, s (overall p99 1.17, maximum 2.13) | 0.42 | 0.50 |
+| Rounds | 7 | 8 |
+| A validator's CPU per round, ms | 63.7 | 63.1 |
+| Memory of the validator that never restarted, MB (peak of any: 160) | 122 | 129 |
+| A site host's memory, MB | 113 | 118 |
+| The launcher's memory, MB | 142 | 145 |
+| Cost gap, % (largest of 63: 0.013) | 0.0046 | 0.0036 |
+| Mean charge of the stores, % | 37 | 37 |
+| Mean zone temperature, °C | 8.8 | 8.4 |
+
+From day 8 on, the validator's daily median stayed between 125 and 132 MB. The largest site host still gained about 0.2 MB a day, and 3 MB in
+the last three days. Its reachable objects were constant over the 16-day run, so that is probably fragmentation; this run had no probe.
+
+| Return from | Count | Votes after, median / worst, s | A round of that solve, against a healthy one |
+| --- | --- | --- | --- |
+| Pause | 31 | 1.9 / 2.5 | |
+| Partition | 31 | 1.1 / 1.7 | |
+| Crash | 31 | 1.9 / 3.1 | 1.03, and 1.01 in the next four rolls |
+| Wipe | 9 | 1.3 / 2.8 | **1.16**, and 1.00 in the next four rolls |
+
+**A return from a wipe misses the goal of a tenth.** The verdict prints that ratio, and does not check it. It is a median of 65 ms per solve,
+and not noise: nine rolls drawn at random reach 1.15 once in 20,000 draws. The next roll alone has a median of 1.09. The cause is open. A wiped validator
+listens after 0.1 s, within the solve, and a restarted one only after it. So the candidates are the snapshot's transfer, and the TLS
+handshakes of the sites that redial it and are refused until it has rejoined; 400 sites share 12 cores here.
+
+The day with 31 validators was not repeated to its end. On 20 cores at a load of 45 it would have taken half an hour, and was stopped after
+27 solves. So the miss of 5 s above stands for ten validators that return at once on a shared machine.
