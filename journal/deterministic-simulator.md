@@ -23,7 +23,8 @@ adversaries go on. One seeded generator feeds everything, `os.urandom` included.
 | One seed in 20 has solves of 48 rounds | Short solves only | The pace rule and the short window start in round 32. Such a seed costs twice as much. |
 | Hand the last solve to an adversary as leader | Whoever leads after the faults | The planted tolerance of censorship passed all 64 seeds, because the censor had lost its term long before. |
 
-A seed costs about 0.7 s of CPU at n = 4, 1.5 s at n = 7 and 16 s (at most 45 s) at n = 31, on a loaded 32-core virtual machine.
+A seed costs about 1.1 s of CPU at n = 4, 1.9 s at n = 7 and 28 s at n = 31, on a loaded 32-core virtual machine. The profile is
+flat: garbage collection takes 2 to 4%, and another build of Python 3.11 differed by 6%.
 
 ## Bugs found
 
@@ -76,10 +77,14 @@ liveness and bounds. A seed number holds only for the commit before its fix, sin
 
 ## 100,000 seeds
 
-Each sweep has 90,000 seeds at n = 4, 9,000 at n = 7 and 1,000 at n = 31, and takes about 32 core-hours.
+Each sweep has 90,000 seeds at n = 4, 9,000 at n = 7 and 1,000 at n = 31, and takes 32 to 40 core-hours.
 
 | Commit | Result |
 | --- | --- |
 | a5b9180 | One failure, n = 4 seed 77371. Damage shows only when a block is read, so a reader that met one damaged block after another kept raising the top of the gap. Each history response then ended below it and was discarded, at 2 s a try. The repair now reads up to the top first. |
 | a3e2164 | All passed: 7.5 million views, 1.8 million leader changes, 1.1 million crashes (231,000 of them between two writes), 123,000 damaged disks, 70,000 rejoins and 53,000 installed snapshots. |
 | 14afd5c | All passed. |
+| e0d51f1 | All passed at n = 7 and n = 31, and so did 1,000 seeds with `--handover`. At n = 4, seeds 0 to 52,899 have run. Seed 36291 failed through an error of the checker, and passes with 4283828; the others passed. |
+
+On e0d51f1, `make replay-matrix` gave the same roots under Python 3.11.7, 3.12.1 and 3.13.0, each with numpy 2.1.0 and with
+2.4.6 or 2.6.0, and six hash seeds.
