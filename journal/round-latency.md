@@ -271,3 +271,19 @@ On separate machines the limit is a chain, not a sum. At 0d558f9, with a 2 ms ro
 
 The second row is the difference between the machines: the same execution took 12 ms on most and 20 to 35 ms on the slowest. Without it a round would take
 about 55 ms, so the target needs equal machines as well as 5 ms less.
+
+## At e0d51f1
+
+No change since a408247 was aimed at a healthy round, apart from running a site host's local steps before its first send (0acd466).
+Six runs on one machine took 9.29, 9.35, 9.60, 11.18, 12.40 and 13.17 s, and three on another 11.5, 15.5 and 16.1 s. In the three slow runs of the
+first machine, a validator also needed 6 to 22% more CPU time for the same work, and in the two slow ones of the second its vCPUs waited for
+the host for over 200 s in all. So the target holds on a quiet host, by 4 to 7%, and is missed otherwise.
+
+The LAN took 12.9 and 13.1 s, which is 4.1 times the speed of BFT-SMaRt and still misses 10 s. The roofline does not prove that gap necessary.
+It shows what closing it takes: 15 of 65 ms, from a chain in which execution counts twice (each validator's own, and the slowest relay's
+excess), execution is within a factor of 1.5 of one numpy pass per operation, and a second thread gains nothing. Two more ways to shorten the
+chain were considered and not built:
+
+- **Sites choosing the relay that answers first.** A Byzantine relay wins that race (`relay-failover.md`), and the trace limits the gain to 8 ms.
+- **Local steps on the notarized block, overlapping the finalize votes.** It would hide up to 10 ms on shared site hosts, and under 3 ms for a site with its own
+  CPU. It serves a block that is not finalized, which the protocol forbids.
