@@ -2,6 +2,7 @@
 
 import argparse
 import logging
+import sys
 from multiprocessing import Pool
 
 from tests.simulator.__main__ import parse_seeds
@@ -10,6 +11,7 @@ from tests.simulator.timing.run import MODES, time_solves
 
 
 def describe_run(task):
+    """Return the line to print, and whether the run passed its checks."""
     mode, seed, arguments = task
     logging.disable()
     try:
@@ -23,13 +25,13 @@ def describe_run(task):
             arguments.max_cost_factor,
         )
     except CheckError as error:
-        return f"{mode:16}seed {seed}: {str(error).splitlines()[0]}"
+        return f"{mode:16}seed {seed}: {str(error).splitlines()[0]}", False
     columns = (
         f"{item.duration_ms / 1000:6.2f} s {item.round_count:3} rounds {item.leader_change_count:2} terms "
         f"{item.held_site_count} held"
         for item in times
     )
-    return f"{mode:16}seed {seed}: " + " |".join(columns)
+    return f"{mode:16}seed {seed}: " + " |".join(columns), True
 
 
 def main():
@@ -46,10 +48,13 @@ def main():
     parser.add_argument("--jobs", type=int, default=1)
     arguments = parser.parse_args()
     tasks = [(mode, seed, arguments) for mode in arguments.modes for seed in arguments.seeds]
+    failure_count = 0
     with Pool(arguments.jobs) as pool:
-        for line in pool.imap(describe_run, tasks):
+        for line, has_passed in pool.imap(describe_run, tasks):
             print(line, flush=True)
+            failure_count += not has_passed
+    return int(failure_count > 0)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())
