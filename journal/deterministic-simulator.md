@@ -84,7 +84,7 @@ Each sweep has 90,000 seeds at n = 4, 9,000 at n = 7 and 1,000 at n = 31, and ta
 | a5b9180 | One failure, n = 4 seed 77371. Damage shows only when a block is read, so a reader that met one damaged block after another kept raising the top of the gap. Each history response then ended below it and was discarded, at 2 s a try. The repair now reads up to the top first. |
 | a3e2164 | All passed: 7.5 million views, 1.8 million leader changes, 1.1 million crashes (231,000 of them between two writes), 123,000 damaged disks, 70,000 rejoins and 53,000 installed snapshots. |
 | 14afd5c | All passed. |
-| e0d51f1 | All passed at n = 7 and n = 31, and so did 1,000 seeds with `--handover`. At n = 4, seeds 0 to 52,899 have run. Seed 36291 failed through an error of the checker, and passes with 4283828; the others passed. |
+| e0d51f1 | One failure, n = 4 seed 36291, through an error of the checker; it passes with 4283828. All others passed, and so did 1,000 seeds with `--handover`. At n = 4, seeds 76,000 to 89,999 ran on a319140, which has the same validator code. Without those: 6.8 million views, 1.7 million leader changes, 904,000 crashes and 101,000 damaged disks. |
 
 On e0d51f1, `make replay-matrix` gave the same roots under Python 3.11.7, 3.12.1 and 3.13.0, each with numpy 2.1.0 and with
 2.4.6 or 2.6.0, and six hash seeds.
