@@ -5,8 +5,8 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from gridquorum import market
-from gridquorum.market.containment.cases import list_flags
-from gridquorum.market.containment.trading_limits import clip_to_range
+from gridquorum.market.credit.cases import list_flags
+from gridquorum.market.credit.trading_limits import clip_to_range
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY, LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.entries import sign_entry

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.containment import trading_limits
+from gridquorum.market.credit import trading_limits
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import HEAT, INTERVAL_MS, PRICE_SCALE

@@ -15,8 +15,8 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.meters import gap_checks
-from gridquorum.market.meters.reconciliation import GROSS, NET, SCHEDULED, Monitor, reconcile
+from gridquorum.market.metering import gap_checks
+from gridquorum.market.metering.reconciliation import GROSS, NET, SCHEDULED, Monitor, reconcile
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 from gridquorum.simulation.scenario import load_scenario
 from tests.market.metered_district import NOISE

@@ -5,12 +5,17 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 
-from gridquorum.market.billing.account_entries import apply_account_entries
-from gridquorum.market.billing.accounts import advance_drift_interval, book_plan, create_accounts, plan_target
-from gridquorum.market.billing.interval_end import settle_due_interval
-from gridquorum.market.containment.cases import list_changes
+from gridquorum.market.credit.cases import list_changes
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Plan
+from gridquorum.market.settlement.account_entries import apply_account_entries
+from gridquorum.market.settlement.accounts import (
+    advance_drift_interval,
+    book_plan,
+    create_accounts,
+    plan_target,
+)
+from gridquorum.market.settlement.interval_end import settle_due_interval
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode, encode_vector32
 from gridquorum.protocol.entries import sign_entry

@@ -6,10 +6,10 @@ from msgspec import structs
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.market.admm.lifecycle import _open_solve
-from gridquorum.market.containment import conduct
-from gridquorum.market.containment.history import record_interval
-from gridquorum.market.containment.trading_limits import compute_limits
+from gridquorum.market.credit import conduct
+from gridquorum.market.credit.history import record_interval
+from gridquorum.market.credit.trading_limits import compute_limits
+from gridquorum.market.solve.lifecycle import _open_solve
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Reason

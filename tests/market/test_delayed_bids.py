@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from gridquorum.market.admm import closing
+from gridquorum.market.solve import closing
 from gridquorum.validator.batches.dissemination import CENSORSHIP_BLOCK_COUNT, REPORT_BLOCK_COUNT
 from tests.market.district import District
 from tests.market.test_solve import compute_max_price_error

@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.market.meters.drift_detection import get_trigger_ms
+from gridquorum.market.metering.drift_detection import get_trigger_ms
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from gridquorum.market.admm import closing, exchange, weights
-from gridquorum.market.admm.convexity import (
+from gridquorum.market.solve import closing, exchange, weights
+from gridquorum.market.solve.convexity import (
     HISTORY_LENGTH,
     AnswerHistory,
     Answers,

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.admm.solve import MAX_PAUSED_ROUND_COUNT, PAUSE_STALE_ROUND_COUNT
+from gridquorum.market.solve.solve import MAX_PAUSED_ROUND_COUNT, PAUSE_STALE_ROUND_COUNT
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.validator.clients import FAILOVER_ROUND_COUNT
 from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS

@@ -3,7 +3,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import unpack_array
-from gridquorum.market.meters import regression
+from gridquorum.market.metering import regression
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import encode_vector32

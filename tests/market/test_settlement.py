@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gridquorum.market.billing.account_entries import is_account_entry_pending
+from gridquorum.market.settlement.account_entries import is_account_entry_pending
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from benchmarks.rounds import Driver, load_district, measure_schedule
-from gridquorum.market.admm.solve import FORCED_CLOSING_ROUND
+from gridquorum.market.solve.solve import FORCED_CLOSING_ROUND
 from tests.scenario.builders import GENERATOR, build_document, build_load, build_rows, build_scenario
 
 

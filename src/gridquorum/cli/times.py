@@ -12,7 +12,7 @@ def get_time_ms() -> int:
 
 
 def parse_past_time_ms(text: str) -> int:
-    from gridquorum.market.meters.metering import MAX_CLOCK_SKEW_MS
+    from gridquorum.market.metering.metering import MAX_CLOCK_SKEW_MS
 
     # A reading from the future would block the chain until that time.
     if not 0 <= (time_ms := _parse_time_ms("--time", text)) <= get_time_ms() + MAX_CLOCK_SKEW_MS:

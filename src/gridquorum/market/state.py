@@ -6,13 +6,13 @@ import msgspec
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.admm.exchange import WarmStart
-from gridquorum.market.admm.solve import Solve
 from gridquorum.market.arrays import Mask
-from gridquorum.market.billing.accounts import Accounts, create_accounts
-from gridquorum.market.containment.conduct import Conduct, create_conduct
+from gridquorum.market.credit.conduct import Conduct, create_conduct
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Schedule
+from gridquorum.market.settlement.accounts import Accounts, create_accounts
+from gridquorum.market.solve.exchange import WarmStart
+from gridquorum.market.solve.solve import Solve
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_bytes, hash_record

@@ -4,25 +4,25 @@ from typing import NamedTuple
 
 from msgspec import structs
 
-from gridquorum.market.admm.admission import Submission
-from gridquorum.market.admm.exchange import get_starting_prices
-from gridquorum.market.admm.lifecycle import advance_solve
-from gridquorum.market.admm.triggers import get_next_solve, start_due_solve
-from gridquorum.market.billing.account_entries import (
-    ACCOUNT_PAYLOAD_TYPES,
-    apply_account_entries,
-    is_account_entry_pending,
-)
-from gridquorum.market.billing.accounts import Accounts, advance_drift_interval, book_plan
-from gridquorum.market.billing.interval_end import get_settlement_due_ms, settle_due_interval
 from gridquorum.market.block import BlockInput, Findings, IndexedEntry
-from gridquorum.market.containment.cases import Cases, list_changes, quarantine_equivocators
-from gridquorum.market.containment.conduct import record_deliveries, record_signers
-from gridquorum.market.containment.penalties import charge_violations
+from gridquorum.market.credit.cases import Cases, list_changes, quarantine_equivocators
+from gridquorum.market.credit.conduct import record_deliveries, record_signers
+from gridquorum.market.credit.penalties import charge_violations
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
 from gridquorum.market.members.membership import apply_changes
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import confirm_schedule
+from gridquorum.market.settlement.account_entries import (
+    ACCOUNT_PAYLOAD_TYPES,
+    apply_account_entries,
+    is_account_entry_pending,
+)
+from gridquorum.market.settlement.accounts import Accounts, advance_drift_interval, book_plan
+from gridquorum.market.settlement.interval_end import get_settlement_due_ms, settle_due_interval
+from gridquorum.market.solve.admission import Submission
+from gridquorum.market.solve.exchange import get_starting_prices
+from gridquorum.market.solve.lifecycle import advance_solve
+from gridquorum.market.solve.triggers import get_next_solve, start_due_solve
 from gridquorum.market.state import State, compute_checkpoint_root, encode_state
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry

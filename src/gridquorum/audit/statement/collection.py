@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from gridquorum.client import VerifyingReader
-from gridquorum.market.containment.cases import RULE_DISTRICT_GAP
-from gridquorum.market.meters.metering import MAX_CLOCK_SKEW_MS
+from gridquorum.market.credit.cases import RULE_DISTRICT_GAP
+from gridquorum.market.metering.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.changes import MeterExchange

@@ -8,8 +8,12 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records, Trade
-from gridquorum.market.billing.positions import Position, trade_plan
-from gridquorum.market.billing.settlement import (
+from gridquorum.market.credit.cases import Cases
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.delivery import NO_DELIVERY, Delivery, Span, Usage, add_span, settle_usage
+from gridquorum.market.schedule import Plan
+from gridquorum.market.settlement.positions import Position, trade_plan
+from gridquorum.market.settlement.settlement import (
     LOSS_RATE_MARKETS,
     SettlementInput,
     compute_share_micros,
@@ -17,10 +21,6 @@ from gridquorum.market.billing.settlement import (
     create_funds,
     settle_interval,
 )
-from gridquorum.market.containment.cases import Cases
-from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters.delivery import NO_DELIVERY, Delivery, Span, Usage, add_span, settle_usage
-from gridquorum.market.schedule import Plan
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.members import Members

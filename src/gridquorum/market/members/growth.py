@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from gridquorum.market.arithmetic import pack_array, pack_zeros, unpack_array
-from gridquorum.market.billing.accounts import Accounts
-from gridquorum.market.containment.conduct import Conduct
-from gridquorum.market.containment.history import IntervalRecord, MeterHistory
+from gridquorum.market.credit.conduct import Conduct
+from gridquorum.market.credit.history import IntervalRecord, MeterHistory
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters.metering import Meter
-from gridquorum.market.meters.reconciliation import Monitor
+from gridquorum.market.metering.metering import Meter
+from gridquorum.market.metering.reconciliation import Monitor
+from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.standing import Standing
 from gridquorum.market.state import State
 from gridquorum.protocol.genesis import SiteCard

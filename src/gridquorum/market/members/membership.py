@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.containment.cases import is_quorum
+from gridquorum.market.credit.cases import is_quorum
 from gridquorum.market.members.growth import add_site
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.standing import Standing

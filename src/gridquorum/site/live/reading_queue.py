@@ -10,7 +10,7 @@ import webencodings
 from gridquorum.client import Client
 from gridquorum.client.readings import SignedReading, parse_reading
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
-from gridquorum.market.meters.metering import MAX_CLOCK_SKEW_MS
+from gridquorum.market.metering.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.outcome import Reason

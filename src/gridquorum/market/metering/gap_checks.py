@@ -10,12 +10,11 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.billing.accounts import Accounts
-from gridquorum.market.containment import cases as case_rules
-from gridquorum.market.containment.cases import RULE_DISTRICT_GAP, Cases
+from gridquorum.market.credit import cases as case_rules
+from gridquorum.market.credit.cases import RULE_DISTRICT_GAP, Cases
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters.delivery import Delivery
-from gridquorum.market.meters.reconciliation import (
+from gridquorum.market.metering.delivery import Delivery
+from gridquorum.market.metering.reconciliation import (
     NET,
     SCHEDULED,
     Finding,
@@ -24,6 +23,7 @@ from gridquorum.market.meters.reconciliation import (
     has_unconfirmed_gap,
     reconcile,
 )
+from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.units import ELECTRICITY, QWH_PER_WH, Int64Array
 

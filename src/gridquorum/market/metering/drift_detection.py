@@ -10,8 +10,8 @@ from typing import Final
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, ZERO_PAIR
-from gridquorum.market.billing.positions import Position
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.settlement.positions import Position
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS
 

@@ -5,13 +5,13 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from gridquorum.market.billing.accounts import Accounts, get_draw_w
-from gridquorum.market.containment import cases as case_rules
+from gridquorum.market.credit import cases as case_rules
 from gridquorum.market.members.proposals import approve_proposal
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters.drift import count_drift
-from gridquorum.market.meters.metering import MAX_CLOCK_SKEW_MS, Violation, apply_reading, apply_service
-from gridquorum.market.meters.reconciliation import Monitor
+from gridquorum.market.metering.drift import count_drift
+from gridquorum.market.metering.metering import MAX_CLOCK_SKEW_MS, Violation, apply_reading, apply_service
+from gridquorum.market.metering.reconciliation import Monitor
+from gridquorum.market.settlement.accounts import Accounts, get_draw_w
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey

@@ -12,9 +12,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
-from gridquorum.market.meters import locations
-from gridquorum.market.meters.locations import MIN_LOCATING_SAMPLE_COUNT, Location, select_explaining
-from gridquorum.market.meters.regression import Regression, predict_residual_wh
+from gridquorum.market.metering import locations
+from gridquorum.market.metering.locations import MIN_LOCATING_SAMPLE_COUNT, Location, select_explaining
+from gridquorum.market.metering.regression import Regression, predict_residual_wh
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import Int64Array

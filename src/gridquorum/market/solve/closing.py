@@ -7,10 +7,10 @@ from typing import Final
 import numpy as np
 from msgspec import Struct
 
-from gridquorum.market.admm.convexity import Answers
-from gridquorum.market.admm.exchange import MAX_PRICE, Exchange, Observation, Requests
-from gridquorum.market.admm.weights import SCARCITY_PRICE
 from gridquorum.market.arrays import clip_values, split_sites, sum_products
+from gridquorum.market.solve.convexity import Answers
+from gridquorum.market.solve.exchange import MAX_PRICE, Exchange, Observation, Requests
+from gridquorum.market.solve.weights import SCARCITY_PRICE
 from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 MIN_LEVEL: Final = 4

@@ -7,7 +7,11 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, structs
 
-from gridquorum.market.admm.admission import (
+from gridquorum.market.arrays import Mask, split_rows
+from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.members.roster import Roster
+from gridquorum.market.schedule import Plan
+from gridquorum.market.solve.admission import (
     Admission,
     Register,
     Submission,
@@ -15,20 +19,16 @@ from gridquorum.market.admm.admission import (
     is_round_answerable,
     reject_forgeries,
 )
-from gridquorum.market.admm.attendance import MAX_LATE_ROUND_COUNT, MAX_STALE_ROUND_COUNT, Attendance
-from gridquorum.market.admm.closing import (
+from gridquorum.market.solve.attendance import MAX_LATE_ROUND_COUNT, MAX_STALE_ROUND_COUNT, Attendance
+from gridquorum.market.solve.closing import (
     Closing,
     get_strictness,
     has_converged,
     is_imbalance_negligible,
     reduce_level,
 )
-from gridquorum.market.admm.convexity import Answers
-from gridquorum.market.admm.exchange import Exchange, Observation, WarmStart, observe_round, update_exchange
-from gridquorum.market.arrays import Mask, split_rows
-from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.members.roster import Roster
-from gridquorum.market.schedule import Plan
+from gridquorum.market.solve.convexity import Answers
+from gridquorum.market.solve.exchange import Exchange, Observation, WarmStart, observe_round, update_exchange
 from gridquorum.protocol.encoding import encode, encode_vector32
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, SolveFailure, Trigger

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.containment.history import IntervalRecord, MeterHistory
+from gridquorum.market.credit.history import IntervalRecord, MeterHistory
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan
 from gridquorum.protocol.encoding import Record

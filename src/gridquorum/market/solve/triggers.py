@@ -1,8 +1,8 @@
 """When the next solve starts."""
 
-from gridquorum.market.admm.lifecycle import start_shifted_solve
 from gridquorum.market.block import BlockInput
-from gridquorum.market.meters.drift_detection import get_trigger_ms
+from gridquorum.market.metering.drift_detection import get_trigger_ms
+from gridquorum.market.solve.lifecycle import start_shifted_solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import INTERVAL_MS

@@ -9,11 +9,11 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import Final, NamedTuple
 
 from gridquorum.market.arithmetic import clip_magnitude, pack_zeros
-from gridquorum.market.billing.positions import Position
-from gridquorum.market.containment.cases import Cases, has_gap_account, list_flags
+from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters.delivery import Delivery
-from gridquorum.market.meters.reconciliation import compute_expected_loss_wh
+from gridquorum.market.metering.delivery import Delivery
+from gridquorum.market.metering.reconciliation import compute_expected_loss_wh
+from gridquorum.market.settlement.positions import Position
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record

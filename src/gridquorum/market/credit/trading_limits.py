@@ -11,10 +11,9 @@ from msgspec import Struct
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
-from gridquorum.market.billing.accounts import Accounts
-from gridquorum.market.containment import conduct as conduct_rules
-from gridquorum.market.containment.cases import get_flagged_sites
-from gridquorum.market.containment.conduct import (
+from gridquorum.market.credit import conduct as conduct_rules
+from gridquorum.market.credit.cases import get_flagged_sites
+from gridquorum.market.credit.conduct import (
     DRAW,
     MAX_MISS_COUNT,
     SUPPLY,
@@ -23,6 +22,7 @@ from gridquorum.market.containment.conduct import (
     measure_range,
 )
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import SiteLimits
 from gridquorum.protocol.units import HORIZON, Int32Array, Int64Array

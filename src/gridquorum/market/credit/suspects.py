@@ -10,13 +10,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.admm.attendance import MAX_STALE_ROUND_COUNT
-from gridquorum.market.admm.convexity import find_non_convex
-from gridquorum.market.admm.solve import Solve
-from gridquorum.market.admm.weights import SCARCITY_PRICE
 from gridquorum.market.arrays import Mask
-from gridquorum.market.containment.conduct import DRAW, SUPPLY, Conduct, measure_range
-from gridquorum.market.containment.trading_limits import clip_to_range
+from gridquorum.market.credit.conduct import DRAW, SUPPLY, Conduct, measure_range
+from gridquorum.market.credit.trading_limits import clip_to_range
+from gridquorum.market.solve.attendance import MAX_STALE_ROUND_COUNT
+from gridquorum.market.solve.convexity import find_non_convex
+from gridquorum.market.solve.solve import Solve
+from gridquorum.market.solve.weights import SCARCITY_PRICE
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.units import HORIZON, Int64Array
 

@@ -6,18 +6,18 @@ Its dictionaries are never modified in place, and their order is the same on eve
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR
-from gridquorum.market.billing.positions import Position, trade_plan
-from gridquorum.market.billing.settlement import Funds, create_funds
-from gridquorum.market.containment.cases import Approvals, Cases
-from gridquorum.market.containment.history import MeterHistory, create_history
+from gridquorum.market.credit.cases import Approvals, Cases
+from gridquorum.market.credit.history import MeterHistory, create_history
 from gridquorum.market.members.proposals import OpenProposals
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters import drift as drift_rules
-from gridquorum.market.meters.drift import Drift
-from gridquorum.market.meters.drift_detection import record_solve
-from gridquorum.market.meters.metering import Meter
-from gridquorum.market.meters.reconciliation import Monitor
+from gridquorum.market.metering import drift as drift_rules
+from gridquorum.market.metering.drift import Drift
+from gridquorum.market.metering.drift_detection import record_solve
+from gridquorum.market.metering.metering import Meter
+from gridquorum.market.metering.reconciliation import Monitor
 from gridquorum.market.schedule import Plan
+from gridquorum.market.settlement.positions import Position, trade_plan
+from gridquorum.market.settlement.settlement import Funds, create_funds
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array

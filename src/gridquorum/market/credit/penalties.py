@@ -10,13 +10,13 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.admm.solve import Solve
-from gridquorum.market.billing.positions import convert_prices
 from gridquorum.market.block import Findings
-from gridquorum.market.containment.cases import get_quarantined_sites
-from gridquorum.market.containment.conduct import DRAW, SUPPLY, record_violators
-from gridquorum.market.containment.suspects import find_proven_violators
-from gridquorum.market.containment.trading_limits import TradingLimits
+from gridquorum.market.credit.cases import get_quarantined_sites
+from gridquorum.market.credit.conduct import DRAW, SUPPLY, record_violators
+from gridquorum.market.credit.suspects import find_proven_violators
+from gridquorum.market.credit.trading_limits import TradingLimits
+from gridquorum.market.settlement.positions import convert_prices
+from gridquorum.market.solve.solve import Solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import Flag, Reason
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, QWH_PER_KWH, Int64Array

@@ -5,19 +5,19 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.admm.admission import Register, Submission
-from gridquorum.market.admm.attendance import Attendance
-from gridquorum.market.admm.exchange import start_exchange
-from gridquorum.market.admm.solve import Solve, Task, advance_time, close_round, start_grace
 from gridquorum.market.arrays import stack_bounds
-from gridquorum.market.billing.accounts import plan_target
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.containment.cases import get_quarantined_sites
-from gridquorum.market.containment.conduct import record_commitments, record_suspects
-from gridquorum.market.containment.penalties import charge_quarantine, reclaim_price_gains
-from gridquorum.market.containment.suspects import Diagnosis, diagnose_failure, find_commitments
-from gridquorum.market.containment.trading_limits import clip_to_range, compute_limits
+from gridquorum.market.credit.cases import get_quarantined_sites
+from gridquorum.market.credit.conduct import record_commitments, record_suspects
+from gridquorum.market.credit.penalties import charge_quarantine, reclaim_price_gains
+from gridquorum.market.credit.suspects import Diagnosis, diagnose_failure, find_commitments
+from gridquorum.market.credit.trading_limits import clip_to_range, compute_limits
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
+from gridquorum.market.settlement.accounts import plan_target
+from gridquorum.market.solve.admission import Register, Submission
+from gridquorum.market.solve.attendance import Attendance
+from gridquorum.market.solve.exchange import start_exchange
+from gridquorum.market.solve.solve import Solve, Task, advance_time, close_round, start_grace
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array

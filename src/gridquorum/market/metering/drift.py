@@ -19,15 +19,15 @@ from gridquorum.market.arithmetic import (
     pack_zeros,
     unpack_array,
 )
-from gridquorum.market.billing.positions import Position
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters.delivery import Span, get_net_wh
-from gridquorum.market.meters.drift_detection import (
+from gridquorum.market.metering.delivery import Span, get_net_wh
+from gridquorum.market.metering.drift_detection import (
     Detector,
     get_min_drift_qwh,
     record_drift,
     update_threshold,
 )
+from gridquorum.market.settlement.positions import Position
 from gridquorum.protocol.bills import DriftAccount
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import (

@@ -15,7 +15,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from gridquorum.market.meters.delivery import Span, Usage, add_span
+from gridquorum.market.metering.delivery import Span, Usage, add_span
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import Digest, Record
 from gridquorum.protocol.genesis import MeterCard

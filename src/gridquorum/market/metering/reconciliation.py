@@ -22,10 +22,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_array, unpack_array
-from gridquorum.market.meters import gain_steps, locations, regression
-from gridquorum.market.meters.gain_steps import DistrictBalance, Step
-from gridquorum.market.meters.locations import MIN_LOCATING_SAMPLE_COUNT, Location
-from gridquorum.market.meters.regression import Regression
+from gridquorum.market.metering import gain_steps, locations, regression
+from gridquorum.market.metering.gain_steps import DistrictBalance, Step
+from gridquorum.market.metering.locations import MIN_LOCATING_SAMPLE_COUNT, Location
+from gridquorum.market.metering.regression import Regression
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import HORIZON, Int64Array

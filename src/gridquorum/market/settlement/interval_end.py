@@ -7,18 +7,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
-from gridquorum.market.billing.accounts import Accounts
-from gridquorum.market.billing.positions import Position
-from gridquorum.market.billing.settlement import SettlementInput, create_empty_position, settle_interval
-from gridquorum.market.containment import cases as case_rules
-from gridquorum.market.containment.cases import Cases
-from gridquorum.market.containment.history import record_interval
+from gridquorum.market.credit import cases as case_rules
+from gridquorum.market.credit.cases import Cases
+from gridquorum.market.credit.history import record_interval
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.meters.delivery import NO_DELIVERY, Usage, settle_usage
-from gridquorum.market.meters.drift import record_repayment
-from gridquorum.market.meters.gap_checks import check_gaps
-from gridquorum.market.meters.metering import Meter
-from gridquorum.market.meters.reconciliation import is_undecided
+from gridquorum.market.metering.delivery import NO_DELIVERY, Usage, settle_usage
+from gridquorum.market.metering.drift import record_repayment
+from gridquorum.market.metering.gap_checks import check_gaps
+from gridquorum.market.metering.metering import Meter
+from gridquorum.market.metering.reconciliation import is_undecided
+from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.settlement import SettlementInput, create_empty_position, settle_interval
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.merkle import Document, derive_salt
