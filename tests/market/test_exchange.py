@@ -4,14 +4,16 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from gridquorum.market.solve import closing, exchange, weights
-from gridquorum.market.solve.convexity import (
+from gridquorum.market.exchange import update as exchange
+from gridquorum.market.exchange import weights
+from gridquorum.market.exchange.convexity import (
     HISTORY_LENGTH,
     AnswerHistory,
     Answers,
     derive_answers,
     find_non_convex,
 )
+from gridquorum.market.solve import closing
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import compute_step_bits, expand_steps
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE

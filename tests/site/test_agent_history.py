@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.solve.convexity import derive_answers, find_non_convex
+from gridquorum.market.exchange.convexity import derive_answers, find_non_convex
 from gridquorum.protocol.steps import MAX_STEP_BITS, compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_history import SolveHistory, StepInput

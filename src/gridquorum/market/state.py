@@ -8,10 +8,10 @@ from msgspec import structs
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.conduct import Conduct, create_conduct
+from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Schedule
 from gridquorum.market.settlement.accounts import Accounts, create_accounts
-from gridquorum.market.solve.exchange import WarmStart
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.changes import AppliedChange

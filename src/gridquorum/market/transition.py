@@ -9,6 +9,7 @@ from gridquorum.market.credit.cases import Cases, list_changes, quarantine_equiv
 from gridquorum.market.credit.conduct import record_deliveries, record_signers
 from gridquorum.market.credit.penalties import charge_violations
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
+from gridquorum.market.exchange.update import get_starting_prices
 from gridquorum.market.members.membership import apply_changes
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import confirm_schedule
@@ -20,7 +21,6 @@ from gridquorum.market.settlement.account_entries import (
 from gridquorum.market.settlement.accounts import Accounts, advance_drift_interval, book_plan
 from gridquorum.market.settlement.interval_end import get_settlement_due_ms, settle_due_interval
 from gridquorum.market.solve.admission import Submission
-from gridquorum.market.solve.exchange import get_starting_prices
 from gridquorum.market.solve.lifecycle import advance_solve
 from gridquorum.market.solve.triggers import get_next_solve, start_due_solve
 from gridquorum.market.state import State, compute_checkpoint_root, encode_state

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.solve.exchange import MAX_PRICE
+from gridquorum.market.exchange.update import MAX_PRICE
 from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard, sign_card
 from gridquorum.protocol.keys import SigningKey

@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.solve.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
+from gridquorum.market.exchange.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
 from gridquorum.protocol.steps import compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, FloatArray, Int32Array, Int64Array
 from gridquorum.site.planner import LocalPlan, LocalProblem

@@ -13,10 +13,10 @@ import numpy as np
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.conduct import DRAW, SUPPLY, Conduct, measure_range
 from gridquorum.market.credit.trading_limits import clip_to_range
+from gridquorum.market.exchange.convexity import find_non_convex
+from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.market.solve.attendance import MAX_STALE_ROUND_COUNT
-from gridquorum.market.solve.convexity import find_non_convex
 from gridquorum.market.solve.solve import Solve
-from gridquorum.market.solve.weights import SCARCITY_PRICE
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.units import HORIZON, Int64Array
 

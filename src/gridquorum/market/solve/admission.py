@@ -12,9 +12,9 @@ from msgspec import Struct, structs
 from gridquorum.market.arrays import Mask, find_extremes, find_out_of_bounds, stack_vectors
 from gridquorum.market.block import Findings
 from gridquorum.market.credit.trading_limits import TradingLimits
+from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
+from gridquorum.market.exchange.update import Requests
 from gridquorum.market.solve.attendance import MAX_LATE_ROUND_COUNT
-from gridquorum.market.solve.convexity import AnswerHistory, Answers, derive_answers
-from gridquorum.market.solve.exchange import Requests
 from gridquorum.protocol.encoding import Digest, encode_vector32
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.outcome import Reason

@@ -8,9 +8,9 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.market.arrays import clip_values, split_sites, sum_products
-from gridquorum.market.solve.convexity import Answers
-from gridquorum.market.solve.exchange import MAX_PRICE, Exchange, Observation, Requests
-from gridquorum.market.solve.weights import SCARCITY_PRICE
+from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.update import MAX_PRICE, Exchange, Observation, Requests
+from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 MIN_LEVEL: Final = 4

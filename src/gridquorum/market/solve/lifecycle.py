@@ -12,11 +12,11 @@ from gridquorum.market.credit.conduct import record_commitments, record_suspects
 from gridquorum.market.credit.penalties import charge_quarantine, reclaim_price_gains
 from gridquorum.market.credit.suspects import Diagnosis, diagnose_failure, find_commitments
 from gridquorum.market.credit.trading_limits import clip_to_range, compute_limits
+from gridquorum.market.exchange.update import start_exchange
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import plan_target
 from gridquorum.market.solve.admission import Register, Submission
 from gridquorum.market.solve.attendance import Attendance
-from gridquorum.market.solve.exchange import start_exchange
 from gridquorum.market.solve.solve import Solve, Task, advance_time, close_round, start_grace
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger

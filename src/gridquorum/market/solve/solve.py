@@ -9,6 +9,8 @@ from msgspec import Struct, structs
 
 from gridquorum.market.arrays import Mask, split_rows
 from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.update import Exchange, Observation, WarmStart, observe_round, update_exchange
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Plan
 from gridquorum.market.solve.admission import (
@@ -27,8 +29,6 @@ from gridquorum.market.solve.closing import (
     is_imbalance_negligible,
     reduce_level,
 )
-from gridquorum.market.solve.convexity import Answers
-from gridquorum.market.solve.exchange import Exchange, Observation, WarmStart, observe_round, update_exchange
 from gridquorum.protocol.encoding import encode, encode_vector32
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, SolveFailure, Trigger

@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from gridquorum.market.solve.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
+from gridquorum.market.exchange.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
 from gridquorum.protocol.steps import compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, FloatArray
 from gridquorum.simulation.site_attacks.base import Outgoing, Round, SiteAdversary

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.market.arrays import Mask, divide_magnitudes, split_sites
-from gridquorum.market.solve.convexity import Answers
+from gridquorum.market.exchange.convexity import Answers
 from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits
 from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
 

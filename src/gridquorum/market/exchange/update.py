@@ -11,9 +11,9 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.market.arrays import Mask, clip_values, split_sites
-from gridquorum.market.solve import weights as weight_rules
-from gridquorum.market.solve.convexity import Answers
-from gridquorum.market.solve.weights import Logarithms
+from gridquorum.market.exchange import weights as weight_rules
+from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.weights import Logarithms
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import StepBits, expand_steps

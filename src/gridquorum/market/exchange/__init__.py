@@ -1,0 +1,1 @@
+"""The integer arithmetic of one round. It knows nothing of phases, credit or the ledger."""
