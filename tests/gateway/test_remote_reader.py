@@ -88,6 +88,11 @@ async def test_remote_reader_recomputes_a_statement(site_api):
             lambda result: alter(result, ["own_leaves", 0, "leaf"], change_value),
             "not leaf 0",
         ),
+        (
+            "read_schedule_summary",
+            lambda result: alter(result, ["own_leaves", 0, "leaf"], change_value),
+            "not leaf 0",
+        ),
         ("read_bills_summary", lambda result: structs.replace(result, own_leaves=()), "lacks"),
         ("read_header", lambda result: alter(result, ["proof"], forge_proof), "no valid finalization"),
         ("read_header", lambda result: "text", "Expected `array`"),

@@ -45,11 +45,11 @@ def verify_schedule(header: Header, result: ReadResult) -> Schedule | None:
 
 
 def verify_bills_summary(header: Header, result: ReadResult) -> BillsSummary | None:
-    if (reference := header.outcome.bills) is None:
-        return None
-    if not result.own_leaves:
-        raise VerificationError("the answer lacks the bills' summary")
-    return result.own_leaves[0].verify_leaf(reference.root, SUMMARY_INDEX, BillsSummary)
+    return _verify_summary(header.outcome.bills, result, BillsSummary)
+
+
+def verify_schedule_summary(header: Header, result: ReadResult) -> ScheduleSummary | None:
+    return _verify_summary(header.outcome.schedule, result, ScheduleSummary)
 
 
 def verify_members(header: Header, result: ReadResult, genesis: Genesis) -> Members:
@@ -83,6 +83,16 @@ def verify_own_row(
 ) -> tuple[ScheduleSummary, ScheduleRow] | None:
     reference = header.outcome.schedule
     return _verify_own_leaves(reference, result, reader_key, members, ScheduleSummary, ScheduleRow)
+
+
+def _verify_summary(
+    reference: BillsReference | ScheduleReference | None, result: ReadResult, summary_type: type[SummaryT]
+) -> SummaryT | None:
+    if reference is None:
+        return None
+    if not result.own_leaves:
+        raise VerificationError("the answer lacks the summary")
+    return result.own_leaves[0].verify_leaf(reference.root, SUMMARY_INDEX, summary_type)
 
 
 def _verify_own_leaves(

@@ -76,6 +76,12 @@ class VerifyingReader(ABC):
         """Read the schedule in force; None before the first."""
         return await self._read(Query.SCHEDULE, height, validator, answers.verify_schedule)
 
+    async def read_schedule_summary(
+        self, height: int | None = None, validator: int | None = None
+    ) -> Verified[ScheduleSummary | None]:
+        """Read the prices and totals of the schedule in force, without its rows; None before the first."""
+        return await self._read(Query.SCHEDULE_SUMMARY, height, validator, answers.verify_schedule_summary)
+
     async def read_block(self, height: int | None = None, validator: int | None = None) -> Verified[Block]:
         """Only validators and auditors may read blocks."""
         return await self._read(Query.BLOCK, height, validator, answers.verify_block)

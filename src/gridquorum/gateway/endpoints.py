@@ -52,6 +52,7 @@ class ProofParameters(HeightParameters, kw_only=True):
         "header",
         "headers",
         "schedule",
+        "schedule_summary",
         "bills_summary",
         "own_bill",
         "own_row",

@@ -8,7 +8,7 @@ from msgspec import structs
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.encoding import Record, decode_vector32, encode, encode_vector32, encode_vector64
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary, ScheduleTotals
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int32Array, Int64Array
 
 
@@ -33,9 +33,21 @@ class Schedule(Record, frozen=True):
         return self.reference.binding_interval is not None
 
 
-def publish_plan(plan: Plan, height: int) -> tuple[Schedule, Document]:
+def compute_draw_w(power_w: Int32Array, grid_sites: Sequence[int]) -> Int64Array:
+    """Sum `power_w`, which begins with the site, over the sites that draw, without the grid connection."""
+    draw_w = np.maximum(power_w, 0)
+    total_w: Int64Array = draw_w.sum(0, np.int64) - draw_w[list(grid_sites)].sum(0, np.int64)
+    return total_w
+
+
+def compute_totals(power_w: Int32Array, rounds: Int64Array, grid_sites: Sequence[int]) -> ScheduleTotals:
+    return ScheduleTotals(encode_vector64(compute_draw_w(power_w, grid_sites)), int((rounds == 0).sum()))
+
+
+def publish_plan(plan: Plan, height: int, grid_sites: Sequence[int]) -> tuple[Schedule, Document]:
+    totals = compute_totals(plan.power_w, plan.rounds, grid_sites)
     summary = ScheduleSummary(
-        plan.solve, plan.first_interval, encode_vector64(plan.prices), encode_vector32(plan.shift_w)
+        plan.solve, plan.first_interval, encode_vector64(plan.prices), encode_vector32(plan.shift_w), totals
     )
     rows = (
         ScheduleRow(site, plan.first_interval, round_number, encode_vector32(plan.power_w[site]))

@@ -50,6 +50,8 @@ class Query(IntEnum):
     BILLS_SUMMARY = 7
     # All changes of membership up to the height.
     ROSTER = 8
+    # The summary of the schedule in force, which has its prices and totals.
+    SCHEDULE_SUMMARY = 9
 
 
 class Read(Record, frozen=True, tag=3):

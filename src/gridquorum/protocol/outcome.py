@@ -180,6 +180,12 @@ class Request(Record, frozen=True):
     salt: Salt = b""
 
 
+class ScheduleTotals(Record, frozen=True):
+    # The sum over the sites that draw, without the grid connection.
+    draw_w: Vector64
+    held_site_count: Counter
+
+
 class ScheduleSummary(Record, frozen=True):
     """Leaf 0 of a schedule document. Leaf 1 + site is that site's ScheduleRow."""
 
@@ -188,6 +194,8 @@ class ScheduleSummary(Record, frozen=True):
     prices: Vector64
     # The sites' rows sum to this target within the tolerance.
     shift_w: Vector32
+    # Totals of the rows, so that a reader need not fetch them; None in a schedule of release 0.1.0.
+    totals: ScheduleTotals | None = None
 
 
 class ScheduleRow(Record, frozen=True):

@@ -66,7 +66,7 @@ def _read(
         if (site := find_own_site(reader_key, roster.sites)) is None:
             return None
         return _read_leaves(read, proof, (SUMMARY_INDEX, get_leaf_index(site)), store)
-    if read.query is Query.BILLS_SUMMARY:
+    if read.query in (Query.BILLS_SUMMARY, Query.SCHEDULE_SUMMARY):
         return _read_leaves(read, proof, (SUMMARY_INDEX,), store)
     if read.query is Query.ROSTER:
         reference = proof.header.outcome.roster
@@ -106,7 +106,7 @@ def _read_header_page(read: Read, proof: Proof, store: Ledger) -> ReadResult | N
 
 
 def _read_leaves(read: Read, proof: Proof, indexes: tuple[int, ...], store: Ledger) -> ReadResult | None:
-    outcome, is_bill = proof.header.outcome, read.query is not Query.OWN_ROW
+    outcome, is_bill = proof.header.outcome, read.query in (Query.OWN_BILL, Query.BILLS_SUMMARY)
     if (reference := outcome.bills if is_bill else outcome.schedule) is None:
         return ReadResult(read.request_id, proof)
     header, documents = store.read_header(reference.height), store.read_documents(reference.height)

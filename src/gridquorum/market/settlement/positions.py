@@ -6,7 +6,7 @@ import numpy as np
 
 from gridquorum.market.arithmetic import pack_array, unpack_array
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.schedule import Plan
+from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_BITS, QWH_PER_KWH, Int64Array
@@ -47,7 +47,7 @@ def trade_plan(
     prices = convert_prices(plan.prices)
     power_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1), np.int64)
     grid_w = power_w[:, topology.grid_sites]
-    draw_w = (np.maximum(power_w, 0).sum(axis=1) - np.maximum(grid_w, 0).sum(axis=1)).tolist()
+    draw_w = compute_draw_w(plan.power_w, topology.grid_sites).T.tolist()
     grid_electricity_w = grid_w[:, :, ELECTRICITY].sum(axis=1).tolist()
     traded = dict(positions)
     for column in range(max(first_open_interval - plan.first_interval, 0), HORIZON):
