@@ -260,7 +260,6 @@ class Dissemination:
         for digest in self.pool.omissions.attested:
             # Its relay could evict it just before the proposal, and followers would take that for censorship.
             if (pooled := self.pool.batches.get(digest)) and pooled.source not in (None, self._index):
-                self.pool.remove(digest)
                 self.pool.add(replace(pooled, source=None))
             fetch_count = self._fetch_counts.get(digest, 0)
             if digest not in self.pool.batches and fetch_count < MAX_FETCH_COUNT:

@@ -122,6 +122,8 @@ class BatchPool:
         return [digest for digest in digests if digest not in self._included]
 
     def add(self, pooled: PooledBatch) -> None:
+        """Replace any copy: a leader can predict a relay's batch, and have that relay fetch it first."""
+        self.remove(pooled.batch.digest)
         sizes = self._by_source[pooled.source]
         self.batches[pooled.batch.digest] = pooled
         sizes[pooled.batch.digest] = pooled.size
@@ -129,7 +131,8 @@ class BatchPool:
         if pooled.source is None:
             max_count, max_bytes = MAX_BLOCK_BATCH_COUNT, self._limits.max_block_bytes
         while len(sizes) > max_count or sum(sizes.values()) > max_bytes:
-            self.remove(next(iter(sizes)))
+            oldest_digest = next(iter(sizes))
+            del sizes[oldest_digest], self.batches[oldest_digest]
 
     def remove(self, digest: Digest) -> None:
         if pooled := self.batches.pop(digest, None):
