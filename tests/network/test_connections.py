@@ -8,47 +8,26 @@ import pytest
 import uvloop
 from msgspec import structs
 
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.config.process_settings import prepare_environment
-from gridquorum.network import Dialer, HandshakeError, Limits, connect, handshake, listen
+from gridquorum.network import Dialer, HandshakeError, connect, handshake
 from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
-from gridquorum.network.rate_limiter import RateLimiter
 from gridquorum.network.tcp import CONNECT_TIMEOUT_S
 from gridquorum.network.tls import get_client_context
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import ValidatorCard
-from gridquorum.protocol.keys import SigningKey
+from tests.network.endpoints import (
+    DISTRICT,
+    LIMITS,
+    MEMBER_KEY,
+    OTHER_KEY,
+    TLS_KEY,
+    RecordingHandler,
+    connect_member,
+    start_server,
+)
 from tests.network.support import run_in_loop, wait_until
-
-DISTRICT = b"d" * 32
-TLS_KEY, MEMBER_KEY, OTHER_KEY = (SigningKey(bytes([index]) * 32) for index in range(3))
-LIMITS = Limits(1 << 20, 1 << 30, 1 << 20, 1 << 24)
-
-
-class RecordingHandler:
-    def __init__(self, error=None):
-        self.connections, self.frames, self.closed, self.error = [], [], [], error
-
-    def handle_connect(self, connection):
-        self.connections.append(connection)
-
-    def handle_frame(self, connection, frame):
-        self.frames.append(frame)
-        if self.error:
-            raise self.error
-
-    def handle_disconnect(self, connection):
-        self.closed.append(connection)
-
-
-async def start_server(handler, limits=LIMITS, port=0):
-    grants = {MEMBER_KEY.public_key: (limits, handler)}
-    listener = await listen("127.0.0.1", port, TLS_KEY, DISTRICT, grants.get)
-    return listener, ValidatorCard("v0", bytes(32), bytes(32), TLS_KEY.public_key, "127.0.0.1", listener.port)
-
-
-async def connect_member(card, handler=None):
-    return await connect(card, MEMBER_KEY, DISTRICT, LIMITS, handler or RecordingHandler())
 
 
 @pytest.mark.parametrize("run", [uvloop.run, asyncio.run])
@@ -138,15 +117,13 @@ async def test_oversized_frame_closes_the_connection():
     assert server.frames == [bytes(10)]
 
 
-def test_rate_limiter_returns_the_time_to_repay_its_debt(monkeypatch):
-    monkeypatch.setattr("time.monotonic", lambda: 100.0)
-    limiter = RateLimiter(Limits(0, bytes_per_second=1000, frames_per_second=10, max_send_buffer_size=0))
-    assert limiter.consume(1000, 10) == 0
-    assert limiter.consume(500, 0) == 0.5
-    assert limiter.consume(0, 20) == 2
-    monkeypatch.setattr("time.monotonic", lambda: 1000.0)
-    assert limiter.consume(0, 0) == 0
-    assert limiter.consume(3000, 0) == 2
+def test_token_bucket_returns_the_time_to_repay_its_debt():
+    bucket = TokenBucket(rate=1000, capacity=1000)
+    assert bucket.borrow(1000, now=100) == 0
+    assert bucket.borrow(500, now=100) == 0.5
+    assert bucket.borrow(0, now=100.25) == 0.25
+    assert bucket.borrow(0, now=1000) == 0
+    assert bucket.borrow(3000, now=1000) == 2
 
 
 @run_in_loop

@@ -20,6 +20,11 @@ class TokenBucket:
         self._level -= amount
         return True
 
+    def borrow(self, amount: float, now: float) -> float:
+        """Spend `amount` in any case, and return the time until the level is no longer negative."""
+        self._level = level = self.get_level(now) - amount
+        return -level / self._rate if level < 0 else 0.0
+
     def charge(self, amount: float) -> None:
         """Spend an amount that was not known in advance; the level may become negative."""
         self._level -= amount

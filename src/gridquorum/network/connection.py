@@ -6,12 +6,13 @@ connection until its TLS handshake ends, so unauthenticated connections could no
 
 import asyncio
 import ssl
+import time
 from typing import Final, cast
 
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import Compressor
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import Handler, Limits, Traffic
-from gridquorum.network.rate_limiter import RateLimiter
 from gridquorum.network.tcp import configure_socket
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
@@ -25,6 +26,15 @@ HANDSHAKE_LIMITS: Final = Limits(
 _TLS_RECORD_SIZE: Final = 16 * 1024
 # A memory BIO never shrinks, so a large frame passes through it in chunks.
 _SEND_CHUNK_SIZE: Final = 128 * 1024
+
+
+class ReceiveBudget:
+    """One second's worth of the bytes and frames that `limits` allow."""
+
+    def __init__(self, limits: Limits) -> None:
+        self.limits = limits
+        self.bytes = TokenBucket(limits.bytes_per_second, limits.bytes_per_second)
+        self.frames = TokenBucket(limits.frames_per_second, limits.frames_per_second)
 
 
 class TlsConnection(asyncio.Protocol):
@@ -42,7 +52,7 @@ class TlsConnection(asyncio.Protocol):
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         self.session = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
         self._handler = handshake
-        self._rate_limiter = RateLimiter(HANDSHAKE_LIMITS)
+        self._budget = ReceiveBudget(HANDSHAKE_LIMITS)
         self.max_frame_size = HANDSHAKE_LIMITS.max_frame_size
         self._requested_pause_s = 0.0
         self.traffic = Traffic()
@@ -52,11 +62,11 @@ class TlsConnection(asyncio.Protocol):
         self._is_tls_up = self._is_paused = self._is_corked = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
 
-    def attach(self, remote_key: PublicKey, rate_limiter: RateLimiter, handler: Handler) -> None:
+    def attach(self, remote_key: PublicKey, budget: ReceiveBudget, handler: Handler) -> None:
         """End the handshake and pass the connection to `handler`."""
         self._cancel_timer()
-        self.remote_key, self._rate_limiter, self._handler = remote_key, rate_limiter, handler
-        self.max_frame_size = rate_limiter.limits.max_frame_size
+        self.remote_key, self._budget, self._handler = remote_key, budget, handler
+        self.max_frame_size = budget.limits.max_frame_size
         handler.handle_connect(self)
 
     def get_unsent_size(self) -> int:
@@ -81,15 +91,20 @@ class TlsConnection(asyncio.Protocol):
         self._is_corked, self._corked_data = False, b""
         if not data or self._is_closed or transport.is_closing():
             return
-        if transport.get_write_buffer_size() > self._rate_limiter.limits.max_send_buffer_size:
+        if transport.get_write_buffer_size() > self._budget.limits.max_send_buffer_size:
             self.close("the send buffer exceeds `max_send_buffer_size`")
-        elif len(data) <= _SEND_CHUNK_SIZE:
-            transport.write(self._encrypt(data))
-        else:
-            view, offsets = memoryview(data), range(0, len(data), _SEND_CHUNK_SIZE)
-            transport.writelines(
-                [self._encrypt(view[offset : offset + _SEND_CHUNK_SIZE]) for offset in offsets]
-            )
+            return
+        try:
+            if len(data) <= _SEND_CHUNK_SIZE:
+                transport.write(self._encrypt(data))
+            else:
+                view, offsets = memoryview(data), range(0, len(data), _SEND_CHUNK_SIZE)
+                transport.writelines(
+                    [self._encrypt(view[offset : offset + _SEND_CHUNK_SIZE]) for offset in offsets]
+                )
+        except ssl.SSLError as error:
+            # The remote end controls this: a partial handshake message, for one, blocks every write.
+            self.close(f"the TLS session refuses to send: {error}")
 
     def close(self, cause: str = "closed locally") -> None:
         if not self._is_closed:
@@ -109,7 +124,7 @@ class TlsConnection(asyncio.Protocol):
         self._incoming.write(data)
         self.traffic.received_bytes += len(data)
         # Bytes are charged as ciphertext, so that padding and empty records are not free.
-        pause_s = self._rate_limiter.consume(len(data), 0)
+        pause_s = self._budget.bytes.borrow(len(data), time.monotonic())
         self._process_input(pause_s)
         if not self.remote_key:
             self._handshake_size += len(data)
@@ -183,13 +198,15 @@ class TlsConnection(asyncio.Protocol):
         """Deliver complete frames until the peer is over its rate, and return the seconds to pause."""
         decoder, pause_s = self._decoder, 0.0
         while (buffered_size := len(decoder.buffer)) and not (pause_s or self._is_closed):
-            frame = decoder.take_frame(self.max_frame_size, self._rate_limiter.limits.accepts_compression)
+            frame = decoder.take_frame(self.max_frame_size, self._budget.limits.accepts_compression)
             if frame is None:
                 break
             self.traffic.received_frame_bytes += len(frame)
             self._handler.handle_frame(self, frame)
-            expansion_size = max(len(frame) + len(decoder.buffer) - buffered_size, 0)
-            pause_s = max(self._rate_limiter.consume(expansion_size, 1), self._requested_pause_s)
+            now_s = time.monotonic()
+            pause_s = max(self._budget.frames.borrow(1, now_s), self._requested_pause_s)
+            if (expansion_size := len(frame) + len(decoder.buffer) - buffered_size) > 0:
+                pause_s = max(pause_s, self._budget.bytes.borrow(expansion_size, now_s))
             self._requested_pause_s = 0.0
         return pause_s
 

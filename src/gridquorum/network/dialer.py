@@ -5,10 +5,9 @@ import logging
 import random
 from typing import Final
 
-from gridquorum.network.connection import TlsConnection
+from gridquorum.network.connection import ReceiveBudget, TlsConnection
 from gridquorum.network.handshake import HandshakeError, Verdict, answer_challenge
 from gridquorum.network.interfaces import Connection, Handler, Limits
-from gridquorum.network.rate_limiter import RateLimiter
 from gridquorum.network.tcp import open_transport
 from gridquorum.network.tls import get_client_context, get_server_key
 from gridquorum.protocol.encoding import Digest, decode
@@ -58,7 +57,7 @@ class DialedConnection(TlsConnection):
             self._reject(f"it refused the connection: {cause!r}")
         else:
             self.handshake_ended.set()
-            self.attach(self._card.tls_key, RateLimiter(self._limits), self._final_handler)
+            self.attach(self._card.tls_key, ReceiveBudget(self._limits), self._final_handler)
 
     def handle_disconnect(self, connection: Connection) -> None:
         pass

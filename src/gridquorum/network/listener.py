@@ -5,10 +5,9 @@ import os
 from collections.abc import Callable
 from typing import Final
 
-from gridquorum.network.connection import TlsConnection
+from gridquorum.network.connection import ReceiveBudget, TlsConnection
 from gridquorum.network.handshake import Verdict, encode_challenge, verify_response
 from gridquorum.network.interfaces import Connection, Handler, Limits
-from gridquorum.network.rate_limiter import RateLimiter
 from gridquorum.network.tls import create_server_context
 from gridquorum.protocol.encoding import DIGEST_SIZE, Digest, PublicKey, encode
 from gridquorum.protocol.keys import SigningKey
@@ -38,7 +37,7 @@ class Listener:
         self._authenticated: dict[PublicKey, list[TlsConnection]] = {}
         self._unauthenticated_count = 0
         # One per key, kept across connections, so that reconnecting gains no tokens.
-        self._rate_limiters: dict[PublicKey, RateLimiter] = {}
+        self._budgets: dict[PublicKey, ReceiveBudget] = {}
 
     @property
     def port(self) -> int:
@@ -88,10 +87,10 @@ class Listener:
         connections.append(connection)
         if len(connections) > MAX_CONNECTIONS_PER_KEY:
             connections.pop(0).close("too many connections with one key")
-        if key not in self._rate_limiters or self._rate_limiters[key].limits != limits:
-            self._rate_limiters[key] = RateLimiter(limits)
+        if key not in self._budgets or self._budgets[key].limits != limits:
+            self._budgets[key] = ReceiveBudget(limits)
         connection.send(encode(Verdict(None)))
-        connection.attach(key, self._rate_limiters[key], handler)
+        connection.attach(key, self._budgets[key], handler)
 
     def _remove_unauthenticated(self, address: str, connection: TlsConnection) -> None:
         if connection in (connections := self._unauthenticated.get(address, [])):

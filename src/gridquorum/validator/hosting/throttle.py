@@ -21,13 +21,10 @@ class Throttle:
     """Keep one per key, so that reconnecting gains nothing."""
 
     def __init__(self, cpu_share: float) -> None:
-        self._cpu_share = cpu_share
         self._budget = TokenBucket(cpu_share, CPU_BURST_S)
 
     def charge(self, connection: Connection, frame: bytes, start_cpu_s: float, weight: float = 1.0) -> None:
         """Charge the time since `start_cpu_s`, of `time.thread_time`, which leaves out preemption."""
         cost_s = weight * (time.thread_time() - start_cpu_s + TRANSPORT_S_PER_BYTE * len(frame))
-        debt_s = cost_s - self._budget.get_level(time.monotonic())
-        self._budget.charge(cost_s)
-        if debt_s > 0:
-            connection.pause_reading(debt_s / self._cpu_share)
+        if pause_s := self._budget.borrow(cost_s, time.monotonic()):
+            connection.pause_reading(pause_s)
