@@ -35,6 +35,7 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.steps import compute_step_bits
+from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKind
 
@@ -69,7 +70,9 @@ def create_genesis(ports):
         for site in range(SITE_COUNT)
     )
     auditors = (create_key("auditor").public_key,)
-    return Genesis("test", FIRST_INTERVAL, validators, sites, (), auditors, MarketParameters())
+    return Genesis(
+        "test", FIRST_INTERVAL, validators, sites, (), auditors, store_parameters(MarketParameters())
+    )
 
 
 class FakeLedger:

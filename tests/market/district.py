@@ -12,6 +12,7 @@ from gridquorum.protocol.outcome import Request, ScheduleRow, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid, SolveRequest
 from gridquorum.protocol.steps import decode_steps
+from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 
 FIRST_INTERVAL = 2_000_000
@@ -47,7 +48,13 @@ def create_genesis(site_count, limit_w=LIMIT_W, **parameters):
     )
     auditor_keys = (create_key("auditor", 0).public_key,)
     return Genesis(
-        "test", FIRST_INTERVAL, validators, sites, (), auditor_keys, MarketParameters(**parameters)
+        "test",
+        FIRST_INTERVAL,
+        validators,
+        sites,
+        (),
+        auditor_keys,
+        store_parameters(MarketParameters(**parameters)),
     )
 
 

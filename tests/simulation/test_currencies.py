@@ -4,6 +4,7 @@ import pytest
 from gridquorum.config.charter import read_charter
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.stored_parameters import load_parameters, store_parameters
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.scenario.builders import BATTERY, GENERATOR, build_document, build_load, build_rows, build_scenario
 
@@ -66,5 +67,10 @@ def test_unlimited_grid_connection_gives_the_same_plan_at_any_size(tmp_path):
 def test_charter_chooses_the_unit_from_a_typical_price(tmp_path, price, amount):
     path = tmp_path / "charter.toml"
     path.write_text(f'name = "test"\nstart = 2027-03-01T06:00:00Z\ntypical_price_per_kwh = {price}\n')
-    assert read_charter(path).parameters.account_unit.format_micros(1_234_567) == amount
+    assert (
+        load_parameters(store_parameters(read_charter(path).parameter_values)).account_unit.format_micros(
+            1_234_567
+        )
+        == amount
+    )
     assert AccountUnit.from_typical_price(1e-30) == AccountUnit(-6)

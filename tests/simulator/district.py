@@ -6,6 +6,7 @@ from hashlib import sha256
 from gridquorum.protocol.genesis import Bounds, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import INTERVAL_MS
 
 FIRST_INTERVAL = 2_000_000
@@ -43,8 +44,11 @@ def create_genesis(settings):
         sites=tuple(map(_create_site_card, range(settings.site_count))),
         feeders=(),
         auditor_keys=(),
-        parameters=MarketParameters(
-            checkpoint_block_count=settings.checkpoint_block_count, min_round_count=settings.min_round_count
+        stored_parameters=store_parameters(
+            MarketParameters(
+                checkpoint_block_count=settings.checkpoint_block_count,
+                min_round_count=settings.min_round_count,
+            )
         ),
         term_length=settings.term_length,
     )

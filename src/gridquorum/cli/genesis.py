@@ -23,8 +23,12 @@ def run_create(
     from gridquorum.config.assembly import assemble_genesis, read_cards
     from gridquorum.config.charter import read_charter
     from gridquorum.config.genesis_file import read_genesis_file, write_genesis_file
+    from gridquorum.protocol.stored_parameters import RETIRED_DEFAULTS
 
-    genesis = assemble_genesis(read_charter(charter_path), read_cards(card_paths))
+    charter = read_charter(charter_path)
+    for name in sorted(charter.parameter_values.keys() & RETIRED_DEFAULTS):
+        typer.echo(f"{charter_path}: `{name}` has no effect in this release", err=True)
+    genesis = assemble_genesis(charter, read_cards(card_paths))
     if output_path.exists() and read_genesis_file(output_path).fingerprint != genesis.fingerprint:
         raise InputError(f"{output_path}: holds a different genesis; remove it or pass another --output")
     write_genesis_file(output_path, genesis)
@@ -36,14 +40,16 @@ def run_show(path: Annotated[Path, typer.Argument(metavar="GENESIS")]) -> None:
     """Check every card in a genesis, and list its members, parameters and fingerprint."""
     from gridquorum.cli.member_text import describe_members
     from gridquorum.config.assembly import check_genesis
-    from gridquorum.config.charter import format_parameters
     from gridquorum.config.genesis_file import read_genesis_file
+    from gridquorum.config.parameter_table import format_parameters
     from gridquorum.protocol.members import Members
+    from gridquorum.protocol.stored_parameters import flatten_table
 
     genesis = read_genesis_file(path)
     check_genesis(path, genesis)
     typer.echo("\n".join(describe_members(Members(genesis))))
-    typer.echo(f"\n{format_parameters(genesis.parameters)}\nViews per term: {genesis.term_length}")
+    parameters = format_parameters(dict(flatten_table(genesis.parameters)))
+    typer.echo(f"\n{parameters}\nViews per term: {genesis.term_length}")
     _print_summary(genesis)
 
 

@@ -27,6 +27,7 @@ from gridquorum.protocol.genesis import (
     SiteCard,
     ValidatorCard,
 )
+from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
 
 
@@ -60,7 +61,7 @@ def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> 
         sites=tuple(card for card in cards if isinstance(card, SiteCard)),
         feeders=tuple(card for card in cards if isinstance(card, FeederCard)),
         auditor_keys=tuple(card.owner_key for card in cards if isinstance(card, AuditorCard)),
-        parameters=charter.parameters,
+        stored_parameters=store_parameters(charter.parameter_values),
     )
 
 

@@ -7,8 +7,9 @@ from typing import Final
 
 from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.stored_parameters import load_parameters
 
 GENESIS_FILE_NAME: Final = "genesis.json"
 # Whoever assembles the genesis could search for two with one fingerprint. 160 bits make that 2^80 hashes.
@@ -32,6 +33,10 @@ def write_genesis_file(path: Path, genesis: Genesis) -> None:
 def read_genesis_file(path: Path, expected_fingerprint: str | None = None) -> Genesis:
     """`expected_fingerprint` is a short one, in any letter case and with any separators."""
     genesis = read_versioned_file(path, _KIND).decode_content(Genesis)
+    try:
+        load_parameters(genesis.stored_parameters)
+    except DecodeError as error:
+        raise InputError(f"{path}: the genesis is damaged ({error}); restore a copy") from error
     fingerprint = format_fingerprint(genesis.fingerprint)
     if expected_fingerprint is not None and not matches_fingerprint(
         genesis.fingerprint, expected_fingerprint

@@ -21,6 +21,7 @@ _ITEM_NAMES = {"sites": "site", "devices": "device", "events": "event"}
 _HINT_BY_PROBLEM = {
     "datetime": "write a time such as 2027-01-11T07:30:00Z",
     "encoded time": "write a time of day such as 22:00:00",
+    "[A-Z]{3}": 'write a currency code such as "EUR"',
     "`array`, got `object`": "give the table's header double brackets",
 }
 

@@ -19,6 +19,7 @@ from gridquorum.protocol.encoding import (
 )
 from gridquorum.protocol.keys import SIGNATURE_SIZE, Purpose, SigningKey, is_signature_valid
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.stored_parameters import StoredParameters, load_parameters
 
 _UNSIGNED = bytes(SIGNATURE_SIZE)
 
@@ -104,6 +105,8 @@ def is_card_signed(card: CardT) -> bool:
 
 
 class Genesis(Record, frozen=True, dict=True):
+    """Its layout and that of the cards are permanent: the fingerprint and the signatures cover them."""
+
     name: Name
     # The first interval of the first plan; its solve starts in the interval before.
     first_interval: Counter
@@ -111,10 +114,15 @@ class Genesis(Record, frozen=True, dict=True):
     sites: tuple[SiteCard, ...]
     feeders: tuple[FeederCard, ...]
     auditor_keys: tuple[PublicKey, ...]
-    parameters: MarketParameters
+    stored_parameters: StoredParameters
     # Views per term. A leader resigns in the second half, so half a term must hold the longest solve.
     # A term's first block may have to be empty, so a term of one view would order nothing.
     term_length: Annotated[int, Meta(ge=2, le=1 << 20)] = 4096
+
+    @cached_property
+    def parameters(self) -> MarketParameters:
+        """Those at the founding. `Members.parameters` has the ones in force."""
+        return load_parameters(self.stored_parameters)
 
     @cached_property
     def fingerprint(self) -> Digest:

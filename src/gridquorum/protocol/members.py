@@ -27,6 +27,7 @@ class Members:
     def __init__(self, genesis: Genesis, changes: Iterable[AppliedChange] = ()) -> None:
         self.genesis, self.changes = genesis, tuple(changes)
         self.validators, self.feeders = list(genesis.validators), list(genesis.feeders)
+        self.parameters = genesis.parameters
         self.epochs = Epochs.from_genesis(genesis)
         self.auditor_keys = list(genesis.auditor_keys)
         self.sites: list[SiteCard] = []

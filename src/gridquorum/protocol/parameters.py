@@ -1,16 +1,32 @@
-"""The market's rules that a district chooses at its founding."""
+"""The market's parameters, which a district chooses. `stored_parameters.py` says how fields may change."""
 
-from typing import Annotated
+from typing import Annotated, Final, NamedTuple
 
 from msgspec import Meta
 
 from gridquorum.protocol.encoding import Counter, Index, Record
 from gridquorum.protocol.money import MAX_EXPONENT, AccountUnit
-from gridquorum.protocol.units import PRICE_SCALE
+from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE
 
-Price = Annotated[int, Meta(ge=-(1 << 34), le=1 << 34)]
-Level = Annotated[int, Meta(ge=1 << 8, le=1 << 28)]
+# From a path that a release has stored, such as "metering.shift_cap_ppm", to that parameter's path today.
+RENAMED_PARAMETERS: Final[dict[str, str]] = {}
+
+
+class FixedPoint(NamedTuple):
+    """Marks a field that holds 2^bits times the decimal number that files give, within these limits."""
+
+    bits: int
+    minimum: float
+    maximum: float
+    unit: str
+
+
+_PRICE_UNIT: Final = "units of account per kWh"
+Price = Annotated[int, Meta(ge=-(1 << 34), le=1 << 34), FixedPoint(PRICE_BITS, -1024, 1024, _PRICE_UNIT)]
+PriceLimit = Annotated[int, Meta(ge=1 << 8, le=1 << 34), FixedPoint(PRICE_BITS, 1, 1024, _PRICE_UNIT)]
+Level = Annotated[int, Meta(ge=1 << 8, le=1 << 28), FixedPoint(16, 2**-8, 255, "widths per unit/kWh")]
 PartsPerMillion = Annotated[int, Meta(ge=0, le=1_000_000)]
+Currency = Annotated[str, Meta(pattern="^([A-Z]{3})?$", max_length=3)]
 Micros = Annotated[int, Meta(ge=0, le=1 << 32)]
 
 
@@ -54,10 +70,12 @@ class MarketParameters(Record, frozen=True):
     cold_level: Level = 1 << 17
     warm_level: Level = 1 << 16
     # An imbalance that persists at this price ends the solve. It must exceed every site's marginal cost.
-    infeasible_price: Annotated[int, Meta(ge=1 << 8, le=1 << 34)] = 256 * PRICE_SCALE
+    infeasible_price: PriceLimit = 256 * PRICE_SCALE
     metering: MeteringParameters = MeteringParameters()
     # The ledger's unit of account is 10 to this power of the currency.
     account_unit_exponent: Annotated[int, Meta(ge=-MAX_EXPONENT, le=MAX_EXPONENT)] = 0
+    # Labels prices and amounts, such as "EUR". No rule reads it.
+    currency: Currency = ""
 
     @property
     def account_unit(self) -> AccountUnit:

@@ -12,6 +12,7 @@ from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard, sign_card
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64Array
 from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price
 from gridquorum.simulation.events import LoadStep
@@ -86,7 +87,7 @@ def found_district(
             for name, feeder_keys in zip(feeder_names, keys.feeders, strict=True)
         ),
         auditor_keys=(keys.auditor.public_key,),
-        parameters=_fit_parameters(parameters, scenario),
+        stored_parameters=store_parameters(_fit_parameters(parameters, scenario)),
     )
     return District(genesis, keys)
 

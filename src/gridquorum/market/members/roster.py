@@ -14,7 +14,7 @@ class Roster:
         self.genesis = genesis
         self.members = members = Members(genesis, changes)
         self.district = genesis.fingerprint
-        self.parameters = genesis.parameters
+        self.parameters = members.parameters
         self.committee = members.epochs.committee
         self.topology = Topology(members, self.committee.quorum)
         self.sites = members.sites

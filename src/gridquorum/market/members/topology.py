@@ -10,7 +10,7 @@ class Topology:
     def __init__(self, members: Members, quorum: int) -> None:
         sites, genesis = members.sites, members.genesis
         self.genesis, self.members = genesis, members
-        self.parameters = genesis.parameters.metering
+        self.parameters = members.parameters.metering
         self.site_count = len(sites)
         self.meter_cards = members.list_meters()
         feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(genesis.feeders)}
