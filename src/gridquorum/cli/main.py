@@ -23,6 +23,7 @@ from gridquorum.cli import (
     simulate,
     site,
     statement,
+    trial,
     validator,
 )
 from gridquorum.cli.services import FAILURE_EXIT_CODE, INPUT_ERROR_EXIT_CODE
@@ -87,6 +88,7 @@ app.add_typer(site.app, name="site")
 app.add_typer(member.app, name="member")
 app.add_typer(meter.app, name="meter")
 app.add_typer(scenario.app, name="scenario")
+app.add_typer(trial.app, name="trial")
 app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
 app.command("audit")(audit.run_audit)

@@ -34,6 +34,8 @@ class Buildings:
         self.disturbances: list[Disturbance] = []
         self._scheduled_w = np.zeros((_RING_SIZE, len(scenario.sites), MARKET_COUNT))
         self._scheduled_intervals = range(0)
+        # By site, a first interval and the draw from it on, by interval and market.
+        self._set_point_w: dict[int, tuple[int, FloatArray]] = {}
         loads = [
             (site_index, device)
             for site_index, site in enumerate(scenario.sites)
@@ -62,6 +64,10 @@ class Buildings:
         self._scheduled_intervals = range(known.start if known else first_interval, plan_start + HORIZON)
         for disturbance in self.disturbances:
             disturbance.observe_schedule(rows, first_interval)
+
+    def adopt_set_points(self, site: int, first_interval: int, power_w: FloatArray) -> None:
+        """Make a site draw `power_w`, by interval from `first_interval` on and market, instead of its row."""
+        self._set_point_w[site] = first_interval, power_w
 
     def encode_schedule(self, interval: int) -> bytes:
         """Return the schedule of `interval` and of the plan that follows it."""
@@ -98,6 +104,8 @@ class Buildings:
     def compute_power_w(self, interval: int) -> FloatArray:
         """Return the actual power by site and market, under the disturbances that are active now."""
         power_w = self.get_scheduled_w(interval)
+        for site, (first_interval, site_w) in self._set_point_w.items():
+            power_w[site] = site_w[min(max(interval - first_interval, 0), len(site_w) - 1)]
         for disturbance in self.disturbances:
             disturbance.apply(power_w, interval)
         if error_fraction := self.scenario.forecast_error_fraction:

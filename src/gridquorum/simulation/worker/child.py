@@ -43,12 +43,16 @@ class Child:
         return "\n".join([f"{self._name} {cause}; its log is {self._log_path}", *lines])
 
 
-def _run_child(parent_pid: int, log_path: Path, run: Callable[[], None]) -> None:
-    # A stopped process cannot notice a closed connection, so the kernel has to end it.
+def end_with_parent(parent_pid: int) -> None:
+    """Call in a new process. A stopped one cannot notice a closed connection, so the kernel has to end it."""
     if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL), 0, 0, 0):
         raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
     if os.getppid() != parent_pid:
-        return
+        os._exit(0)
+
+
+def _run_child(parent_pid: int, log_path: Path, run: Callable[[], None]) -> None:
+    end_with_parent(parent_pid)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     with log_path.open("ab") as log:
         for stream in (sys.stdout, sys.stderr):

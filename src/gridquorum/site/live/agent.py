@@ -1,6 +1,7 @@
 """A site agent that follows a schedule only once the ledger has said from when it binds."""
 
 import asyncio
+import logging
 from typing import Final
 
 from gridquorum.client import Reader, ReadError, VerifiedRow, Verifier
@@ -11,6 +12,8 @@ MIN_CONFIRMATION_DELAY_S: Final = 0.25
 # During a halt, every site asks every validator at this interval.
 MAX_CONFIRMATION_DELAY_S: Final = 4.0
 CONFIRMATION_READ_TIMEOUT_S: Final = 1.0
+
+_logger: Final = logging.getLogger(__name__)
 
 
 class ConfirmingAgent(SiteAgent):
@@ -24,12 +27,21 @@ class ConfirmingAgent(SiteAgent):
         self._min_height = min_height
         self._reader = Reader(verifier, core.key, CONFIRMATION_READ_TIMEOUT_S)
         self._confirmation: asyncio.Task[None] | None = None
+        self._logged_solve = 0
 
     def close(self) -> None:
         super().close()
         self._reader.close()
         if self._confirmation is not None:
             self._confirmation.cancel()
+
+    def _handle_change(self) -> None:
+        super()._handle_change()
+        header = self.client.request.header if self.client.request else None
+        if header and (solve := header.outcome.open_solve) and solve.solve > self._logged_solve:
+            self._logged_solve, trigger = solve.solve, solve.trigger.name.lower()
+            extra = {"solve": solve.solve, "trigger": trigger, "block_time_ms": header.context.time_ms}
+            _logger.info("solve %d (%s) is in round %d", solve.solve, trigger, solve.round, extra=extra)
 
     def _adopt_row(self, row: VerifiedRow) -> None:
         schedule = row.header.outcome.schedule

@@ -172,14 +172,14 @@ class LiveSite:
                 schedule.height, schedule.solve, row.first_interval, schedule.binding_interval, row.power_w
             )
         )
+        self._refresh_set_points()
         _logger.info(
             "the schedule of solve %d binds from %s%s",
             schedule.solve,
             format_time(schedule.binding_interval * INTERVAL_MS),
             "; it holds this site, which was not heard" if row.is_held else "",
-            extra={"height": schedule.height, "solve": schedule.solve},
+            extra={"height": schedule.height, "solve": schedule.solve, "is_held": row.is_held},
         )
-        self._refresh_set_points()
 
     def _refresh_set_points(self) -> None:
         if self._controller is not None:

@@ -1,0 +1,51 @@
+"""One building's devices: they obey their set-points as far as their state allows, and have sensors."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, FloatArray
+from gridquorum.site.devices import create_model
+from gridquorum.site.devices.model import State
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.problem import W_PER_KW
+from gridquorum.site.specification import Device
+
+
+class SimulatedDevice:
+    def __init__(self, device: Device, forecast: Forecast, time_ms: int, state: State = None) -> None:
+        self.model = create_model(device, forecast.first_interval)
+        self.outage_count = 0
+        self._forecast, self._time_ms = forecast, time_ms
+        self.state = self.model.get_initial_state() if state is None else state
+        # By interval, in the order of the model's `control_names`.
+        self._controls_kw: dict[int, list[float]] = {}
+
+    def set_controls(self, controls_kw: Mapping[int, Mapping[str, float]]) -> None:
+        """Replace the set-points of the intervals that are the keys of `controls_kw`."""
+        interval, names = self._time_ms // INTERVAL_MS, self.model.control_names
+        self._controls_kw = {key: item for key, item in self._controls_kw.items() if key >= interval}
+        self._controls_kw |= {key: [item[name] for name in names] for key, item in controls_kw.items()}
+
+    def advance(self, time_ms: int) -> None:
+        while self._time_ms < time_ms:
+            interval = self._time_ms // INTERVAL_MS
+            end_ms = min(time_ms, (interval + 1) * INTERVAL_MS)
+            end_state = self.model.advance_state(
+                self._forecast, interval, self.state, self._get_controls(interval)
+            )
+            if self.state is not None and end_state is not None:
+                self.state += (end_state - self.state) * (end_ms - self._time_ms) / INTERVAL_MS
+            self._time_ms = end_ms
+
+    def compute_power_w(self, intervals: Sequence[int]) -> FloatArray:
+        """Return the draw by interval and market; `intervals` are consecutive."""
+        power_w = np.zeros((len(intervals), MARKET_COUNT))
+        controls_kw = np.array([self._get_controls(interval) for interval in intervals])
+        for control, market, factor in self.model.get_couplings(self._forecast, intervals[0], len(intervals)):
+            power_w[:, market] += W_PER_KW * factor * controls_kw[:, control]
+        return power_w
+
+    def _get_controls(self, interval: int) -> list[float]:
+        controls_kw = None if self.outage_count else self._controls_kw.get(interval)
+        return controls_kw or [0.0] * len(self.model.control_names)

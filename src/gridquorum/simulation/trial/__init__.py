@@ -1,0 +1,1 @@
+"""A real district on the wall clock, founded from a scenario, with simulated buildings and meters."""
