@@ -12,7 +12,7 @@ from gridquorum.cli.serve import create_follower
 from gridquorum.client import Reader, ReadError, Verifier
 from gridquorum.config.genesis_file import format_fingerprint, read_genesis_file
 from gridquorum.config.key_files import read_key_file
-from gridquorum.gateway.endpoints import Endpoints, HeightParameters, NoParameters
+from gridquorum.gateway.endpoints import Endpoints, HeightParameters, ReplayParameters
 from gridquorum.gateway.metrics import Metrics
 from gridquorum.protocol.encoding import decode_vector32
 from tests.deployment import founders
@@ -95,7 +95,7 @@ async def read_gateway(root, key_name):
     up = next(family for family in Metrics(follower).collect() if family.name == "gridquorum_validator_up")
     names = [card.name for card in follower.members.validators]
     assert [sample.labels["validator"] for sample in up.samples] == names
-    answer = await endpoints.get_site(NoParameters())
+    answer = await endpoints.get_site(ReplayParameters())
     task.cancel()
     return answer
 

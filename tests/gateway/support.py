@@ -15,6 +15,7 @@ from gridquorum.client import Verifier
 from gridquorum.config.client_config import Credentials
 from gridquorum.gateway.background import BackgroundGateway
 from gridquorum.gateway.follower import Follower
+from gridquorum.gateway.replay import Recording
 from gridquorum.gateway.server import Binding
 from tests.audit.ledgers import get_ledger
 from tests.district.support import wait_until
@@ -69,7 +70,9 @@ def serve_follower(follower, tls_context):
 def serve_recording(directory, key, tls_context=None):
     genesis = get_ledger().genesis
     reader = CopyReader(Verifier(genesis), key, {0: directory})
-    with serve_follower(Follower(Credentials(genesis, key), reader, is_live=False), tls_context) as api:
+    with serve_follower(
+        Follower(Credentials(genesis, key), reader, lambda: Recording(reader)), tls_context
+    ) as api:
         wait_until(lambda: api.follower.documents and api.follower.timeline.first_height == 1)
         yield api
 

@@ -50,7 +50,7 @@ def test_data_needs_the_token_and_the_dashboard_files_do_not(site_api, token):
 def test_every_answer_has_the_height_and_fits_the_openapi_document(site_api):
     document = site_api.get_json("openapi.json")
     validate(document)
-    assert len(document["paths"]) == 10
+    assert len(document["paths"]) == 12
     for path, item in document["paths"].items():
         answer = site_api.get_json(path[1:] + ("?query=header" if path == "/v1/proof" else ""))
         schema = item["get"]["responses"]["200"]["content"]["application/json"]["schema"]

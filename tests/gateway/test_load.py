@@ -16,7 +16,7 @@ def test_latest_state_is_served_without_a_validator(site_api, monkeypatch):
     async def refuse_read():
         raise AssertionError("the gateway asked a validator")
 
-    site_api.get_json("v1/statement")
+    site_api.get_json("v1/statement"), site_api.get_json("v1/schedule")
     monkeypatch.setattr(site_api.follower.reader, "throttle", refuse_read)
     statuses = {path: site_api.request(path[1:])[0] for path in (*ROUTES, "/metrics") if path != "/v1/proof"}
     assert set(statuses.values()) == {200}

@@ -73,14 +73,25 @@ def run_serve(
 def create_follower(
     district_path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None
 ) -> "Follower":
+    from gridquorum.audit.run_output import load_run
     from gridquorum.gateway.follower import Follower
+    from gridquorum.gateway.replay import Recording
 
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     reader = create_reader(district_path, credentials)
     # A founder's gateway starts while no validator is up.
     if credentials.key.public_key not in reader.members.client_keys:
         reader.members = read_members(district_path, credentials)
-    return Follower(credentials, reader, is_live=not is_finished_run(district_path))
+
+    def find_recording() -> Recording | None:
+        if not is_finished_run(district_path):
+            return None
+        try:
+            return Recording(create_reader(district_path, credentials), load_run(district_path).report.events)
+        except InputError:  # The report is still being written, or the ledger is on other machines.
+            return None
+
+    return Follower(credentials, reader, find_recording)
 
 
 def get_dashboard_url(binding: "Binding", token: str) -> str:

@@ -1,4 +1,4 @@
-"""The schedules and bills that one header refers to. Each is read from a validator once."""
+"""The schedules and bills that one header refers to. Each is read once, and without other sites' leaves."""
 
 import logging
 from dataclasses import dataclass, field
@@ -6,12 +6,14 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.client import ReadError, Schedule, VerifyingReader
+from gridquorum.client import ReadError, VerifyingReader
+from gridquorum.market.schedule import compute_totals
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.units import HORIZON, Int64Array
+from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary, ScheduleTotals
+from gridquorum.protocol.units import HORIZON
 
 MAX_SETTLED_INTERVAL_COUNT: Final = 96
 # The schedules that are searched for intervals which have begun and are not settled yet.
@@ -27,17 +29,13 @@ class SettledInterval(NamedTuple):
     bill: Bill | None
 
 
-@dataclass(frozen=True)
-class LoadedSchedule:
-    schedule: Schedule
-    # The sum over the sites that draw, without the grid connection, as a bills' summary has it.
-    draw_w: Int64Array
-
-    @classmethod
-    def create(cls, genesis: Genesis, schedule: Schedule) -> "LoadedSchedule":
-        grid_sites = {site for site, card in enumerate(genesis.sites) if card.is_grid_connection}
-        rows_w = [decode_vector32(row.power_w) for row in schedule.rows if row.site not in grid_sites]
-        return cls(schedule, np.maximum(np.array(rows_w, np.int64), 0).sum(axis=0))
+class LoadedSchedule(NamedTuple):
+    # Of the block that published it.
+    time_ms: int
+    summary: ScheduleSummary
+    totals: ScheduleTotals
+    # None unless the gateway has the key of a site that had joined by then.
+    row: ScheduleRow | None
 
 
 @dataclass(frozen=True)
@@ -51,8 +49,8 @@ class Documents:
     planned: dict[int, LoadedSchedule] = field(default_factory=dict)
 
     @property
-    def schedule(self) -> Schedule | None:
-        return next((loaded.schedule for loaded in self.schedules.values()), None)
+    def schedule(self) -> LoadedSchedule | None:
+        return next(iter(self.schedules.values()), None)
 
 
 class DocumentLoader:
@@ -85,18 +83,17 @@ class DocumentLoader:
         outcome = documents.header.outcome
         first_unsettled = outcome.bills.interval + 1 if outcome.bills else self._genesis.first_interval
         while (reference := outcome.schedule) and len(documents.schedules) < MAX_SCHEDULE_COUNT:
-            if reference.height not in self._schedules:
-                if (schedule := (await self._reader.read_schedule(reference.height)).value) is None:
-                    return
-                self._schedules[reference.height] = LoadedSchedule.create(self._genesis, schedule)
-            loaded = documents.schedules[reference.height] = self._schedules[reference.height]
-            first_interval = loaded.schedule.summary.first_interval
+            height = reference.height
+            if (loaded := self._schedules.get(height) or await self._read_schedule(height)) is None:
+                return
+            documents.schedules[height] = self._schedules[height] = loaded
+            first_interval = loaded.summary.first_interval
             binding_interval = reference.binding_interval or first_interval
             for interval in range(max(binding_interval, first_unsettled), first_interval + HORIZON):
                 documents.planned.setdefault(interval, loaded)
-            if binding_interval <= first_unsettled or reference.height == 1:
+            if binding_interval <= first_unsettled or height == 1:
                 return
-            outcome = (await self._reader.read_header(reference.height - 1)).value.outcome
+            outcome = (await self._reader.read_header(height - 1)).value.outcome
 
     async def _load_bills(self, documents: Documents) -> None:
         height = reference.height if (reference := documents.header.outcome.bills) else 0
@@ -107,9 +104,34 @@ class DocumentLoader:
             documents.settled.insert(0, settled)
             height = settled.summary.previous_height
 
+    async def _read_schedule(self, height: int) -> LoadedSchedule | None:
+        if self._has_own_leaf(height):
+            own = await self._reader.read_own_row(height)
+            proof, (summary, row) = own.proof, own.value or (None, None)
+        else:
+            public = await self._reader.read_schedule_summary(height)
+            proof, summary, row = public.proof, public.value, None
+        if summary is None:
+            return None
+        totals = summary.totals or await self._sum_rows(height)
+        return LoadedSchedule(proof.header.context.time_ms, summary, totals, row)
+
+    async def _sum_rows(self, height: int) -> ScheduleTotals:
+        """For a schedule that release 0.1.0 stored."""
+        schedule = (await self._reader.read_schedule(height)).value
+        rows = schedule.rows if schedule else ()
+        return compute_totals(
+            np.array([decode_vector32(row.power_w) for row in rows]),
+            np.array([row.round for row in rows]),
+            [site for site, card in enumerate(self._genesis.sites) if card.is_grid_connection],
+        )
+
     async def _read_settled(self, height: int) -> SettledInterval | None:
-        if self._site is None or not self._reader.members.has_leaf(self._site, height):
+        if not self._has_own_leaf(height):
             summary = (await self._reader.read_bills_summary(height)).value
             return None if summary is None else SettledInterval(height, summary, None)
         own = (await self._reader.read_own_bill(height)).value
         return None if own is None else SettledInterval(height, *own)
+
+    def _has_own_leaf(self, height: int) -> bool:
+        return self._site is not None and self._reader.members.has_leaf(self._site, height)

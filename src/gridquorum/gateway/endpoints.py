@@ -3,21 +3,26 @@
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from http import HTTPStatus
-from typing import Annotated, Any, Final, Literal
+from typing import Annotated, Any, Final, Literal, TypeVar
 
-from msgspec import Meta, Raw, Struct
+from msgspec import Meta, Struct
 
 from gridquorum.audit.statement.collection import Collector
 from gridquorum.audit.statement.table import create_statement
-from gridquorum.client import Schedule, Verified
+from gridquorum.client import Verified
 from gridquorum.config.genesis_file import format_fingerprint
-from gridquorum.gateway import models, views
+from gridquorum.gateway import case_views, models, site_views, solve_views, views
 from gridquorum.gateway.documents import MAX_SETTLED_INTERVAL_COUNT, Documents
 from gridquorum.gateway.follower import Follower
+from gridquorum.gateway.replay import Snapshot
+from gridquorum.gateway.schedule_cache import ScheduleCache, read_schedule_answer
 from gridquorum.gateway.timeline import MAX_SOLVE_COUNT
 from gridquorum.protocol.access import find_denial_cause
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.outcome import ScheduleSummary
+
+T = TypeVar("T")
 
 # Of requests that need reads from a validator. More would delay the gateway's own reads.
 MAX_PENDING_READ_COUNT: Final = 8
@@ -37,7 +42,11 @@ class HeightParameters(NoParameters):
     height: Annotated[int, Meta(ge=1, description="By default the latest.")] | None = None
 
 
-class SolvesParameters(NoParameters):
+class ReplayParameters(NoParameters):
+    height: Annotated[int, Meta(ge=1, description="Only for an ended simulation.")] | None = None
+
+
+class SolvesParameters(ReplayParameters):
     count: Annotated[int, Meta(ge=1, le=MAX_SOLVE_COUNT, description="The number of solves.")] = 16
 
 
@@ -67,65 +76,92 @@ class Endpoints:
         self._follower, self._genesis = follower, follower.genesis
         self._unit = follower.genesis.parameters.account_unit
         self._pending_read_count = 0
-        # The last of each costly answer, by solve and by period.
-        self._encoded_rows: dict[int, Raw] = {}
+        self._schedules = ScheduleCache()
+        # The last one, by its period.
         self._statements: dict[range, models.StatementAnswer] = {}
 
-    async def get_district(self, parameters: NoParameters) -> models.DistrictAnswer:
+    async def get_district(self, parameters: ReplayParameters) -> models.DistrictAnswer:
         """The district, its latest block and the gateway's site."""
-        follower, genesis, header = self._follower, self._genesis, self._follower.timeline.header
+        follower, genesis, recorded_run = self._follower, self._genesis, None
+        timeline = (await self._load_snapshot(parameters)).timeline
+        if follower.recording and follower.replay:
+            heights = follower.replay.first_height, follower.timeline.height
+            recorded_run = views.describe_recording(genesis, follower.recording, *heights)
         return models.DistrictAnswer(
-            follower.timeline.height,
-            views.convert_time(header.context.time_ms) if header else None,
+            timeline.height,
+            views.convert_time(timeline.header.context.time_ms) if timeline.header else None,
             genesis.name,
             format_fingerprint(genesis.fingerprint),
             len(follower.members.sites) - len(follower.members.final_intervals),
             None if follower.site is None else follower.members.sites[follower.site].site_id,
             genesis.parameters.balance_tolerance_w / 1000,
             follower.is_live,
+            recorded_run,
         )
 
     async def get_prices(self, parameters: HeightParameters) -> models.PricesAnswer:
         """The prices of the schedule in force."""
-        return views.describe_prices(*await self._find_schedule(parameters.height), self._unit)
+        if (height := parameters.height) is None:
+            height, summary = self._get_latest_summary()
+        else:
+            with self._admit_read(height):
+                result = await self._follower.reader.read_schedule_summary(height)
+            summary = _require_schedule(result.value, height)
+        return views.describe_prices(height, summary, self._unit)
 
     async def get_schedule(self, parameters: HeightParameters) -> models.ScheduleAnswer:
-        """Every site's row of the schedule in force."""
-        height, schedule = await self._find_schedule(parameters.height)
-        if (solve := schedule.summary.solve) not in self._encoded_rows:
-            self._encoded_rows = {solve: views.encode_rows(self._follower.members, schedule)}
-        return views.describe_schedule(height, schedule, self._encoded_rows[solve], self._unit)
+        """Every site's row in the schedule in force."""
+        reader = self._follower.reader
+        if (height := parameters.height) is None:
+            height, summary = self._get_latest_summary()
+            return await self._schedules.load_latest(reader, height, summary.solve)
+        with self._admit_read(height):
+            return _require_schedule(await read_schedule_answer(reader, height), height)
 
-    async def get_plan(self, parameters: NoParameters) -> models.PlanAnswer:
+    async def get_plan(self, parameters: ReplayParameters) -> models.PlanAnswer:
         """The district's scheduled and metered draw, prices and demand response, by interval."""
-        return views.describe_plan(self._get_documents(), self._unit)
+        documents = _require_documents((await self._load_snapshot(parameters)).documents)
+        return views.describe_plan(documents, self._unit)
 
     async def get_solves(self, parameters: SolvesParameters) -> models.SolvesAnswer:
         """The latest solves, with the imbalance after each round."""
-        return views.describe_solves(self._follower.timeline, parameters.count, self._unit)
+        timeline = (await self._load_snapshot(parameters)).timeline
+        return solve_views.describe_solves(self._follower.members, timeline, parameters.count)
 
-    async def get_validators(self, parameters: NoParameters) -> models.ValidatorsAnswer:
+    async def get_failures(self, parameters: ReplayParameters) -> models.FailuresAnswer:
+        """The latest streaks of failed solves, and the schedule that stayed in force during each."""
+        timeline = (await self._load_snapshot(parameters)).timeline
+        return solve_views.describe_failures(self._follower.members, timeline)
+
+    async def get_validators(self, parameters: ReplayParameters) -> models.ValidatorsAnswer:
         """Each validator's condition, and how many more may fail."""
-        follower = self._follower
+        follower, height = self._follower, (await self._load_snapshot(parameters)).timeline.height
+        simulated_faults = follower.recording.list_faulty_validators(height) if follower.recording else set()
         return models.ValidatorsAnswer(
-            follower.timeline.height,
+            height,
             follower.verifier.committee.quorum,
             follower.health.count_tolerable_failures(),
-            views.describe_validators(follower.members, follower.health),
+            views.describe_validators(follower.members, follower.health, simulated_faults),
         )
 
     async def get_flags(self, parameters: NoParameters) -> models.FlagsAnswer:
         """Flags with their evidence."""
-        return views.describe_flags(self._follower.members, self._follower.timeline)
+        return case_views.describe_flags(self._follower.members, self._follower.timeline)
 
-    async def get_site(self, parameters: NoParameters) -> models.SiteAnswer:
+    async def get_cases(self, parameters: ReplayParameters) -> models.CasesAnswer:
+        """The flags grouped into cases, and what each case still needs."""
+        timeline = (await self._load_snapshot(parameters)).timeline
+        return case_views.describe_cases(self._follower.members, timeline, self._follower.site)
+
+    async def get_site(self, parameters: ReplayParameters) -> models.SiteAnswer:
         """The schedule and the bills of the gateway's site."""
         site = self._get_own_site()
-        return views.describe_site(self._follower.members, self._get_documents(), site)
+        documents = _require_documents((await self._load_snapshot(parameters)).documents)
+        return site_views.describe_site(self._follower.members, documents, site)
 
     async def get_statement(self, parameters: StatementParameters) -> models.StatementAnswer:
         """The site's latest bills, recomputed from its verified rows and readings."""
-        site, bills = self._get_own_site(), self._get_documents().header.outcome.bills
+        site, bills = self._get_own_site(), _require_documents(self._follower.documents).header.outcome.bills
         if bills is None:
             raise ApiError(HTTPStatus.NOT_FOUND, "no interval has been settled yet")
         period = range(bills.interval + 1 - parameters.count, bills.interval + 1)
@@ -150,10 +186,20 @@ class Endpoints:
             verified = await read(parameters.height)
         return models.ProofAnswer(verified.height, encode(verified.result))
 
-    def _get_documents(self) -> Documents:
-        if self._follower.documents is None:
-            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway has not read a block yet; retry")
-        return self._follower.documents
+    async def _load_snapshot(self, parameters: ReplayParameters) -> Snapshot:
+        follower, height = self._follower, parameters.height
+        if height is None:
+            return Snapshot(follower.timeline, follower.documents)
+        if follower.replay is None:
+            raise ApiError(HTTPStatus.BAD_REQUEST, "`height` needs the recording of an ended simulation")
+        if not (first := follower.replay.first_height) <= height <= (last := follower.timeline.height):
+            raise ApiError(HTTPStatus.NOT_FOUND, f"`height` = {height}, expected {first} to {last}")
+        return await follower.replay.load_snapshot(height)
+
+    def _get_latest_summary(self) -> tuple[int, ScheduleSummary]:
+        documents = _require_documents(self._follower.documents)
+        height = documents.header.context.height
+        return height, _require_schedule(documents.schedule, height).summary
 
     def _get_own_site(self) -> int:
         if self._follower.site is None:
@@ -163,20 +209,6 @@ class Endpoints:
     def _check_permission(self, query: Query) -> None:
         if cause := find_denial_cause(query, self._follower.public_key, self._follower.members):
             raise ApiError(HTTPStatus.FORBIDDEN, cause)
-
-    async def _find_schedule(self, height: int | None) -> tuple[int, Schedule]:
-        if height is None:
-            documents = self._get_documents()
-            height, schedule = documents.header.context.height, documents.schedule
-        else:
-            with self._admit_read(height):
-                result = await self._follower.reader.read_schedule(height)
-                if self._follower.members.is_outdated(result.proof.header.outcome.roster):
-                    await self._follower.reader.read_members(height)
-            schedule = result.value
-        if schedule is None:
-            raise ApiError(HTTPStatus.NOT_FOUND, f"no schedule has been published up to height {height}")
-        return height, schedule
 
     @contextmanager
     def _admit_read(self, height: int | None) -> Iterator[None]:
@@ -193,14 +225,28 @@ class Endpoints:
             self._pending_read_count -= 1
 
 
+def _require_documents(documents: Documents | None) -> Documents:
+    if documents is None:
+        raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway has not read a block yet; retry")
+    return documents
+
+
+def _require_schedule(schedule: T | None, height: int) -> T:
+    if schedule is None:
+        raise ApiError(HTTPStatus.NOT_FOUND, f"no schedule has been published up to height {height}")
+    return schedule
+
+
 ROUTES: Final[dict[str, Callable[[Endpoints, Any], Awaitable[models.Answer]]]] = {
     "/v1/district": Endpoints.get_district,
     "/v1/prices": Endpoints.get_prices,
     "/v1/schedule": Endpoints.get_schedule,
     "/v1/plan": Endpoints.get_plan,
     "/v1/solves": Endpoints.get_solves,
+    "/v1/failures": Endpoints.get_failures,
     "/v1/validators": Endpoints.get_validators,
     "/v1/flags": Endpoints.get_flags,
+    "/v1/cases": Endpoints.get_cases,
     "/v1/site": Endpoints.get_site,
     "/v1/statement": Endpoints.get_statement,
     "/v1/proof": Endpoints.get_proof,

@@ -10,6 +10,7 @@ from gridquorum.client import Observer, Reader, ReadError, Verifier
 from gridquorum.config.client_config import Credentials
 from gridquorum.gateway.documents import DocumentLoader, Documents
 from gridquorum.gateway.health import HealthMonitor
+from gridquorum.gateway.replay import Recording, Replay
 from gridquorum.gateway.throttle import Throttle
 from gridquorum.gateway.timeline import SolveRecord, Timeline
 from gridquorum.protocol.access import find_own_site
@@ -19,23 +20,33 @@ from gridquorum.protocol.members import Members
 # About one day of solves and idle blocks.
 HISTORY_BLOCK_COUNT: Final = 50_000
 RETRY_DELAY_S: Final = 1.0
+# Less than a poll of the validators, which stop as soon as a simulation has written its report.
+RECORDING_POLL_INTERVAL_S: Final = 0.1
 
 _logger = logging.getLogger(__name__)
 
 
 class Follower:
-    """Unless `is_live`, `reader` has the ledger of a district that is not running."""
+    """Follows the validators until `find_recording` returns the ledger of a simulation that has ended."""
 
-    def __init__(self, credentials: Credentials, reader: Reader, is_live: bool) -> None:
+    def __init__(
+        self,
+        credentials: Credentials,
+        reader: Reader,
+        find_recording: Callable[[], Recording | None] = lambda: None,
+    ) -> None:
         self.genesis, self._key = credentials
         self.public_key = self._key.public_key
         self.site = find_own_site(self.public_key, reader.members.sites)
-        self.reader, self.is_live = reader, is_live
+        self.reader, self._find_recording = reader, find_recording
+        self.recording = find_recording()
+        # Set once a recording's headers have been read.
+        self.replay: Replay | None = None
         self.verifier = Verifier(self.genesis)
         self.timeline = Timeline()
         # Lags the timeline while a new schedule or bill is being read.
         self.documents: Documents | None = None
-        self.health = HealthMonitor(self.verifier.committee, lambda: self.timeline.height)
+        self.health = self._create_health_monitor()
         self.throttle = Throttle(self._is_solve_open)
         # Gets each header that is finalized from now on, with the solve that it ends.
         self.on_header: Callable[[Header, SolveRecord | None], None] | None = None
@@ -47,20 +58,44 @@ class Follower:
         """At least as new as `documents`."""
         return self.reader.members
 
+    @property
+    def is_live(self) -> bool:
+        return self.recording is None
+
     async def run(self) -> None:
         """Run until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            if self.recording is None:
+                following = tasks.create_task(self._follow_validators())
+                while (recording := self._find_recording()) is None:
+                    await asyncio.sleep(RECORDING_POLL_INTERVAL_S)
+                following.cancel()
+                await asyncio.wait([following])
+                self.recording, self.health = recording, self._create_health_monitor()
+            tasks.create_task(self._serve_recording(self.recording))
+
+    def _create_health_monitor(self) -> HealthMonitor:
+        return HealthMonitor(self.verifier.committee, lambda: self.timeline.height)
+
+    async def _follow_validators(self) -> None:
+        self.reader.throttle = self.throttle.wait_for_turn
         with closing(self.reader):
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_documents())
-                if self.is_live:
-                    self.reader.throttle = self.throttle.wait_for_turn
-                    tasks.create_task(self._observe())
-                    for validator in range(self.verifier.committee.size):
-                        tasks.create_task(self.health.poll_validator(self.reader, validator))
-                    await self._has_header.wait()
-                else:
-                    self._handle_header((await self.reader.read_header()).value)
+                tasks.create_task(self._observe())
+                for validator in range(self.verifier.committee.size):
+                    tasks.create_task(self.health.poll_validator(self.reader, validator))
+                await self._has_header.wait()
                 await self._load_history()
+
+    async def _serve_recording(self, recording: Recording) -> None:
+        recording.reader.members, self.reader = self.members, recording.reader
+        header = (await self.reader.read_header()).value
+        await self._load_history(header.context.height)
+        loader = DocumentLoader(self.genesis, self.reader, self.site)
+        self.replay = Replay(self.reader, loader, self.timeline.first_height)
+        self._has_new_header.set()
+        await self._load_documents()
 
     def _is_solve_open(self) -> bool:
         return self.timeline.header is not None and self.timeline.header.outcome.open_solve is not None
@@ -71,7 +106,7 @@ class Follower:
 
     def _handle_header(self, header: Header) -> None:
         ended_solve = self.timeline.add_header(header)
-        if self.on_header and self.is_live:
+        if self.on_header:
             self.on_header(header, ended_solve)
         self._has_header.set()
         self._has_new_header.set()
@@ -89,10 +124,14 @@ class Follower:
                 self._has_new_header.set()
                 await asyncio.sleep(RETRY_DELAY_S)
 
-    async def _load_history(self) -> None:
-        """Build a longer timeline, which replaces the first once it has caught up."""
-        history, first_height = Timeline(), max(self.timeline.height - HISTORY_BLOCK_COUNT, 1)
-        while history.height < self.timeline.height:
+    async def _load_history(self, min_height: int = 0) -> None:
+        """Build a longer timeline, which replaces the first once it has reached it and `min_height`."""
+
+        def get_last_height() -> int:
+            return max(self.timeline.height, min_height)
+
+        history, first_height = Timeline(), max(get_last_height() - HISTORY_BLOCK_COUNT, 1)
+        while history.height < get_last_height():
             height = max(history.height + 1, first_height)
             try:
                 page = await self.reader.read_headers(height)
@@ -100,10 +139,10 @@ class Follower:
                 _logger.warning("cannot read the headers from height %d: %s", height, error)
                 await asyncio.sleep(RETRY_DELAY_S)
                 if not history.height:  # The validators may have moved their oldest segments away.
-                    first_height = (first_height + self.timeline.height + 1) // 2
+                    first_height = (first_height + get_last_height() + 1) // 2
                 continue
             # A later header is left to the observer, so that `on_header` gets the solve that it ends.
-            for header in page.value[: self.timeline.height - height + 1]:
+            for header in page.value[: get_last_height() - height + 1]:
                 history.add_header(header)
             await asyncio.sleep(0)
         self.timeline = history

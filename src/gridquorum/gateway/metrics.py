@@ -77,7 +77,9 @@ class Metrics(Collector):
     def _collect_ledger(self) -> Iterator[Metric]:
         follower, timeline = self._follower, self._follower.timeline
         yield GaugeMetricFamily("gridquorum_height", "The latest verified height.", timeline.height)
-        yield GaugeMetricFamily("gridquorum_open_cases", "Flags that hold money.", len(timeline.open_cases))
+        yield GaugeMetricFamily(
+            "gridquorum_open_cases", "Flags that hold money.", len(timeline.flags.open_cases)
+        )
         yield CounterMetricFamily(
             "gridquorum_gateway_reads", "Reads from the validators.", follower.throttle.read_count
         )
@@ -100,7 +102,7 @@ class Metrics(Collector):
             yield account
         if follower.documents and (schedule := follower.documents.schedule):
             end_s = (schedule.summary.first_interval + HORIZON) * INTERVAL_MS / 1000
-            held_count = sum(row.is_held for row in schedule.rows)
+            held_count = schedule.totals.held_site_count
             yield GaugeMetricFamily("gridquorum_schedule_end_timestamp_seconds", "When it runs out.", end_s)
             yield GaugeMetricFamily("gridquorum_held_sites", "In the schedule in force.", held_count)
 

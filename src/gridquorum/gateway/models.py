@@ -28,6 +28,23 @@ class ErrorAnswer(Answer):
     error: str
 
 
+class RecordedEvent(Struct):
+    """A scenario's event. `end_height` is null if it lasted until the run ended."""
+
+    description: str
+    start: datetime
+    start_height: int
+    end_height: int | None
+
+
+class RecordedRun(Struct):
+    """The heights that the parameter `height` can replay."""
+
+    first_height: int
+    last_height: int
+    events: list[RecordedEvent]
+
+
 class DistrictAnswer(Answer):
     """`time` is that of the block. `site_id` is null unless the gateway has a site's key."""
 
@@ -38,6 +55,7 @@ class DistrictAnswer(Answer):
     site_id: str | None
     balance_tolerance_kw: float
     is_live: bool
+    recording: RecordedRun | None
 
 
 class PricesAnswer(Answer):
@@ -88,18 +106,32 @@ class BalancingAccount(Struct):
     grid_repaid_kwh: float
 
 
+class ScheduleInForce(Struct):
+    """It was published at `time`, and runs out at `end`."""
+
+    solve: int
+    time: datetime
+    end: datetime
+    held_site_count: int
+
+
 class PlanAnswer(Answer):
     """Up to 96 settled intervals, and every scheduled one after them."""
 
     intervals: list[IntervalTotals]
     balancing_account: ByMarket[BalancingAccount] | None
+    schedule: ScheduleInForce | None
 
 
 class Failure(Struct):
+    """A positive imbalance is a shortage. `site_ids` has the first of `site_count` named sites."""
+
     cause: str
     market: str
     start: datetime
     imbalance_kw: float
+    site_ids: list[str]
+    site_count: int
 
 
 class Solve(Struct):
@@ -130,8 +162,29 @@ class SolvesAnswer(Answer):
     open_prices: OpenPrices | None
 
 
+class FailureStreak(Struct):
+    """Failed solves in a row. The schedule of `kept_solve`, if any, stayed in force until the recovery."""
+
+    solve_count: int
+    first_time: datetime | None
+    latest: Solve
+    kept_solve: int | None
+    kept_time: datetime | None
+    recovery_solve: int | None
+    recovery_time: datetime | None
+
+
+class FailuresAnswer(Answer):
+    """The newest streak is first."""
+
+    streaks: list[FailureStreak]
+
+
 class Validator(Struct):
-    """The numbers are the validator's own claims, and null while it is unreachable."""
+    """The numbers are the validator's own claims, and null while it is unreachable.
+
+    `has_simulated_fault` is set only in a recording.
+    """
 
     name: str
     condition: Condition
@@ -141,6 +194,7 @@ class Validator(Struct):
     view: int | None = None
     connected_peer_count: int | None = None
     disk_free_bytes: int | None = None
+    has_simulated_fault: bool = False
 
 
 class ValidatorsAnswer(Answer):
@@ -178,6 +232,27 @@ class FlagsAnswer(Answer):
 
     first_height: int
     flags: list[Finding]
+
+
+class Case(Struct):
+    """A numbered case, or else all of one party's flags without a number. `flag` is the latest.
+
+    `suspended_meter` is the serial of a meter that still needs a service record, even after a ruling.
+    """
+
+    flag: Finding
+    is_active: bool
+    first_time: datetime
+    counts_by_rule: dict[str, int]
+    suspended_meter: str | None
+
+
+class CasesAnswer(Answer):
+    """Up to 50 of `case_count`: the active ones first, and among them the gateway's site's."""
+
+    case_count: int
+    active_count: int
+    cases: list[Case]
 
 
 class BillLine(Struct):

@@ -1,16 +1,15 @@
-"""The solves and flags of consecutive headers."""
+"""The solves, failures and flags of consecutive headers."""
 
 from collections import deque
 from dataclasses import dataclass, field
 from typing import Final
 
-from gridquorum.audit.statement.collection import RaisedFlag
+from gridquorum.gateway.flag_history import FlagHistory
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.outcome import Flag, OpenSolve, SolveEnd, Trigger
+from gridquorum.protocol.outcome import OpenSolve, SolveEnd, Trigger
 
 MAX_SOLVE_COUNT: Final = 128
-# Of flags without an open case. The market bounds the number of open cases.
-MAX_FLAG_COUNT: Final = 500
+MAX_FAILURE_STREAK_COUNT: Final = 16
 
 
 @dataclass
@@ -37,13 +36,28 @@ class SolveRecord:
         return "retried" if self.end.is_retried else "failed"
 
 
+@dataclass
+class FailureStreak:
+    """Failed solves with no published one between them."""
+
+    first: SolveRecord
+    latest: SolveRecord
+    # The solve whose schedule stayed in force, and its time; that is None if it precedes the timeline.
+    kept_solve: int | None
+    kept_time_ms: int | None
+    count: int = 0
+    # The published solve that ended the streak.
+    recovery: SolveRecord | None = None
+
+
 class Timeline:
     def __init__(self) -> None:
         self.header: Header | None = None
         self.first_height = 0
         self.solves: deque[SolveRecord] = deque(maxlen=MAX_SOLVE_COUNT)
-        self.open_cases: dict[int, RaisedFlag] = {}
-        self.other_flags: deque[RaisedFlag] = deque(maxlen=MAX_FLAG_COUNT)
+        self.failure_streaks: deque[FailureStreak] = deque(maxlen=MAX_FAILURE_STREAK_COUNT)
+        self.flags = FlagHistory()
+        self._published_ms: int | None = None
 
     @property
     def height(self) -> int:
@@ -53,41 +67,42 @@ class Timeline:
         """Return the solve that `header` ends. A height that was added before is ignored."""
         if header.context.height <= self.height:
             return None
-        outcome, ended = header.outcome, None
-        if outcome.solve_end:
-            ended = self._find_solve(outcome.solve_end, None)
-            ended.end, ended.end_ms = outcome.solve_end, header.context.time_ms
-            if outcome.solve_end.round_count:
-                ended.imbalances_w[outcome.solve_end.round_count] = outcome.solve_end.max_imbalance_w
+        outcome = header.outcome
+        ended = self._record_end(header, outcome.solve_end) if outcome.solve_end else None
+        self.flags.add_header(header, outcome.open_solve is not None and self._is_new(outcome.open_solve))
         if outcome.open_solve:
             self._record_round(header, outcome.open_solve)
-        for flag in outcome.flags:
-            self._record_flag(header, flag)
-        for case in outcome.closed_cases:
-            if raised := self.open_cases.pop(case, None):
-                raised.closed_height = header.context.height
-                self.other_flags.append(raised)
         self.header, self.first_height = header, self.first_height or header.context.height
         return ended
 
+    def _is_new(self, solve: OpenSolve | SolveEnd) -> bool:
+        return not self.solves or self.solves[-1].solve != solve.solve
+
     def _find_solve(self, solve: OpenSolve | SolveEnd, start_ms: int | None) -> SolveRecord:
-        if not self.solves or self.solves[-1].solve != solve.solve:
+        if self._is_new(solve):
             self.solves.append(SolveRecord(solve.solve, solve.trigger, start_ms))
         return self.solves[-1]
 
     def _record_round(self, header: Header, solve: OpenSolve) -> None:
-        context = header.context
-        if not self.solves or self.solves[-1].solve != solve.solve:
-            for raised in self.other_flags:
-                raised.closed_height = raised.closed_height or context.height
-        is_start_seen = self.header is not None or context.height == 1
-        record = self._find_solve(solve, context.time_ms if is_start_seen else None)
+        is_start_seen = self.header is not None or header.context.height == 1
+        record = self._find_solve(solve, header.context.time_ms if is_start_seen else None)
         if solve.round > 1:
             record.imbalances_w[solve.round - 1] = solve.max_imbalance_w
 
-    def _record_flag(self, header: Header, flag: Flag) -> None:
-        raised = RaisedFlag.from_header(header, flag, flag.site)
-        if flag.case:
-            self.open_cases[flag.case] = raised  # An amended flag replaces its case's earlier one.
-        else:
-            self.other_flags.append(raised)
+    def _record_end(self, header: Header, end: SolveEnd) -> SolveRecord:
+        record, streaks = self._find_solve(end, None), self.failure_streaks
+        record.end, record.end_ms = end, header.context.time_ms
+        if end.round_count:
+            record.imbalances_w[end.round_count] = end.max_imbalance_w
+        is_failing = bool(streaks) and streaks[-1].recovery is None
+        if record.outcome == "published":
+            self._published_ms = record.end_ms
+            if is_failing:
+                streaks[-1].recovery = record
+        elif record.outcome == "failed":
+            if not is_failing:
+                kept_solve = kept.solve if (kept := header.outcome.schedule) else None
+                streaks.append(FailureStreak(record, record, kept_solve, self._published_ms))
+            streaks[-1].latest = record
+            streaks[-1].count += 1
+        return record

@@ -44,6 +44,8 @@ class SolveReport(Struct, kw_only=True):
 
 class EventReport(Struct):
     type: str
+    # Of an event that has fired: what it does to whom, as the run printed it.
+    description: str = ""
     fired: bool = False
     start_minute: float | None = None
     end_minute: float | None = None

@@ -165,7 +165,8 @@ class Injector:
         elif event.duration_seconds is not None:
             loop = asyncio.get_running_loop()
             self._timers[index] = loop.call_later(event.duration_seconds, self._end_on_timer, index)
-        self._listener.handle_message(f"started: {_describe_event(event, report)}")
+        report.description = _describe_event(event, report)
+        self._listener.handle_message(f"started: {report.description}")
 
     def _end_on_timer(self, index: int) -> None:
         del self._timers[index]
