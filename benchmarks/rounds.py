@@ -33,12 +33,11 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, PRICE_S
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.scenario import load_scenario
-from gridquorum.site.devices.shiftable_load import ShiftableLoadModel
+from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
-from gridquorum.site.specification import ShiftableLoad
 from tests.oracle.central import solve_central
 from tests.oracle.model import DT, PlanInputs
-from tests.oracle.site_fit import STATE_TOLERANCES, fit_site
+from tests.oracle.site_fit import fit_site
 from tests.scenario.random_districts import RandomDistrict
 
 ROUND_MS = 50
@@ -204,14 +203,8 @@ def describe_states(planner, start_interval, interval, failed_type):
     """Return the device states at the start of interval in the oracle's terms."""
     descriptions = []
     for device, state in zip(planner.specification.devices, planner.project_states(interval), strict=True):
-        if isinstance(device, ShiftableLoad):
-            state = ShiftableLoadModel(device, start_interval).get_remaining_kwh(
-                planner.forecast, interval, state
-            )
-        # The oracle reads only the key that belongs to the device's type.
-        descriptions.append(
-            dict.fromkeys(STATE_TOLERANCES, state) | {"out_of_service": device.type_name == failed_type}
-        )
+        description = create_model(device, start_interval).describe_state(planner.forecast, interval, state)
+        descriptions.append(description | {"out_of_service": device.type_name == failed_type})
     return descriptions
 
 

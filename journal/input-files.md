@@ -79,3 +79,29 @@ schedules it finds at most 0.6 W and a cost gap below 0.001%.
 These programs have almost no interior. At tolerance 1e-10 a third ended `AlmostSolved`, and one in 1,600
 failed under both of the first two solver settings. We ask for 1e-9, accept 1e-8, and retry with other
 regularizations; none of 14,000 then failed.
+
+## Markets' own exports, and short forecasts
+
+Replaying the files that users of other schedulers had reported showed that the reader was strict in the wrong places. It refused a
+price export because of its time column, a forecast because of a cell in the past, and a whole day because one spot price was below a fixed export price.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Which column is the time? | A list of known names in each language; a required declaration; the first column of dates | The first column of dates, unless another is not named as an end, or names its zone. A list of names is never complete. |
+| Is a time without an offset local? | Always; never; by its spelling | By its spelling. Databases write `2027-01-11 07:30` in UTC as often as in local time, so that stays refused. `11.01.2027 07:30` comes from a locale, and is read as local. |
+| Day or month first? | Require a declaration; look for a day above 12; compare both readings | Compare. The wrong order spreads two consecutive days over a month. A file of one day is settled by the plan's date, since the other reading would not cover the plan anyway. |
+| Is an hourly step in a quarter-hourly file a gap? | Always (before); never; by the length of the run | Four equal steps in a row are a spacing, and fewer are a gap. "Never" would have accepted three missing rows. |
+| A unit in a column's name | Ignore; warn; convert | Convert prices, since `/MWh` has one meaning. Only warn for `kWh`, since a site may already correct it with `scale_kw` = 4. |
+| A forecast that ends at midnight | Refuse (before); hold the last value; repeat the day before | An interval that the file lacks keeps its earlier forecast, then repeats the day before, and only then holds the last value. Holding would plan a whole night at the evening's price. |
+
+A wrong guess: pairs of time columns looked like proof of a start and an end, because each row's second time is the next row's first. But an hourly
+Dutch export with a local and a UTC column has the same pattern in winter. So the names decide, and not the values.
+
+Refusing the id `a;=1+1;b` would have made a stored genesis unreadable, so its rows are quoted instead. That protects only a first column, which is where
+every table has the id.
+
+## Charging sessions and the peak charge
+
+A session is a window with its own energy, so it shares the shiftable load's model. A peak charge needs one variable that bounds all intervals of a month,
+but the local solver's rows link only consecutive intervals. A chain of equal copies of that variable keeps the band. A plan sees one day of a month, so on the
+first day it would shed load at up to the whole monthly charge to lower a peak that a later day exceeds. `base_peak_kw` is therefore required, and has no default.

@@ -111,6 +111,25 @@ def test_last_good_forecast_survives_a_bad_one_and_a_restart(setup):
         assert current == ("local", {"power_kw": 120})
 
 
+def test_short_forecasts_are_completed_and_continue_each_other(setup):
+    forecasts = ForecastStore(setup, START)
+    today = (
+        create_forecast(START - 40, 0.1, row_count=40)
+        + create_forecast(START, 0.2, row_count=56).split(b"\n", 1)[1]
+    )
+    forecasts.accept("test", today.replace(b"0.1", b"unavailable", 1), START)
+    assert forecasts.end_interval == START + 56
+    assert list(forecasts.forecast.get_series("base", START + 1, 96)) == [0.2] * 56 + [0.1] * 39 + [0.2]
+
+    with pytest.raises(InputError, match=r"the rows cover .* but the plan needs"):
+        forecasts.accept("test", create_forecast(START + 58, 0.3, row_count=96), START + 1)
+    forecasts.accept("test", create_forecast(START + 56, 0.3, row_count=96), START + 1)
+    forecasts.accept("test", create_forecast(START, 0.4, row_count=4), START + 1)
+    restarted = ForecastStore(setup, START + 1)
+    assert restarted.end_interval == START + 152
+    assert list(restarted.forecast.get_series("base", START + 2, 96)) == [0.4] * 2 + [0.2] * 52 + [0.3] * 42
+
+
 def test_forecast_that_cannot_be_planned_is_not_stored(setup, monkeypatch):
     def fail_solver(planner, first_interval):
         raise ArithmeticError("diverged")
@@ -278,7 +297,7 @@ def test_http_needs_the_token(setup):
                 assert (await client.get("/set-points", headers=headers)).status == 401
             client.session.headers["Authorization"] = "Bearer secret"
             assert (await client.post("/forecast", data=create_forecast(START, 0.25))).status == 204
-            response = await client.post("/forecast", data=create_forecast(START, 0.25, row_count=90))
+            response = await client.post("/forecast", data=create_forecast(START - 100, 0.25, row_count=90))
             assert "the plan needs" in (await response.json())["error"]
             set_points = await (await client.get("/set-points")).json()
             assert set_points["devices"]["lights"][0]["controls_kw"] == {"power_kw": 60}

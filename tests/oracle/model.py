@@ -1,6 +1,7 @@
 """A site's constraints and costs, transcribed from the device table in docs/scenarios.md."""
 
 import datetime
+import math
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -96,11 +97,24 @@ class SiteModel:
         self._draws[device.market].append(Affine(demand) - shed)
 
     def _add_shiftable_load(self, device, state):
+        windows = [(start, end, device.energy_kwh) for start, end in self._list_windows(device)]
+        self._add_windows(device, state, device.market, windows)
+
+    def _add_ev_charger(self, device, state):
+        windows = []
+        for session in device.sessions:
+            start = math.ceil(session.arrival.timestamp() / INTERVAL_SECONDS) - self._first_interval
+            end = math.floor(session.departure.timestamp() / INTERVAL_SECONDS) - self._first_interval
+            if max(start, 0) < min(end, INTERVAL_COUNT):
+                windows.append((max(start, 0), end, session.energy_kwh))
+        self._add_windows(device, state, "electricity", windows)
+
+    def _add_windows(self, device, state, market, whole_windows):
         upper = np.zeros(INTERVAL_COUNT)
         windows = []
-        for start, end in self._list_windows(device):
+        for start, end, energy_kwh in whole_windows:
             upper[max(start, 0) : end] = device.max_kw
-            undelivered_kwh = device.energy_kwh * (end - max(start, 0)) / (end - start)
+            undelivered_kwh = energy_kwh * (end - max(start, 0)) / (end - start)
             if start <= 0 and state.get("remaining_kwh") is not None:
                 undelivered_kwh = state["remaining_kwh"]
             windows.append((max(start, 0), end, undelivered_kwh))
@@ -110,7 +124,7 @@ class SiteModel:
             mean_kw = np.clip(undelivered_kwh / (end - start) / DT, 0, device.max_kw)
             self._program.require_zero(power[start : start + inside_count] - mean_kw, is_summed=True)
         self._windows[self._device_index] = (power, windows)
-        self._draws[device.market].append(power)
+        self._draws[market].append(power)
 
     def _list_windows(self, device):
         """Yield the start and end of each window that overlaps the plan, as indexes into the plan."""
@@ -135,10 +149,11 @@ class SiteModel:
         stored_kwh = state.get("stored_kwh", device.initial_kwh)
         retention = 1 - device.loss_per_hour * DT
         reachable_kwh = stored_kwh
-        for _ in range(INTERVAL_COUNT):
-            reachable_kwh = reachable_kwh * retention + DT * device.efficiency * device.max_kw
         lowest_kwh = np.zeros(INTERVAL_COUNT)
-        lowest_kwh[-1] = min(device.initial_kwh, reachable_kwh)
+        for index in range(INTERVAL_COUNT):
+            reachable_kwh = reachable_kwh * retention + DT * device.efficiency * device.max_kw
+            lowest_kwh[index] = min(device.min_kwh, reachable_kwh)
+        lowest_kwh[-1] = min(max(device.initial_kwh, device.min_kwh), reachable_kwh)
         charge = self._add_variables(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
         discharge = self._add_variables(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
         energy = self._add_variables(lowest_kwh, device.capacity_kwh)
@@ -195,9 +210,22 @@ class SiteModel:
         self._draws["heat"].append(self._add_variables(0, device.max_kw, device.cost_per_kwh))
 
     def _add_grid(self, device, state):
-        imported = self._add_variables(0, device.max_import_kw, self._get_series(device.import_price))
-        exported = self._add_variables(0, device.max_export_kw, -self._get_series(device.export_price))
+        import_price = self._get_series(device.import_price)
+        export_price = np.minimum(self._get_series(device.export_price), import_price)
+        imported = self._add_variables(0, device.max_import_kw, import_price)
+        exported = self._add_variables(0, device.max_export_kw, -export_price)
         self._draws["electricity"].append(exported - imported)
+        if device.peak_charge_per_kw:
+            self._add_peak_charge(device, imported, state.get("peak_kw") or 0.0)
+
+    def _add_peak_charge(self, grid, imported, peak_kw):
+        times = ((self._first_interval + index) * INTERVAL_SECONDS for index in range(INTERVAL_COUNT))
+        months = [datetime.datetime.fromtimestamp(time, self._forecast.timezone).month for time in times]
+        first_indexes = np.array([months.index(month) for month in months])
+        is_first = first_indexes == np.arange(INTERVAL_COUNT)
+        excess = self._add_variables(0, is_first * grid.max_import_kw, grid.peak_charge_per_kw / DT)
+        paid_kw = np.maximum(np.where(first_indexes == 0, peak_kw, 0), grid.base_peak_kw)
+        self._program.require_between(imported - excess[first_indexes], upper=paid_kw)
 
     def _add_rescheduling_cost(self, grid, target_kw, previous_kw):
         is_charged = (target_kw != 0) & ~np.isnan(previous_kw)

@@ -1,6 +1,7 @@
 """A profile file gives the same values however it was saved, or an error that names the cause."""
 
 import datetime
+import itertools
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -11,6 +12,7 @@ from gridquorum.site.inputs.profile_cells import find_decimal_mark, parse_number
 from tests.scenario.builders import (
     START,
     build_document,
+    build_load,
     build_rows,
     build_scenario,
     format_rows,
@@ -23,6 +25,16 @@ TEXT = format_rows(ROWS)
 EXPECTED_BASE_LOAD = pytest.approx([get_base_load(index) for index in range(96)])
 CLOCKS_FORWARD = datetime.datetime(2027, 3, 27, 12, tzinfo=datetime.UTC)
 CLOCKS_BACK = datetime.datetime(2027, 10, 30, 12, tzinfo=datetime.UTC)
+
+
+def respell_times(template, header="timestamp", zone="UTC", start=START):
+    """`template` formats each interval's start and end."""
+    times = [
+        (start + datetime.timedelta(minutes=15 * index)).astimezone(ZoneInfo(zone)) for index in range(97)
+    ]
+    cells = [header, *(template.format(*pair) for pair in itertools.pairwise(times))]
+    return format_rows([[cell, *row[1:]] for cell, row in zip(cells, ROWS, strict=True)])
+
 
 EQUIVALENT_FILES = {
     "clean": TEXT,
@@ -43,6 +55,27 @@ EQUIVALENT_FILES = {
     "other_offset": build_rows(timezone=ZoneInfo("Asia/Kolkata")),
     "slashes_and_utc": TEXT.replace("2027-01-11T", "2027/01/11 ").replace("+00:00", " UTC"),
     "no_offset_while_local_time_is_utc": TEXT.replace("+00:00", ""),
+    "another_name_for_the_time": TEXT.replace("timestamp", "Period start"),
+    "time_is_not_the_first_column": format_rows([[*row[1:], row[0]] for row in ROWS]).replace(
+        "timestamp", "t"
+    ),
+    "day_first": respell_times("{0:%d/%m/%Y %H:%M}"),
+    "month_first": respell_times("{0.month}/{0.day}/{0:%y %I:%M %p}"),
+    "start_and_end": respell_times("{1:%d.%m.%Y %H:%M},{0:%d.%m.%Y %H:%M}", "Datum bis,Datum von"),
+    "range": respell_times("{0:%d.%m.%Y %H:%M} - {1:%d.%m.%Y %H:%M}", "MTU"),
+    "zone_in_the_header": respell_times("{0:%d.%m.%Y %H:%M}", "MTU (CET/CEST)", "Europe/Paris"),
+    "local_and_utc": respell_times("2027-01-11 09:00,{0:%Y-%m-%d %H:%M}", "datum_nl,datum_utc"),
+    "date_and_time_apart": respell_times("{0:%d.%m.%Y},{0:%H:%M}", "Datum,Uhrzeit"),
+    "named_end": respell_times("{1:%Y-%m-%dT%H:%MZ}", "period_end"),
+    "end_at_hour_24": respell_times("{1:%d-%m-%Y %H:%M}", "PeriodEnd").replace(
+        "12-01-2027 00", "11-01-2027 24"
+    ),
+    "faults_in_past_rows": [
+        ROWS[0],
+        *([f"2027-01-10T{time}Z", "unavailable", "", "1e999"] for time in ("08:00", "08:00", "23:00")),
+        *ROWS[1:],
+    ],
+    "unpublished_last_rows": [*ROWS, *([row[0], "1", "-", ""] for row in build_rows(row_count=99)[97:])],
     "formatted_numbers": TEXT.replace("0.2000", "£0.20").replace("-0.0500", "\N{MINUS SIGN}5%"),
 }
 
@@ -69,13 +102,15 @@ INVALID_FILES = {
     "lines 10 and 11: both rows are the same instant": ROWS[:10] + ROWS[9:],
     "line 3: the timestamp is not the start of a 15-minute interval": build_rows(step_minutes=5),
     "the rows are 120 minutes apart; expected 15, 30 or 60": build_rows(step_minutes=120),
-    "line 2: '11/01/2027 00:00' does not begin with the year": replace_cell(2, 0, "11/01/2027 00:00"),
+    "line 2: '31.02.2027 00:00' is not a timestamp": replace_cell(2, 0, "31.02.2027 00:00"),
+    'if these mark ends, declare `time_marks = "end"`': respell_times("{1:%Y-%m-%dT%H:%MZ}"),
+    "lines 42 and 43: 3 rows are missing": ROWS[:42] + ROWS[45:46] + ROWS[49:],
     "line 2: 'UTC' is not a timestamp": [ROWS[0], ["UTC", "%", "EUR/MWh", "EUR/MWh"], *ROWS[1:]],
     "line 9: '' is not a timestamp": replace_cell(9, 0, ""),
     "the rows cover 2027-01-11T00:00Z to 2027-01-11T23:45Z, but the plan needs": ROWS[:-1],
     "the rows cover 2027-01-11T00:15Z": build_rows(START + datetime.timedelta(minutes=15)),
     "line 1: columns 2 and 3 are both named 'base_load'": replace_cell(1, 2, "base_load"),
-    "no CSV header with a `timestamp` column": replace_cell(1, 0, "time"),
+    "no CSV header with a `timestamp` column": [["time", "a", "b", "c"], *ROWS[1:]],
     "there are no rows below the header": ROWS[:1],
     "the file is empty": "",
 }
@@ -123,6 +158,57 @@ def test_coarse_row_holds_for_each_of_its_intervals(tmp_path, spacing):
     )
     expected = [get_base_load(index // spacing) for index in range(96)]
     assert list(scenario.forecast.columns["base_load"]) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("start", [CLOCKS_FORWARD, CLOCKS_BACK])
+@pytest.mark.parametrize("step", [1, -1])
+def test_local_times_across_a_clock_change(tmp_path, start, step):
+    header, *lines = respell_times("{0:%d.%m.%Y %H:%M}", "from", "Europe/London", start).splitlines(True)
+    scenario = build_scenario(tmp_path, build_document(start=start), "".join([header, *lines[::step]]))
+    assert list(scenario.forecast.columns["base_load"]) == EXPECTED_BASE_LOAD
+
+
+@pytest.mark.parametrize("is_hourly_first", [True, False])
+def test_spacing_may_change_within_a_file(tmp_path, is_hourly_first):
+    hourly_indexes = range(48) if is_hourly_first else range(48, 96)
+    rows = [row for index, row in enumerate(ROWS, start=-1) if index not in hourly_indexes or index % 4 == 0]
+    expected = [get_base_load(index - index % 4 * (index in hourly_indexes)) for index in range(96)]
+    assert list(build_scenario(tmp_path, profiles=rows).forecast.columns["base_load"]) == pytest.approx(
+        expected
+    )
+
+
+def test_declared_format(tmp_path):
+    source = {"path": "profiles.csv", "time_column": "when", "time_marks": "end", "timezone": "Asia/Tokyo"}
+    source["units"] = {"base_load": "kwh", "import_price": "per_mwh", "export_price": "cent_per_kwh"}
+    text = respell_times("2027-01-01,{1:%Y-%m-%d %H:%M}", "issued,when", "Asia/Tokyo")
+    columns = build_scenario(tmp_path, build_document() | {"profiles": [source]}, text).forecast.columns
+    assert list(columns["base_load"] / 4) == EXPECTED_BASE_LOAD
+    assert (columns["import_price"][0], columns["export_price"][0]) == pytest.approx((0.0002, -0.0005))
+
+    source["units"] = {"base_lod": "kwh"}
+    with pytest.raises(
+        InputError, match="`units` names 'base_lod', which is no column; did you mean 'base_load'"
+    ):
+        build_scenario(tmp_path, build_document() | {"profiles": [source]}, text)
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"), [("Preis [€/MWh]", 0.0002), ("ct/kWh", 0.002), ("EUR/kWh", 0.2)]
+)
+def test_unit_in_the_name_of_a_price(tmp_path, name, expected):
+    document = build_document()
+    document["sites"][0]["devices"][0]["import_price"] = name
+    scenario = build_scenario(tmp_path, document, TEXT.replace("import_price", name))
+    assert scenario.forecast.columns[name][0] == pytest.approx(expected)
+
+
+def test_warnings_for_end_stamps_and_energy(tmp_path):
+    rows = build_rows(START - datetime.timedelta(hours=23, minutes=45), row_count=192)
+    document = build_document([build_load(1, profile="Load (kWh)")])
+    stamps, energy = build_scenario(tmp_path, document, replace_cell(1, 1, "Load (kWh)", rows)).warnings
+    assert "if these mark ends" in stamps
+    assert "suggests energy per row" in energy
 
 
 def test_files_with_different_ranges_are_aligned(tmp_path):

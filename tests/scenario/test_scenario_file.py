@@ -1,10 +1,13 @@
 """The keys of scenario.toml, and the checks of devices against their profiles."""
 
 import datetime
+import io
+import re
 
 import pytest
 import tomli_w
 
+from gridquorum.config.csv_files import write_csv
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation import events
 from tests.scenario.builders import (
@@ -126,7 +129,6 @@ def test_every_event_type(tmp_path):
 @pytest.mark.parametrize(
     ("devices", "column_index", "cell", "expected_pattern"),
     [
-        ([], 3, "0.4", r"site 'grid', .*`export_price` 0.4 exceeds `import_price` 0.2"),
         ([], 1, "168", r"\(2027-01-11T07:30Z\), site 'plant': .* 16,800 kW .* limit of 500 kW .*`scale_kw`"),
         ([{"type": "pv", "profile": "base_load", "peak_kw": 1}], 1, "-0.1", "must not be negative"),
     ],
@@ -136,6 +138,19 @@ def test_cell_that_contradicts_a_device(tmp_path, devices, column_index, cell, e
     rows[31][column_index] = cell
     with pytest.raises(InputError, match=rf"profiles\.csv, line 32, .*{expected_pattern}"):
         build_scenario(tmp_path, build_document(devices), rows)
+
+
+def test_export_price_above_the_import_price_is_a_warning(tmp_path):
+    rows = build_rows()
+    rows[31][3] = "0.4"
+    (warning,) = build_scenario(tmp_path, profiles=rows).warnings
+    assert re.search(r"line 32, .*site 'grid', .*`export_price` 0.4 exceeds `import_price` 0.2", warning)
+
+
+def test_site_id_stays_one_cell_where_spreadsheets_split_at_semicolons():
+    file = io.StringIO()
+    write_csv(file, [["a;=1+1;b", 1], ["plain", 2]])
+    assert file.getvalue() == '"a;=1+1;b","1"\nplain,2\n'
 
 
 def test_load_above_the_connection_limit_that_a_generator_covers(tmp_path):

@@ -1,6 +1,5 @@
 """`gridquorum read`: prints verified prices, schedules, blocks and own entries."""
 
-import csv
 import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -17,6 +16,7 @@ from gridquorum.cli.district import (
     load_credentials,
     run_reads,
 )
+from gridquorum.config.csv_files import write_csv
 from gridquorum.protocol.errors import InputError, ServiceError
 
 if TYPE_CHECKING:
@@ -75,7 +75,7 @@ def run_read(
     elif result.value is None:
         raise ServiceError(f"no schedule has been published up to height {result.height}")
     else:
-        csv.writer(sys.stdout, lineterminator="\n").writerows(_create_table(subject, reader.members, result))
+        write_csv(sys.stdout, _create_table(subject, reader.members, result))
 
 
 def _create_table(subject: str, members: "Members", result: "Verified[Any]") -> list[list[str]]:

@@ -1,6 +1,5 @@
 """`gridquorum statement`."""
 
-import csv
 import sys
 from typing import Annotated
 
@@ -18,6 +17,7 @@ from gridquorum.cli.district import (
 )
 from gridquorum.cli.progress_bar import show_progress
 from gridquorum.cli.times import parse_interval
+from gridquorum.config.csv_files import write_csv
 from gridquorum.protocol.errors import InputError, ServiceError
 
 MAX_INTERVAL = 1 << 40
@@ -52,9 +52,9 @@ def run_statement(
     with show_progress("Reading") as on_progress:
         records = run_reads(reader, Collector(reader, members, site, on_progress).collect_records(period))
     statement = create_statement(members, site, records, period)
-    writer = csv.DictWriter(sys.stdout, COLUMN_NAMES, lineterminator="\n")
-    writer.writeheader()
-    writer.writerows(statement.rows)
+    write_csv(
+        sys.stdout, [COLUMN_NAMES, *([row.get(name) for name in COLUMN_NAMES] for row in statement.rows)]
+    )
     unit = members.genesis.parameters.account_unit
     summary = (
         f"Site {members.sites[site].site_id!r} at height {records.height}: {statement.interval_count:,} "

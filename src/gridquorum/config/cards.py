@@ -83,9 +83,12 @@ def check_card(location: str, card: Card) -> None:
     if meter := get_meter(card):
         check_identifier(location, "serial", meter.serial)
     if isinstance(card, ValidatorCard) and not is_host_valid(card.host):
+        hint = "; pass only the host, and the port as --port" if card.host.count(":") == 1 else ""
+        if card.host.startswith("["):
+            hint = "; write an IPv6 address without brackets, and the port as --port"
         raise InputError(
             f"{location}: host {card.host!r} is not a host name or an IP address at which others can reach it"
-            f"{'; pass only the host, and the port as --port' if ':' in card.host else ''}"
+            f"{hint}"
         )
 
 

@@ -16,6 +16,7 @@ from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
+from gridquorum.site.inputs.profile_format import ProfileSource
 from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.specification import MAX_POWER_KW, Fraction, Name, SiteSpecification
 
@@ -31,7 +32,7 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     name: str = ""
     start: Timestamp
     timezone: Name
-    profiles: Annotated[tuple[str, ...], Meta(max_length=MAX_PROFILE_FILE_COUNT)] = ()
+    profiles: Annotated[tuple[str | ProfileSource, ...], Meta(max_length=MAX_PROFILE_FILE_COUNT)] = ()
     balance_tolerance_kw: Annotated[float, Meta(ge=0.001, le=MAX_POWER_KW)] = 10.0
     seed: int = 0
     forecast_error_fraction: Fraction = 0.0
@@ -74,21 +75,23 @@ def load_scenario(directory: Path) -> Scenario:
     timezone = load_timezone(path, file.timezone)
     _check_sites(path, file.sites)
     _check_events(path, file)
+    sources = [ProfileSource(path=item) if isinstance(item, str) else item for item in file.profiles]
     profiles = read_profiles(
-        [directory / name for name in file.profiles],
+        {directory / source.path: source for source in sources},
         list_column_names(file.sites),
         timezone,
         file.start_interval,
-        HORIZON,
+        range(file.start_interval, file.start_interval + HORIZON),
     )
-    checker = SiteChecker(path, profiles)
+    forecast = profiles.create_forecast(file.start_interval, timezone)
+    checker = SiteChecker(path, profiles, forecast)
     for site in file.sites:
         checker.check_site(site)
     file = msgspec.structs.replace(file, name=file.name or directory.resolve().name)
     return Scenario(
         **msgspec.structs.asdict(file),
-        forecast=profiles.forecast,
-        end_interval=profiles.end_interval if profiles.forecast.columns else None,
+        forecast=forecast,
+        end_interval=min((column.end_interval for column in profiles.columns.values()), default=None),
         warnings=tuple(checker.warnings),
     )
 

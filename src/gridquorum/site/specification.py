@@ -5,14 +5,18 @@ district. Every number has a finite range, so decoding also refuses NaN and infi
 """
 
 import datetime
+import itertools
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
+from gridquorum.config.times import Timestamp
+
 MAX_POWER_KW = 2_000_000.0  # Power travels as int32 W.
 MAX_MAGNITUDE = 1e9
 MAX_DEVICE_COUNT = 64
+MAX_SESSION_COUNT = 4096
 
 Market = Literal["electricity", "heat"]
 Name = Annotated[str, Meta(min_length=1, max_length=128)]
@@ -65,6 +69,31 @@ class ShiftableLoad(_Device, frozen=True, tag="shiftable_load"):
                 raise ValueError(f"`{key}` = {time} must be a local time on a 15-minute boundary")
 
 
+class ChargingSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    arrival: Timestamp
+    departure: Timestamp
+    energy_kwh: NonNegative
+
+    def __post_init__(self) -> None:
+        if self.departure <= self.arrival:
+            raise ValueError(f"`departure` = {self.departure} must be after `arrival` = {self.arrival}")
+
+
+class EvCharger(_Device, frozen=True, tag="ev_charger"):
+    """One charging point, which serves one vehicle at a time."""
+
+    max_kw: PowerKw
+    sessions: Annotated[tuple[ChargingSession, ...], Meta(max_length=MAX_SESSION_COUNT)] = ()
+
+    def __post_init__(self) -> None:
+        for first, second in itertools.pairwise(sorted(self.sessions, key=lambda item: item.arrival)):
+            if second.arrival < first.departure:
+                raise ValueError(
+                    f"the sessions that arrive at {first.arrival} and {second.arrival} overlap; "
+                    "give each charging point its own device"
+                )
+
+
 class Pv(_Device, frozen=True, tag="pv"):
     profile: Series
     peak_kw: PowerKw
@@ -78,12 +107,12 @@ class Storage(_Device, frozen=True, tag="storage"):
     efficiency: Annotated[float, Meta(gt=0, le=1)] = 1.0
     loss_per_hour: Fraction = 0.0
     cost_per_kwh: NonNegative = 0.0
+    min_kwh: NonNegative = 0.0
 
     def __post_init__(self) -> None:
-        if self.initial_kwh > self.capacity_kwh:
-            raise ValueError(
-                f"`initial_kwh` = {self.initial_kwh:g} exceeds `capacity_kwh` = {self.capacity_kwh:g}"
-            )
+        for key, energy_kwh in (("initial_kwh", self.initial_kwh), ("min_kwh", self.min_kwh)):
+            if energy_kwh > self.capacity_kwh:
+                raise ValueError(f"`{key}` = {energy_kwh:g} exceeds `capacity_kwh` = {self.capacity_kwh:g}")
 
 
 class Generator(_Device, frozen=True, tag="generator"):
@@ -150,12 +179,24 @@ class Grid(_Device, frozen=True, tag="grid"):
     import_price: Series
     export_price: Series
     rescheduling_cost_per_kwh: NonNegative = 0.03
+    # On the highest import of an interval in each calendar month.
+    peak_charge_per_kw: NonNegative = 0.0
+    # The peak that a month reaches anyway, below which shaving saves nothing.
+    base_peak_kw: PowerKw | None = None
+
+    def __post_init__(self) -> None:
+        if self.peak_charge_per_kw and self.base_peak_kw is None:
+            raise ValueError(
+                "`peak_charge_per_kw` needs `base_peak_kw`, the import that a month reaches anyway; "
+                "otherwise its first day would shed load to lower a peak that a later day exceeds"
+            )
 
 
 Device = (
     FixedLoad
     | CurtailableLoad
     | ShiftableLoad
+    | EvCharger
     | Pv
     | Storage
     | Generator

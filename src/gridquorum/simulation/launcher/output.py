@@ -1,6 +1,5 @@
 """The files of a run's output directory."""
 
-import csv
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Final
@@ -9,6 +8,7 @@ from zoneinfo import ZoneInfo
 import msgspec
 
 from gridquorum.client import Schedule
+from gridquorum.config.csv_files import write_csv
 from gridquorum.config.durable_files import PRIVATE_MODE
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
 from gridquorum.config.identifiers import DEMAND_RESPONSE_SITE_ID
@@ -147,4 +147,4 @@ class Output:
 
     def _write_csv(self, kind: str, solve: int, rows: list[list[str]]) -> None:
         with get_solve_path(self._directory, kind, solve).open("w", encoding="utf-8", newline="") as file:
-            csv.writer(file, lineterminator="\n").writerows(rows)
+            write_csv(file, rows)

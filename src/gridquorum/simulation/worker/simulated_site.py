@@ -19,18 +19,12 @@ from gridquorum.simulation.worker.site_faults import Forward, SiteFault, create_
 from gridquorum.site.agent import RowCallback, SiteAgent
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveRecorder
+from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import State
-from gridquorum.site.devices.shiftable_load import ShiftableLoadModel
 from gridquorum.site.planner import LocalProblem
-from gridquorum.site.specification import Device, ShiftableLoad
+from gridquorum.site.specification import Device
 
 MAX_RECORDED_SOLVE_COUNT: Final = 16
-_STATE_KEY_BY_DEVICE_TYPE: Final = {
-    "storage": "stored_kwh",
-    "thermal_zone": "temperature_c",
-    "generator": "output_kw",
-    "chp": "output_kw",
-}
 
 
 class _PlanStart(NamedTuple):
@@ -59,14 +53,10 @@ class RecordingCore(AgentCore):
         return [self._describe_state(*pair, start) for pair in zip(devices, start.states, strict=True)]
 
     def _describe_state(self, device: Device, state: State, start: _PlanStart) -> DeviceState:
-        description: DeviceState = {}
-        if key := _STATE_KEY_BY_DEVICE_TYPE.get(device.type_name):
-            description[key] = None if state is None else float(state)
-        if isinstance(device, ShiftableLoad):
-            model = ShiftableLoadModel(device, self.genesis.first_interval)
-            description["remaining_kwh"] = model.get_remaining_kwh(
-                self.planner.forecast, start.first_interval, state
-            )
+        model = create_model(device, self.genesis.first_interval)
+        description: DeviceState = {
+            **model.describe_state(self.planner.forecast, start.first_interval, state)
+        }
         if device.type_name in start.failed_types:
             description["out_of_service"] = True
         return description

@@ -4,7 +4,9 @@ from typing import Any
 
 from gridquorum.site import specification
 from gridquorum.site.devices import stateless
+from gridquorum.site.devices.ev_charger import EvChargerModel
 from gridquorum.site.devices.generator import GeneratorModel
+from gridquorum.site.devices.grid import GridModel
 from gridquorum.site.devices.model import DeviceModel
 from gridquorum.site.devices.shiftable_load import ShiftableLoadModel
 from gridquorum.site.devices.storage import StorageModel
@@ -15,6 +17,7 @@ _MODEL_CLASSES: dict[type[Device], type[DeviceModel[Any]]] = {
     specification.FixedLoad: stateless.FixedLoadModel,
     specification.CurtailableLoad: stateless.CurtailableLoadModel,
     specification.ShiftableLoad: ShiftableLoadModel,
+    specification.EvCharger: EvChargerModel,
     specification.Pv: stateless.PvModel,
     specification.Storage: StorageModel,
     specification.Generator: GeneratorModel,
@@ -22,7 +25,7 @@ _MODEL_CLASSES: dict[type[Device], type[DeviceModel[Any]]] = {
     specification.HeatPump: stateless.HeatPumpModel,
     specification.ThermalZone: ThermalZoneModel,
     specification.HeatDump: stateless.HeatDumpModel,
-    specification.Grid: stateless.GridModel,
+    specification.Grid: GridModel,
 }
 
 

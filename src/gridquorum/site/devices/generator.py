@@ -18,6 +18,8 @@ from gridquorum.site.specification import Chp, Generator
 
 
 class GeneratorModel(DeviceModel[Generator | Chp]):
+    state_name = "output_kw"
+
     def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
         if isinstance(self.device, Chp):
             return [Coupling(0, ELECTRICITY, -1.0), Coupling(0, HEAT, -self.device.heat_to_power_ratio)]

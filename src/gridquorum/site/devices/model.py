@@ -50,6 +50,7 @@ class PlanContext:
 
 class DeviceModel(Generic[DeviceT]):
     control_names: ClassVar[tuple[str, ...]] = ("power_kw",)
+    state_name: ClassVar[str | None] = None
 
     def __init__(self, device: DeviceT, start_interval: int) -> None:
         self.device = device
@@ -57,6 +58,10 @@ class DeviceModel(Generic[DeviceT]):
 
     def get_initial_state(self) -> State:
         return None
+
+    def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:
+        """Return the state at the start of `interval` under its public name."""
+        return {} if self.state_name is None else {self.state_name: None if state is None else float(state)}
 
     def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
         raise NotImplementedError

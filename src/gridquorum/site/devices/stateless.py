@@ -7,7 +7,7 @@ import numpy as np
 from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKETS, FloatArray
 from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.specification import CurtailableLoad, FixedLoad, Grid, HeatDump, HeatPump, Pv
+from gridquorum.site.specification import CurtailableLoad, FixedLoad, HeatDump, HeatPump, Pv
 
 
 class FixedLoadModel(DeviceModel[FixedLoad]):
@@ -55,17 +55,3 @@ class HeatDumpModel(DeviceModel[HeatDump]):
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
         return [context.builder.add_variable(0.0, self.device.max_kw, self.device.cost_per_kwh)]
-
-
-class GridModel(DeviceModel[Grid]):
-    control_names = ("import_kw", "export_kw")
-
-    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
-        return [Coupling(0, ELECTRICITY, -1.0), Coupling(1, ELECTRICITY, 1.0)]
-
-    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
-        grid, builder = self.device, context.builder
-        return [
-            builder.add_variable(0.0, grid.max_import_kw, context.get_series(grid.import_price)),
-            builder.add_variable(0.0, grid.max_export_kw, -context.get_series(grid.export_price)),
-        ]

@@ -20,17 +20,23 @@ from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.specification import Storage
 
 _LAST_INTERVAL_MASK = np.arange(HORIZON) == HORIZON - 1
+_FINAL_LEVEL_RELAXATION = Relaxation(
+    "the storage's final level", _LAST_INTERVAL_MASK, ENERGY_SHORTFALL_PENALTY
+)
+_MIN_LEVEL_RELAXATION = Relaxation(
+    "the storage's `min_kwh` or final level", np.ones(HORIZON, bool), ENERGY_SHORTFALL_PENALTY
+)
 
 
 class StorageModel(DeviceModel[Storage]):
     control_names = ("charge_kw", "discharge_kw")
+    state_name = "stored_kwh"
 
     def __init__(self, device: Storage, start_interval: int) -> None:
         super().__init__(device, start_interval)
         self._retention = 1 - device.loss_per_hour * INTERVAL_HOURS
         self._charge_gain = device.efficiency
         self._discharge_gain = -1 / device.efficiency
-        self._retention_sum = sum(self._retention**age for age in range(HORIZON))
 
     def get_initial_state(self) -> State:
         return self.device.initial_kwh
@@ -47,10 +53,8 @@ class StorageModel(DeviceModel[Storage]):
         unused = builder.add_variable(0.0, np.inf)
         builder.add_row([Term(charge, 1.0), Term(discharge, 1.0), Term(unused, 1.0)], store.max_kw)
 
-        final_kwh = self._compute_final_level(context, stored_kwh)
-        energy = builder.add_variable(
-            _LAST_INTERVAL_MASK * (final_kwh / INTERVAL_HOURS), store.capacity_kwh / INTERVAL_HOURS
-        )
+        lowest_kwh = self._compute_lowest_levels(context, stored_kwh)
+        energy = builder.add_variable(lowest_kwh / INTERVAL_HOURS, store.capacity_kwh / INTERVAL_HOURS)
         builder.add_row(
             [
                 Term(energy, 1.0),
@@ -59,7 +63,7 @@ class StorageModel(DeviceModel[Storage]):
                 Term(discharge, -self._discharge_gain),
             ],
             create_first_interval_values(self._retention * stored_kwh / INTERVAL_HOURS),
-            Relaxation("the storage's final level", _LAST_INTERVAL_MASK, ENERGY_SHORTFALL_PENALTY),
+            _MIN_LEVEL_RELAXATION if store.min_kwh else _FINAL_LEVEL_RELAXATION,
         )
         return [charge, discharge]
 
@@ -78,14 +82,18 @@ class StorageModel(DeviceModel[Storage]):
     def _clip_energy(self, energy_kwh: float) -> float:
         return min(max(energy_kwh, 0.0), self.device.capacity_kwh)
 
-    def _compute_final_level(self, context: PlanContext, stored_kwh: float) -> float:
-        """Return `initial_kwh`, or the level after charging at full power throughout if that is lower."""
+    def _compute_lowest_levels(self, context: PlanContext, stored_kwh: float) -> FloatArray:
+        """Return `min_kwh`, and at the end `initial_kwh`, but at most the level of charging at full power."""
         store = self.device
+        retentions = self._retention ** np.arange(HORIZON + 1)
         step_kwh = INTERVAL_HOURS * self._charge_gain * store.max_kw
-        reachable_kwh = self._retention**HORIZON * stored_kwh + self._retention_sum * step_kwh
-        if reachable_kwh < store.initial_kwh - MIN_REPORTED_SHORTFALL_KWH:
+        reachable_kwh = retentions[1:] * stored_kwh + retentions[:-1].cumsum() * step_kwh
+        if reachable_kwh[-1] < store.initial_kwh - MIN_REPORTED_SHORTFALL_KWH:
             context.warnings.append(
-                f"storage can reach only {reachable_kwh:.3f} kWh by the plan's end, "
+                f"storage can reach only {reachable_kwh[-1]:.3f} kWh by the plan's end, "
                 f"not `initial_kwh` = {store.initial_kwh:g}"
             )
-        return min(reachable_kwh, store.initial_kwh)
+        lowest_kwh: FloatArray = np.maximum(_LAST_INTERVAL_MASK * store.initial_kwh, store.min_kwh).clip(
+            max=reachable_kwh
+        )
+        return lowest_kwh

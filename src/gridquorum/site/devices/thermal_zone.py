@@ -18,6 +18,8 @@ _HARD_LIMIT_RELAXATION = Relaxation("the thermal_zone's hard limit", np.ones(HOR
 
 
 class ThermalZoneModel(DeviceModel[ThermalZone]):
+    state_name = "temperature_c"
+
     def __init__(self, device: ThermalZone, start_interval: int) -> None:
         super().__init__(device, start_interval)
         self._kw_per_k = device.capacitance_kwh_per_k / INTERVAL_HOURS

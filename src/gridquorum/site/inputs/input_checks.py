@@ -5,6 +5,7 @@ mistake is a warning, and is used as written.
 """
 
 import functools
+import re
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -14,12 +15,15 @@ from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_HOURS, FloatArray
 from gridquorum.site import specification as spec
+from gridquorum.site.devices.ev_charger import describe_unreachable_session
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_limits import find_limit_violation
 from gridquorum.site.inputs.profiles import Profiles, format_interval
 
 MAX_PLAUSIBLE_PRICE_PER_KWH = 10.0
 MAX_PLAUSIBLE_PV_PROFILE = 1.5
 
+_ENERGY_NAME = re.compile(r"(?<![a-z/])[km]?wh(?![a-z])", re.IGNORECASE)
 _SERIES_KEYS = (
     "profile",
     "cost_per_kwh",
@@ -44,8 +48,11 @@ def _get_columns(device: spec.Device) -> dict[str, str]:
 class SiteChecker:
     """Checks the sites of the file at `path`. Sites share columns, so results per column are cached."""
 
-    def __init__(self, path: Path, profiles: Profiles) -> None:
-        self.warnings: list[str] = []
+    def __init__(self, path: Path, profiles: Profiles, forecast: Forecast) -> None:
+        """The columns of `forecast` are those of `profiles`, and have one length."""
+        self.warnings = list(profiles.warnings)
+        self._forecast = forecast
+        self._interval_count = min(map(len, forecast.columns.values()), default=1)
         self._path = path
         self._profiles = profiles
         self._warned_columns: set[tuple[str, str]] = set()
@@ -65,19 +72,22 @@ class SiteChecker:
             raise InputError(self._describe(violation.problem, violation.series, violation.interval_index))
 
     def _check_columns_exist(self, device: spec.Device) -> None:
-        files = self._profiles.files
+        headers = self._profiles.headers
         for key, name in _get_columns(device).items():
-            if name in self._profiles.forecast.columns:
+            if name in self._forecast.columns:
                 continue
-            hint = suggest_name(name, (cell.strip() for file in files for cell in file.header))
+            hint = suggest_name(name, (cell.strip() for header in headers.values() for cell in header))
             if name.lstrip("-").replace(".", "", 1).isdecimal():
                 hint = "; write a constant without quotes"
-            file_names = ", ".join(file.path.name for file in files[:5]) or "`profiles`, which is empty"
+            file_names = ", ".join(path.name for path in list(headers)[:5]) or "`profiles`, which is empty"
             raise InputError(self._describe(f"`{key}` = {name!r} is not a column in {file_names}{hint}"))
 
     def _check_device(self, device: spec.Device) -> None:
         match device:
+            case spec.FixedLoad():
+                self._check_load_unit(device)
             case spec.CurtailableLoad():
+                self._check_load_unit(device)
                 self._check_non_negative("profile", device.profile)
             case spec.Pv():
                 self._check_non_negative("profile", device.profile)
@@ -91,6 +101,8 @@ class SiteChecker:
                 self._check_price("cost_per_kwh", device.cost_per_kwh)
             case spec.ShiftableLoad():
                 self._check_window(device)
+            case spec.EvCharger():
+                self._check_sessions(device)
             case spec.Storage():
                 self._check_storage(device)
             case spec.ThermalZone():
@@ -103,21 +115,30 @@ class SiteChecker:
             problem = f"`{key}` is {self._get_values(series)[index]:g}, but must not be negative"
             raise InputError(self._describe(problem, series, index))
 
+    def _check_load_unit(self, load: spec.FixedLoad | spec.CurtailableLoad) -> None:
+        name = load.profile
+        if isinstance(name, str) and _ENERGY_NAME.search(name) and not self._profiles.columns[name].unit:
+            problem = (
+                "the column's name suggests energy per row, but it is read as power; declare its `units`"
+            )
+            self._warn("energy", problem, name)
+
     def _check_price(self, key: str, series: spec.Series) -> None:
         if abs(self._get_median(series)) > MAX_PLAUSIBLE_PRICE_PER_KWH:
             lowest, highest = self._get_range(series)
             amount = f"{lowest:g}" if lowest == highest else f"{lowest:g} to {highest:g}"
             problem = f"`{key}` of {amount} per kWh looks like a price per MWh; it is used as written"
+            problem += ", unless its file declares the column's `units`" if isinstance(series, str) else ""
             self._warn("price", problem, series, 0)
 
     def _check_grid(self, grid: spec.Grid) -> None:
         if (index := self._find_excess(grid.export_price, grid.import_price)) is not None:
             problem = (
                 f"`export_price` {self._get_values(grid.export_price)[index]:g} exceeds `import_price` "
-                f"{self._get_values(grid.import_price)[index]:g}, which would pay for importing to export"
+                f"{self._get_values(grid.import_price)[index]:g}; such prices are planned as equal"
             )
             series = grid.export_price if isinstance(grid.export_price, str) else grid.import_price
-            raise InputError(self._describe(problem, series, index))
+            self._warn("export", problem, series, index)
         self._check_price("import_price", grid.import_price)
         self._check_price("export_price", grid.export_price)
 
@@ -130,6 +151,11 @@ class SiteChecker:
                 f"`max_kw` = {load.max_kw:g} delivers in the {window_hours:g}-hour window"
             )
             raise InputError(self._describe(problem))
+
+    def _check_sessions(self, charger: spec.EvCharger) -> None:
+        for session in charger.sessions:
+            if problem := describe_unreachable_session(charger, session):
+                self._warn("session", problem)
 
     def _check_storage(self, storage: spec.Storage) -> None:
         loss_kw = storage.initial_kwh * storage.loss_per_hour
@@ -171,15 +197,14 @@ class SiteChecker:
         """Prefix `problem` with the cell of `series` at `index`, or with the site's file for a constant."""
         if not isinstance(series, str):
             return f"{self._path}, {self._subject}: {problem}"
-        interval = self._profiles.forecast.first_interval + index
+        interval = self._forecast.first_interval + index
         cell = self._profiles.describe_cell(series, interval)
         return f"{cell} ({format_interval(interval)}), {self._subject}: {problem}"
 
     def _get_values(self, series: spec.Series) -> FloatArray:
-        forecast = self._profiles.forecast
         if isinstance(series, str):
-            return forecast.columns[series]
-        return np.broadcast_to(float(series), self._profiles.end_interval - forecast.first_interval)
+            return self._forecast.columns[series]
+        return np.broadcast_to(float(series), self._interval_count)
 
     def _compute_range(self, series: spec.Series) -> tuple[float, float]:
         if not isinstance(series, str):

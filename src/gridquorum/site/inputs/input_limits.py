@@ -79,6 +79,8 @@ def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
             yield PowerRange(device.market, lowest_kw, device.scale_kw, device.profile)
         case spec.ShiftableLoad() | spec.ThermalZone():
             yield PowerRange(device.market, 0.0, device.max_kw)
+        case spec.EvCharger():
+            yield PowerRange("electricity", 0.0, device.max_kw)
         case spec.Pv():
             yield PowerRange("electricity", -device.peak_kw, 0.0, device.profile)
         case spec.Storage():

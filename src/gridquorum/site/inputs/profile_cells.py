@@ -1,16 +1,11 @@
-"""Parses the cells of a profile file. A ValueError's message says what is wrong with the cell."""
+"""Parses the numbers of a profile file. A ValueError's message says what is wrong with the cell."""
 
-import datetime
 import re
 import unicodedata
-from zoneinfo import ZoneInfo
 
 from gridquorum.config.text_files import quote_cell
 from gridquorum.site.specification import MAX_MAGNITUDE
 
-_YEAR_FIRST_DATE = re.compile(r"^(\d{4})[/.](\d\d)[/.](\d\d)")
-_UTC_SUFFIX = re.compile(r" ?(UTC|GMT)$")
-_YEAR_LAST_DATE = re.compile(r"\d\d?[/.-]\d\d?[/.-]\d\d(\d\d)?\b")
 _UNSIGNED_NUMBER = re.compile(r"(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
 _MARK_NAMES = {".": "point", ",": "comma"}
 # A mark that cannot be a thousands separator: not three digits after it, or no valid group before it.
@@ -20,26 +15,6 @@ _GROUPED_INTEGER_PART = {
     ".": re.compile(r"[1-9]\d{0,2}((,\d{3})+(?=\.)|([ ']\d{3})+)"),
     ",": re.compile(r"[1-9]\d{0,2}((\.\d{3})+(?=,)|([ ']\d{3})+)"),
 }
-
-
-def parse_timestamp(cell: str, timezone: ZoneInfo) -> datetime.datetime:
-    """Parse ISO 8601. The offset may be omitted only where local time in `timezone` equals UTC."""
-    text = _UTC_SUFFIX.sub("Z", _YEAR_FIRST_DATE.sub(r"\1-\2-\3", cell.strip().upper()))
-    try:
-        timestamp = datetime.datetime.fromisoformat(text)
-    except ValueError:
-        cause = "does not begin with the year" if _YEAR_LAST_DATE.match(text) else "is not a timestamp"
-        raise ValueError(
-            f"{quote_cell(cell)} {cause}; write ISO 8601 with an offset, such as 2027-01-11T07:30:00Z"
-        ) from None
-    if timestamp.tzinfo is not None:
-        return timestamp
-    if any(timestamp.replace(tzinfo=timezone, fold=fold).utcoffset() for fold in (0, 1)):
-        raise ValueError(
-            f"{quote_cell(cell)} has no offset, so it could be UTC or {timezone} time; "
-            "append Z or an offset such as +01:00"
-        )
-    return timestamp.replace(tzinfo=datetime.UTC)
 
 
 def find_decimal_mark(text: str) -> str | None:

@@ -12,10 +12,12 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.config.text_files import read_text
+from gridquorum.config.text_files import quote_cell, read_text
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import FloatArray
-from gridquorum.site.inputs.profile_cells import find_decimal_mark, parse_number, parse_timestamp
+from gridquorum.site.inputs.profile_cells import find_decimal_mark, parse_number
+from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.site.inputs.profile_times import TimeParser, choose_time_column, is_date
 from gridquorum.site.specification import MAX_MAGNITUDE
 
 MAX_PROFILE_FILE_MIB = 256
@@ -41,55 +43,99 @@ class ProfileTable:
     """The requested names that the file has, in the order of the columns of `values`."""
     line_numbers: NDArray[np.int64]
     unix_seconds: FloatArray
+    is_end_stamped: bool
     values: FloatArray
+    """NaN where a cell is not a number, which matters only if a plan uses it."""
+    rows: list[str]
+    decimal_mark: str | None
+
+    def get_cell(self, row_index: int, column_index: int) -> str:
+        return self.rows[row_index].split(_CELL_SEPARATOR, len(self.column_names) - 1)[column_index]
+
+    def is_cell_blank(self, row_index: int, column_index: int) -> bool:
+        """Exports write nothing, `-` or a word where a value is not known yet."""
+        return not _DIGIT.search(self.get_cell(row_index, column_index))
+
+    def check_cell(self, row_index: int, column_index: int) -> None:
+        try:
+            parse_number(self.get_cell(row_index, column_index), self.decimal_mark)
+        except ValueError as error:
+            line_number, name = self.line_numbers[row_index], self.column_names[column_index]
+            raise InputError(f"{self.path}, line {line_number}, column {name!r}: {error}") from None
 
 
 def group_column_names(names: Iterable[str]) -> dict[str, list[str]]:
-    """Group `names` and the timestamp column by their spelling without letter case and spacing."""
+    """Group `names` by their spelling without letter case and spacing."""
     names_by_key: dict[str, list[str]] = {}
-    for name in sorted({TIMESTAMP_COLUMN, *names}):
+    for name in sorted(names):
         names_by_key.setdefault(_normalize_name(name), []).append(name)
     return names_by_key
 
 
-def read_profile_table(path: Path, names_by_key: Mapping[str, list[str]], timezone: ZoneInfo) -> ProfileTable:
-    """Read the timestamps and the columns in `names_by_key`. Other columns may hold anything."""
+def read_profile_table(
+    path: Path,
+    layout: ProfileFormat,
+    names_by_key: Mapping[str, list[str]],
+    timezone: ZoneInfo,
+    plan_seconds: int,
+) -> ProfileTable:
+    """Read the times and the columns in `names_by_key`. Other columns may hold anything."""
     # A replaced byte is harmless: in a requested name or a number it causes an error that quotes it.
     lines = _iterate_lines(path, read_text(path, MAX_PROFILE_FILE_MIB, errors="replace"))
-    header_line_number, delimiter, header = _find_header(path, lines)
-    indexes = _match_columns(f"{path}, line {header_line_number}", header, names_by_key)
-    timestamp_index = indexes.pop(TIMESTAMP_COLUMN)
-    value_indexes = list(indexes.values())
+    first_lines = list(itertools.islice(lines, MAX_HEADER_LINE_NUMBER))
+    header_line_number, delimiter, header = _find_header(path, first_lines, layout.time_column, names_by_key)
+    location = f"{path}, line {header_line_number}"
+    indexes = _match_columns(location, header, names_by_key)
+    time_names = group_column_names([layout.time_column or TIMESTAMP_COLUMN])
+    named_index = next(iter(_match_columns(location, header, time_names).values()), None)
 
     line_numbers: list[int] = []
-    unix_seconds: list[float] = []
+    time_cells: list[str] = []
     rows: list[str] = []  # One string per row takes an eighth of the memory of one per cell.
-    row_width = None
-    footer_error = None
-    for line_number, cells in _iterate_rows(path, lines, delimiter, header_line_number):
-        try:
-            _check_field_count(cells, len(header), row_width)
-            timestamp = parse_timestamp(cells[timestamp_index], timezone)
-        except ValueError as error:
-            row_error = InputError(f"{path}, line {line_number}: {error}")
-            if timestamp_index < len(cells) and _DIGIT.search(cells[timestamp_index]):
-                raise row_error from None
+    time_column = row_width = footer_error = None
+    data_lines = itertools.chain(first_lines[header_line_number:], lines)
+    for line_number, cells in _iterate_rows(path, data_lines, delimiter, header_line_number):
+        location = f"{path}, line {line_number}"
+        if time_column is None:
+            if named_index is None and not any(map(is_date, cells[: len(header)])):
+                raise InputError(f"{location}: the row has no timestamp; remove a row of units")
+            time_column = choose_time_column(path, header, cells, named_index, layout)
+        time_cell = " ".join(cells[index].strip() for index in time_column.indexes if index < len(cells))
+        if not _DIGIT.search(time_cell):
             # A row such as "Total" is an error only if data follows it.
-            footer_error = footer_error or InputError(f"{row_error}; remove a row of units or totals")
+            footer_error = footer_error or InputError(
+                f"{location}: {quote_cell(time_cell)} is not a timestamp; remove a row of units or totals"
+            )
             continue
         if footer_error:
             raise footer_error
+        _check_field_count(location, cells, len(header), row_width)
         if len(rows) == MAX_ROW_COUNT:
             raise InputError(f"{path}: the file has more than {MAX_ROW_COUNT:,} rows")
         row_width = len(cells)
         line_numbers.append(line_number)
-        unix_seconds.append(timestamp.timestamp())
-        rows.append(_CELL_SEPARATOR.join([cells[index] for index in value_indexes]))
-    if not rows:
+        time_cells.append(time_cell)
+        rows.append(_CELL_SEPARATOR.join([cells[index] for index in indexes.values()]))
+    if time_column is None or not rows:
         raise footer_error or InputError(f"{path}: there are no rows below the header")
 
-    values = _parse_values(path, rows, line_numbers, list(indexes), delimiter)
-    return ProfileTable(path, header, list(indexes), np.array(line_numbers), np.array(unix_seconds), values)
+    unix_seconds = TimeParser(path, line_numbers, time_cells).compute_unix_seconds(
+        layout.date_order, time_column.timezone, timezone, plan_seconds
+    )
+    # Semicolons come from locales in which 1.234 is an integer.
+    decimal_mark = next(filter(None, map(find_decimal_mark, rows)), None if delimiter == ";" else ".")
+    values = _parse_values(rows, len(indexes), decimal_mark)
+    return ProfileTable(
+        path,
+        header,
+        list(indexes),
+        np.array(line_numbers),
+        unix_seconds,
+        time_column.is_end,
+        values,
+        rows,
+        decimal_mark,
+    )
 
 
 def _normalize_name(name: str) -> str:
@@ -105,27 +151,39 @@ def _iterate_lines(path: Path, text: str) -> Iterator[str]:
         yield match.group()
 
 
-def _find_header(path: Path, lines: Iterator[str]) -> tuple[int, str, list[str]]:
-    """Consume `lines` up to the header; return its line number, its delimiter and its cells."""
-    line_number = 0
-    for line_number, line in enumerate(itertools.islice(lines, MAX_HEADER_LINE_NUMBER), start=1):
-        if TIMESTAMP_COLUMN not in line.casefold():
-            continue
-        for delimiter in _DELIMITERS:
-            try:
-                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            except csv.Error:
+def _find_header(
+    path: Path, lines: list[str], time_name: str | None, names_by_key: Mapping[str, list[str]]
+) -> tuple[int, str, list[str]]:
+    """Return the header's line number, its delimiter and its cells.
+
+    It has the time column's name. If the file has no such name, it has a requested one, and dates follow it.
+    """
+    if not lines:
+        raise InputError(f"{path}: the file is empty")
+    time_key = _normalize_name(time_name or TIMESTAMP_COLUMN)
+    for keys in ({time_key},) if time_name else ({time_key}, names_by_key.keys()):
+        for (index, line), delimiter in itertools.product(enumerate(lines), _DELIMITERS):
+            cells = _split_line(line, delimiter)
+            if keys.isdisjoint(map(_normalize_name, cells)):
                 continue
-            if TIMESTAMP_COLUMN in map(_normalize_name, cells):
+            if time_key in keys or any(
+                any(map(is_date, _split_line(row, delimiter))) for row in lines[index + 1 :]
+            ):
                 while not cells[-1].strip():
                     cells.pop()
-                return line_number, delimiter, cells
-    if line_number == 0:
-        raise InputError(f"{path}: the file is empty")
+                return index + 1, delimiter, cells
     raise InputError(
-        f"{path}: no CSV header with a `{TIMESTAMP_COLUMN}` column in the first "
-        f"{MAX_HEADER_LINE_NUMBER} lines; fields are separated by commas, semicolons, tabs or bars"
+        f"{path}: no CSV header with a `{time_name or TIMESTAMP_COLUMN}` column in the first "
+        f"{MAX_HEADER_LINE_NUMBER} lines{'' if time_name else ', nor one with a column that a device uses'}; "
+        "fields are separated by commas, semicolons, tabs or bars"
     )
+
+
+def _split_line(line: str, delimiter: str) -> list[str]:
+    try:
+        return next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+    except csv.Error:
+        return []
 
 
 def _match_columns(location: str, header: list[str], names_by_key: Mapping[str, list[str]]) -> dict[str, int]:
@@ -160,7 +218,7 @@ def _iterate_rows(
         raise InputError(f"{path}, line {line_number}: {error}; is a quote left open?") from error
 
 
-def _check_field_count(cells: list[str], column_count: int, row_width: int | None) -> None:
+def _check_field_count(location: str, cells: list[str], column_count: int, row_width: int | None) -> None:
     """Allow empty trailing cells only if all rows have them, since a split number also adds a cell."""
     if len(cells) < column_count or any(map(str.strip, cells[column_count:])):
         expected_count = column_count
@@ -169,26 +227,19 @@ def _check_field_count(cells: list[str], column_count: int, row_width: int | Non
     else:
         return
     hint = "; does a number contain the delimiter?" if len(cells) > expected_count else ""
-    raise ValueError(f"the row has {len(cells)} fields where {expected_count} are expected{hint}")
+    raise InputError(f"{location}: the row has {len(cells)} fields where {expected_count} are expected{hint}")
 
 
-def _parse_values(
-    path: Path, rows: list[str], line_numbers: list[int], column_names: list[str], delimiter: str
-) -> FloatArray:
-    values = np.empty((len(rows), len(column_names)))
-    if not column_names:
-        return values
-    # Semicolons come from locales in which 1.234 is an integer.
-    decimal_mark = next(filter(None, map(find_decimal_mark, rows)), None if delimiter == ";" else ".")
-    for row_index, row in enumerate(rows):
-        if _parse_plain_row(row, decimal_mark, values[row_index]):
+def _parse_values(rows: list[str], column_count: int, decimal_mark: str | None) -> FloatArray:
+    values = np.empty((len(rows), column_count))
+    for row, output in zip(rows, values, strict=True):
+        if not column_count or _parse_plain_row(row, decimal_mark, output):
             continue
-        for index, cell in enumerate(row.split(_CELL_SEPARATOR, len(column_names) - 1)):
+        for index, cell in enumerate(row.split(_CELL_SEPARATOR, column_count - 1)):
             try:
-                values[row_index, index] = parse_number(cell, decimal_mark)
-            except ValueError as error:
-                location = f"{path}, line {line_numbers[row_index]}, column {column_names[index]!r}"
-                raise InputError(f"{location}: {error}") from None
+                output[index] = parse_number(cell, decimal_mark)
+            except ValueError:
+                output[index] = np.nan
     return values
 
 

@@ -1,7 +1,7 @@
 """Reads profile CSV files into a forecast with exactly one value per interval."""
 
 import datetime
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from zoneinfo import ZoneInfo
@@ -9,78 +9,94 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
+from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import INTERVAL_SECONDS, FloatArray
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
 from gridquorum.site.forecast import Forecast
+from gridquorum.site.inputs.profile_format import ENERGY_UNITS, UNIT_FACTORS, ProfileFormat, Unit
 from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
 
 ROW_SPACINGS = (1, 2, 4)  # In intervals: quarter-hourly, half-hourly and hourly rows.
+# Fewer rows with a wider spacing than the file's narrowest are a gap.
+MIN_SPACING_RUN_LENGTH = 4
 CLOCK_CHANGE_SEARCH_SECONDS = 2 * 3600
+_END_STAMP_HINT = (
+    'a timestamp marks its interval\'s start, so if these mark ends, declare `time_marks = "end"`'
+)
 
 
 @dataclass(frozen=True, eq=False)
-class ProfileFile:
-    """Where a file's values come from, for messages."""
+class Column:
+    """The values from a day before the plan to the column's last one; NaN where the file has none."""
 
     path: Path
-    header: list[str]
+    unit: Unit | None
     first_interval: int
+    values: FloatArray
     line_numbers: NDArray[np.int64]
-    """The line that holds each interval, from `first_interval` on."""
 
     @property
     def end_interval(self) -> int:
-        return self.first_interval + len(self.line_numbers)
+        return self.first_interval + len(self.values)
 
 
 @dataclass(frozen=True, eq=False)
 class Profiles:
-    """The forecast over the intervals that all files cover, and the origin of its columns."""
+    """The files' columns, and what messages need to know about their origin."""
 
-    forecast: Forecast
-    end_interval: int
-    files: tuple[ProfileFile, ...]
-    file_by_column: Mapping[str, ProfileFile]
+    columns: Mapping[str, Column]
+    headers: Mapping[Path, list[str]]
+    warnings: list[str]
+
+    def create_forecast(self, first_interval: int, timezone: ZoneInfo) -> Forecast:
+        """Return the intervals that all columns cover."""
+        end_interval = min((column.end_interval for column in self.columns.values()), default=0)
+        columns = {
+            name: column.values[first_interval - column.first_interval : end_interval - column.first_interval]
+            for name, column in self.columns.items()
+        }
+        return Forecast(first_interval, columns, timezone)
 
     def describe_cell(self, column_name: str, interval: int) -> str:
-        file = self.file_by_column[column_name]
-        line_number = file.line_numbers[interval - file.first_interval]
-        return f"{file.path}, line {line_number}, column {column_name!r}"
+        column = self.columns[column_name]
+        if interval >= column.end_interval or not column.line_numbers[interval - column.first_interval]:
+            return f"{column.path}, column {column_name!r}, as completed from earlier values"
+        line_number = column.line_numbers[interval - column.first_interval]
+        return f"{column.path}, line {line_number}, column {column_name!r}"
 
 
 def read_profiles(
-    paths: Sequence[Path],
+    layout_by_path: Mapping[Path, ProfileFormat],
     column_names: Collection[str],
     timezone: ZoneInfo,
     first_interval: int,
-    min_interval_count: int,
+    required_intervals: range,
 ) -> Profiles:
-    """Read those of `column_names` that the files have, from `first_interval` on.
+    """Read those of `column_names` that the files have. No plan uses the rows before `first_interval`.
 
-    Every file that supplies a column must cover `min_interval_count` intervals. `check_site` reports a
+    Every column must begin by the start of `required_intervals` and reach its stop. `check_site` reports a
     column that no file has, because it can name the device that needs it.
     """
-    files = []
-    columns: dict[str, FloatArray] = {}
-    file_by_column: dict[str, ProfileFile] = {}
+    columns: dict[str, Column] = {}
+    headers, warnings = {}, []
     names_by_key = group_column_names(column_names)
-    for path in dict.fromkeys(paths):
-        table = read_profile_table(path, names_by_key, timezone)
-        file_first_interval, row_indexes = _map_intervals_to_rows(table, timezone)
-        file = ProfileFile(path, table.header, file_first_interval, table.line_numbers[row_indexes])
-        files.append(file)
+    for path, layout in layout_by_path.items():
+        table = read_profile_table(path, layout, names_by_key, timezone, first_interval * INTERVAL_SECONDS)
+        headers[path] = table.header
+        for name in layout.units.keys() - {*table.column_names, *map(str.strip, table.header)}:
+            raise InputError(
+                f"{path}: `units` names {name!r}, which is no column{suggest_name(name, table.header)}"
+            )
+        if not table.column_names:
+            continue
+        rows = _RowMap(table, timezone, first_interval, required_intervals)
+        if layout.time_marks is None and rows.looks_end_stamped(timezone):
+            warnings.append(f"{path}: the rows run from just after midnight to midnight; {_END_STAMP_HINT}")
         for index, name in enumerate(table.column_names):
             if name in columns:
-                raise InputError(f"{path}: column {name!r} is also in {file_by_column[name].path}")
-            _check_coverage(file, first_interval, min_interval_count)
-            columns[name] = table.values[row_indexes[first_interval - file.first_interval :], index]
-            columns[name].flags.writeable = False
-            file_by_column[name] = file
-    end_interval = min(
-        (file.end_interval for file in file_by_column.values()), default=first_interval + min_interval_count
-    )
-    columns = {name: column[: end_interval - first_interval] for name, column in columns.items()}
-    return Profiles(Forecast(first_interval, columns, timezone), end_interval, tuple(files), file_by_column)
+                raise InputError(f"{path}: column {name!r} is also in {columns[name].path}")
+            columns[name] = rows.create_column(index, layout.get_unit(name), required_intervals.stop)
+    return Profiles(columns, headers, warnings)
 
 
 def format_interval(interval: int) -> str:
@@ -89,49 +105,103 @@ def format_interval(interval: int) -> str:
     return f"{np.datetime_as_string(start, unit='m')}Z"
 
 
-def _check_coverage(file: ProfileFile, first_interval: int, interval_count: int) -> None:
-    if file.first_interval > first_interval or file.end_interval < first_interval + interval_count:
-        raise InputError(
-            f"{file.path}: the rows cover {format_interval(file.first_interval)} to "
-            f"{format_interval(file.end_interval)}, but the plan needs {format_interval(first_interval)} to "
-            f"{format_interval(first_interval + interval_count)}"
+class _RowMap:
+    """The intervals that each row of a table holds for. Nothing is filled in or shifted."""
+
+    def __init__(self, table: ProfileTable, timezone: ZoneInfo, first_interval: int, required: range) -> None:
+        self._table = table
+        self._first_interval = first_interval
+        if (misaligned := np.flatnonzero(table.unix_seconds % INTERVAL_SECONDS)).size:
+            raise InputError(
+                f"{table.path}, line {table.line_numbers[misaligned[0]]}: "
+                "the timestamp is not the start of a 15-minute interval"
+            )
+        self._order = np.argsort(table.unix_seconds, kind="stable")
+        stamps = (table.unix_seconds[self._order] // INTERVAL_SECONDS).astype(np.int64)
+        spacings = self._measure_spacings(stamps, timezone)
+        padding = (1, 0) if table.is_end_stamped else (0, 1)
+        self._durations = np.pad(spacings, padding, "edge") if spacings.size else np.ones(1, np.int64)
+        self._starts = stamps - self._durations * table.is_end_stamped
+        self._end_interval = int(self._starts[-1] + self._durations[-1])
+        self._check_coverage(required)
+        intervals = np.arange(first_interval - HORIZON, self._end_interval)
+        self._positions = np.searchsorted(self._starts, intervals, side="right") - 1
+        ends = self._starts + self._durations
+        self._is_covered = (self._positions >= 0) & (intervals < ends[self._positions])
+
+    def _check_coverage(self, required: range) -> None:
+        start = int(self._starts[0])
+        if start > required.start or self._end_interval < required.stop:
+            is_one_row_late = start - self._durations[0] == required.start and not self._table.is_end_stamped
+            hint = f"; {_END_STAMP_HINT}" if is_one_row_late else ""
+            plan_start, plan_end = (format_interval(self._first_interval + offset) for offset in (0, HORIZON))
+            raise InputError(
+                f"{self._table.path}: the rows cover {format_interval(start)} to "
+                f"{format_interval(self._end_interval)}, but the plan needs {plan_start} to {plan_end}{hint}"
+            )
+
+    def looks_end_stamped(self, timezone: ZoneInfo) -> bool:
+        edges = (int(self._starts[0] - self._durations[0]), int(self._starts[-1]))
+        return all(_is_midnight(interval, timezone) for interval in edges)
+
+    def create_column(self, index: int, unit: Unit | None, required_end_interval: int) -> Column:
+        """The column ends with its last value: an export leaves the cells of unpublished prices blank."""
+        table, row_indexes = self._table, self._order[self._positions]
+        values = np.where(self._is_covered, table.values[row_indexes, index], np.nan)
+        length = len(values)
+        required_length = required_end_interval - self._first_interval + HORIZON
+        while length > required_length and table.is_cell_blank(row_indexes[length - 1], index):
+            length -= 1
+        for offset in np.flatnonzero((np.isnan(values) & self._is_covered)[HORIZON:length])[:1]:
+            table.check_cell(row_indexes[HORIZON + offset], index)
+        if unit is not None:
+            values *= UNIT_FACTORS[unit]
+        if unit in ENERGY_UNITS:
+            values /= self._durations[self._positions] * INTERVAL_HOURS
+        values.flags.writeable = False
+        line_numbers = table.line_numbers[row_indexes] * self._is_covered
+        return Column(table.path, unit, self._first_interval - HORIZON, values[:length], line_numbers)
+
+    def _measure_spacings(self, stamps: NDArray[np.int64], timezone: ZoneInfo) -> NDArray[np.int64]:
+        """Return the spacing between each two rows. A gap or a repeat before the plan is harmless."""
+        steps = np.diff(stamps)
+        is_used = stamps[1:] + (steps == 0) > self._first_interval
+
+        def build_error(index: int, problem: str) -> InputError:
+            first_line, second_line = self._table.line_numbers[self._order[index : index + 2]]
+            hint = _describe_clock_change(int(stamps[index]), timezone)
+            return InputError(f"{self._table.path}, lines {first_line} and {second_line}: {problem}{hint}")
+
+        for index in np.flatnonzero((steps == 0) & is_used).tolist():
+            raise build_error(index, f"both rows are the same instant, {format_interval(stamps[index])}")
+        narrowest = int(steps[steps > 0].min()) if steps.any() else 1
+        if narrowest not in ROW_SPACINGS:
+            raise build_error(
+                int(np.argmax(steps == narrowest)),
+                f"the rows are {narrowest * INTERVAL_SECONDS // 60:,} minutes apart; expected 15, 30 or 60",
+            )
+        run_indexes = np.cumsum(np.diff(steps, prepend=0) != 0)
+        is_regular = np.isin(steps, ROW_SPACINGS) & (
+            (steps == narrowest) | (np.bincount(run_indexes)[run_indexes] >= MIN_SPACING_RUN_LENGTH)
         )
+        # A gap follows the spacing of the rows before it.
+        regular_indexes = np.maximum.accumulate(np.where(is_regular, np.arange(len(steps)), -1))
+        spacings = np.where(regular_indexes < 0, narrowest, np.minimum(steps[regular_indexes], steps).clip(1))
+        for index in np.flatnonzero(~is_regular & is_used).tolist():
+            missing_count = max((int(steps[index]) - 1) // spacings[index], 1)
+            raise build_error(
+                index,
+                f"{missing_count:,} {'row is' if missing_count == 1 else 'rows are'} missing between them, "
+                f"from {format_interval(stamps[index] + min(spacings[index], steps[index] - 1))}",
+            )
+        return spacings
 
 
-def _map_intervals_to_rows(table: ProfileTable, timezone: ZoneInfo) -> tuple[int, NDArray[np.intp]]:
-    """Return the first interval and the row index of every interval. Nothing is filled in or shifted."""
-    if (misaligned := np.flatnonzero(table.unix_seconds % INTERVAL_SECONDS)).size:
-        raise InputError(
-            f"{table.path}, line {table.line_numbers[misaligned[0]]}: "
-            "the timestamp is not the start of a 15-minute interval"
-        )
-    order = np.argsort(table.unix_seconds, kind="stable")
-    intervals = (table.unix_seconds[order] // INTERVAL_SECONDS).astype(np.int64)
-    steps = np.diff(intervals)
-
-    def build_error(index: int, problem: str) -> InputError:
-        first_line, second_line = table.line_numbers[order[index : index + 2]]
-        hint = _describe_clock_change(int(intervals[index]), timezone)
-        return InputError(f"{table.path}, lines {first_line} and {second_line}: {problem}{hint}")
-
-    if (repeats := np.flatnonzero(steps == 0)).size:
-        index = int(repeats[0])
-        raise build_error(index, f"both rows are the same instant, {format_interval(intervals[index])}")
-    spacing = int(steps.min()) if steps.size else 1
-    if spacing not in ROW_SPACINGS:
-        raise build_error(
-            int(steps.argmin()),
-            f"the rows are {spacing * INTERVAL_SECONDS // 60:,} minutes apart; expected 15, 30 or 60",
-        )
-    if (gaps := np.flatnonzero(steps != spacing)).size:
-        index = int(gaps[0])
-        missing_count = (int(steps[index]) - 1) // spacing
-        raise build_error(
-            index,
-            f"{missing_count:,} {'row is' if missing_count == 1 else 'rows are'} missing between them, "
-            f"from {format_interval(intervals[index] + spacing)}",
-        )
-    return int(intervals[0]), np.repeat(order, spacing)
+def _is_midnight(interval: int, timezone: ZoneInfo) -> bool:
+    return (
+        interval > 0
+        and datetime.datetime.fromtimestamp(interval * INTERVAL_SECONDS, timezone).time() == datetime.time()
+    )
 
 
 def _describe_clock_change(interval: int, timezone: ZoneInfo) -> str:

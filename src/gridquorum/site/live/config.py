@@ -28,6 +28,7 @@ from gridquorum.site.inputs.device_file import (
     list_device_names,
     read_device_file,
 )
+from gridquorum.site.inputs.profile_format import ProfileFormat
 from gridquorum.site.specification import SiteSpecification
 
 Port = Annotated[int, Meta(ge=1, le=65535)]
@@ -89,6 +90,7 @@ class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=
     meter_card: PathText | None = None
     # "module:name" of a class or function that returns an Optimizer.
     optimizer: str | None = None
+    forecast: ProfileFormat = ProfileFormat()
     files: FilesConfig | None = None
     http: HttpConfig | None = None
     mqtt: MqttConfig | None = None

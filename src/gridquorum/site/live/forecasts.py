@@ -14,7 +14,7 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
-from gridquorum.site.inputs.profiles import Profiles, read_profiles
+from gridquorum.site.inputs.profiles import Column, Profiles, read_profiles
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.planner import SitePlanner
@@ -59,15 +59,15 @@ class ForecastStore:
         self.forecast: Forecast | None = None
         self.end_interval: int | None = None
         if not self._column_names:
-            self._check_devices([], interval)
             self.forecast = Forecast(interval, {}, setup.timezone)
+            self._check_devices(Profiles({}, {}, []), self.forecast)
         elif self._path.exists():
             stored = read_versioned_file(self._path, _KIND).decode_content(_StoredForecast)
             if self._column_names <= stored.columns.keys():
                 self._use(stored)
 
     def accept(self, source: str, data: bytes, interval: int) -> bool:
-        """Replace the forecast from the next interval on. Return whether that interval changed materially.
+        """Replace what `data` covers after `interval`. Return whether the next interval changed materially.
 
         An InputError leaves the previous forecast in force.
         """
@@ -77,7 +77,7 @@ class ForecastStore:
             path = Path(directory) / "forecast.csv"
             path.write_bytes(data)
             try:
-                new = self._check_devices([path], interval)
+                new, end_interval = self._read_forecast(path, interval + 1)
             except InputError as error:
                 raise InputError(str(error).replace(str(path), source)) from error
         try:
@@ -87,25 +87,57 @@ class ForecastStore:
             raise InputError(f"{source}: no plan can be computed from these values ({error})") from error
         old = self.forecast
         columns, is_material = {}, old is None
-        for name in self._column_names:
-            values = new.columns[name][:MAX_STORED_INTERVAL_COUNT]
+        for name, values in new.columns.items():
             current, upcoming = values[[0, 0]] if old is None else old.get_series(name, interval, 2)
             is_material |= bool(abs(values[0] - upcoming) > MATERIAL_CHANGE_FRACTION * np.abs(values).max())
             columns[name] = [float(current), *values.tolist()]
-        stored = _StoredForecast(interval, interval + 1 + len(values), columns)
+        stored = _StoredForecast(interval, end_interval, columns)
         replace_file(self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
         self._use(stored)
         return is_material
 
-    def _check_devices(self, paths: list[Path], interval: int) -> Forecast:
+    def _read_forecast(self, path: Path, first_interval: int) -> tuple[Forecast, int]:
+        """Return the file's values with those that it lacks, and the first interval that is only a guess."""
+        setup, known_end = self._setup, max(self.end_interval or 0, first_interval)
+        profiles = read_profiles(
+            {path: setup.config.forecast},
+            self._column_names,
+            setup.timezone,
+            first_interval,
+            # Tomorrow's prices alone continue those of today.
+            range(known_end, first_interval + 1),
+        )
+        ends = [max(column.end_interval, known_end) for column in profiles.columns.values()]
+        count = min(max([first_interval + HORIZON, *ends]) - first_interval, MAX_STORED_INTERVAL_COUNT)
+        columns = {
+            name: self._complete_column(name, column, count) for name, column in profiles.columns.items()
+        }
+        forecast = Forecast(first_interval, columns, setup.timezone)
+        self._check_devices(profiles, forecast)
+        return forecast, min(*ends, first_interval + count)
+
+    def _complete_column(self, name: str, column: Column, count: int) -> FloatArray:
+        """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
+        values = np.full(HORIZON + count, np.nan)
+        values[: len(column.values)] = column.values[: len(values)]
+        if self.forecast is not None and self.end_interval is not None:
+            known = values[: max(self.end_interval - column.first_interval, HORIZON)]
+            np.copyto(
+                known,
+                self.forecast.get_series(name, column.first_interval, len(known)),
+                where=np.isnan(known),
+            )
+        for index in HORIZON + np.flatnonzero(np.isnan(values[HORIZON:])):
+            values[index] = values[index - 1 if np.isnan(values[index - HORIZON]) else index - HORIZON]
+        return values[HORIZON:]
+
+    def _check_devices(self, profiles: Profiles, forecast: Forecast) -> None:
         setup = self._setup
-        profiles = read_profiles(paths, self._column_names, setup.timezone, interval + 1, HORIZON)
-        checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles)
+        checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles, forecast)
         checker.check_site(setup.specification)
-        _check_temperatures(setup.specification, profiles)
+        _check_temperatures(setup.specification, profiles, forecast)
         for warning in checker.warnings:
             _logger.warning("%s", warning)
-        return profiles.forecast
 
     def _use(self, stored: _StoredForecast) -> None:
         columns = {name: np.array(values) for name, values in stored.columns.items()}
@@ -113,9 +145,8 @@ class ForecastStore:
         self.end_interval = stored.end_interval
 
 
-def _check_temperatures(site: SiteSpecification, profiles: Profiles) -> None:
+def _check_temperatures(site: SiteSpecification, profiles: Profiles, forecast: Forecast) -> None:
     """Weather services mark a missing value as -999 or 9999, and some report kelvins."""
-    forecast = profiles.forecast
     for device in site.devices:
         if isinstance(device, ThermalZone) and isinstance(name := device.ambient_c, str):
             values = forecast.columns[name]

@@ -1,0 +1,66 @@
+"""The grid connection. With a peak charge, the state is the month's highest import so far, in kW."""
+
+import datetime
+from collections.abc import Sequence
+
+import numpy as np
+
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
+from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State, require_state
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.solver.program import Term
+from gridquorum.site.specification import Grid
+
+
+class GridModel(DeviceModel[Grid]):
+    control_names = ("import_kw", "export_kw")
+    state_name = "peak_kw"
+
+    def get_initial_state(self) -> State:
+        return 0.0 if self.device.peak_charge_per_kw else None
+
+    def get_couplings(self, forecast: Forecast, first_interval: int, count: int) -> Sequence[Coupling]:
+        return [Coupling(0, ELECTRICITY, -1.0), Coupling(1, ELECTRICITY, 1.0)]
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        grid, builder = self.device, context.builder
+        import_price = context.get_series(grid.import_price)
+        # One connection cannot import and export at once, which a higher export price would pay for.
+        export_price = np.minimum(context.get_series(grid.export_price), import_price)
+        imported = builder.add_variable(0.0, grid.max_import_kw, import_price)
+        exported = builder.add_variable(0.0, grid.max_export_kw, -export_price)
+        if grid.peak_charge_per_kw:
+            self._add_peak_charge(context, imported, require_state(state))
+        return [imported, exported]
+
+    def simplify_controls(self, controls_kw: FloatArray) -> FloatArray:
+        return np.maximum(controls_kw - controls_kw[::-1], 0.0)
+
+    def advance_state(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
+    ) -> State:
+        if state is None:
+            return None
+        is_month_over = _get_month(forecast, interval + 1) != _get_month(forecast, interval)
+        return 0.0 if is_month_over else max(state, controls_kw[0])
+
+    def _add_peak_charge(self, context: PlanContext, imported: int, peak_kw: float) -> None:
+        """A month's `excess` over the peak that is already paid for is one value, and bounds each import."""
+        builder, base_kw = context.builder, self.device.base_peak_kw or 0.0
+        months = np.array(
+            [_get_month(context.forecast, context.first_interval + index) for index in range(HORIZON)]
+        )
+        is_first = np.diff(months, prepend=0) != 0
+        paid_kw = np.where(months == months[0], max(peak_kw, base_kw), base_kw)
+        excess = builder.add_variable(-np.inf, np.inf)
+        rise = builder.add_variable(
+            0.0, np.where(is_first, np.inf, 0.0), self.device.peak_charge_per_kw / INTERVAL_HOURS
+        )
+        # The coefficient of a lagged term belongs to its row.
+        builder.add_row([Term(excess, 1.0), Term(excess, is_first - 1.0, lag=1), Term(rise, -1.0)], 0.0)
+        headroom = builder.add_variable(0.0, np.inf)
+        builder.add_row([Term(imported, 1.0), Term(headroom, 1.0), Term(excess, -1.0)], paid_kw)
+
+
+def _get_month(forecast: Forecast, interval: int) -> int:
+    return datetime.datetime.fromtimestamp(interval * INTERVAL_SECONDS, forecast.timezone).month

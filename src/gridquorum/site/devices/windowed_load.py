@@ -1,0 +1,94 @@
+"""Loads that need an amount of energy in each of their windows.
+
+The state is the energy in kWh that the window in progress has received, and 0 between windows.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
+from zoneinfo import ZoneInfo
+
+import numpy as np
+
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS
+from gridquorum.site.devices.model import (
+    ENERGY_SHORTFALL_PENALTY,
+    MIN_REPORTED_SHORTFALL_KWH,
+    DeviceModel,
+    PlanContext,
+    State,
+    require_state,
+)
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.solver.program import Relaxation, Term
+from gridquorum.site.specification import EvCharger, ShiftableLoad
+
+LoadT = TypeVar("LoadT", bound=ShiftableLoad | EvCharger, covariant=True)
+
+
+class Window(NamedTuple):
+    intervals: range
+    energy_kwh: float
+
+
+class WindowedLoadModel(DeviceModel[LoadT]):
+    def get_initial_state(self) -> State:
+        return 0.0
+
+    def find_windows(self, timezone: ZoneInfo, first: int, end: int) -> list[Window]:
+        """Return the whole windows that contain an interval from `first` to `end` - 1."""
+        raise NotImplementedError
+
+    def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
+        first, end = context.first_interval, context.first_interval + HORIZON
+        max_kw, required = np.zeros(HORIZON), np.zeros(HORIZON)
+        continues, is_last = np.zeros(HORIZON, dtype=bool), np.zeros(HORIZON, dtype=bool)
+        for window, energy_kwh in self.find_windows(context.forecast.timezone, first, end):
+            start, stop = max(window.start, first) - first, min(window.stop, end) - first
+            counted = range(max(window.start, self.start_interval), min(window.stop, end))
+            remaining_kwh = energy_kwh * len(counted) / len(window)
+            if window.start < first:
+                remaining_kwh -= require_state(state)
+            max_kw[start:stop] = self.device.max_kw
+            continues[start : stop - 1] = is_last[stop - 1] = True
+            required[stop - 1] = self._limit_energy(context, remaining_kwh, stop - start) / INTERVAL_HOURS
+
+        # `delivered` accumulates within a window. The row of its last interval takes `required` out.
+        builder = context.builder
+        power = builder.add_variable(0.0, max_kw)
+        limit = np.where(continues, np.inf, 0.0)
+        delivered = builder.add_variable(-limit, limit)
+        builder.add_row(
+            [Term(power, 1.0), Term(delivered, 1.0, lag=1), Term(delivered, -1.0)],
+            required,
+            Relaxation(f"the {self.device.type_name}'s `energy_kwh`", is_last, ENERGY_SHORTFALL_PENALTY),
+        )
+        return [power]
+
+    def advance_state(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
+    ) -> State:
+        if any(
+            interval + 1 in window
+            for window, _ in self.find_windows(forecast.timezone, interval, interval + 1)
+        ):
+            return require_state(state) + INTERVAL_HOURS * controls_kw[0]
+        return 0.0
+
+    def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:
+        """Return what the window in progress still needs, if there is one."""
+        for window, energy_kwh in self.find_windows(forecast.timezone, interval, interval + 1):
+            if window.start < interval:
+                counted_count = window.stop - max(window.start, self.start_interval)
+                return {
+                    "remaining_kwh": energy_kwh * counted_count / len(window) - float(require_state(state))
+                }
+        return {"remaining_kwh": None}
+
+    def _limit_energy(self, context: PlanContext, energy_kwh: float, interval_count: int) -> float:
+        reachable_kwh = self.device.max_kw * INTERVAL_HOURS * interval_count
+        if energy_kwh > reachable_kwh + MIN_REPORTED_SHORTFALL_KWH:
+            context.warnings.append(
+                f"{self.device.type_name} needs {energy_kwh:.3f} kWh in a window, "
+                f"but `max_kw` = {self.device.max_kw:g} allows only {reachable_kwh:.3f} kWh"
+            )
+        return min(max(energy_kwh, 0.0), reachable_kwh)
