@@ -1,10 +1,12 @@
 """A published schedule, its document, and the vectors at which the next solve holds silent sites."""
 
 from collections.abc import Sequence
+from typing import Annotated
 
 import numpy as np
 from msgspec import structs
 
+from gridquorum.market.columns import BY_SITE
 from gridquorum.market.standing import Standing
 from gridquorum.protocol.encoding import Record, decode_vector32, encode, encode_vector32, encode_vector64
 from gridquorum.protocol.merkle import Document
@@ -19,9 +21,9 @@ class Plan(Record, frozen=True):
     first_interval: int
     prices: Int64Array
     shift_w: Int64Array
-    power_w: Int32Array
+    power_w: Annotated[Int32Array, BY_SITE]
     # The round of each site's bid; 0 if the site is held.
-    rounds: Int64Array
+    rounds: Annotated[Int64Array, BY_SITE]
 
 
 class Schedule(Record, frozen=True):

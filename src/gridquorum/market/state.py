@@ -1,12 +1,13 @@
 """The market's state, and its snapshot encoding. No value reachable from a State is ever modified."""
 
-from typing import Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 import numpy as np
 from msgspec import structs
 
 from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_SITE
 from gridquorum.market.credit.conduct import Conduct, create_conduct
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.members.roster import Roster
@@ -19,13 +20,15 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, en
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 
+RecordT = TypeVar("RecordT", bound=Record)
+
 
 class State(Record, frozen=True):
     roster: Roster
     root: Digest
     standings: tuple[Standing, ...]
     # The sites that the next solve waits for.
-    is_site_expected: Mask
+    is_site_expected: Annotated[Mask, BY_SITE]
     # The first interval of the latest roll solve's plan.
     rolled_interval: int
     accounts: Accounts
@@ -72,7 +75,10 @@ def compute_checkpoint_root(district: Digest, data: bytes) -> Digest:
 def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
     if compute_checkpoint_root(genesis.fingerprint, data) != state_root:
         raise VerificationError(f"the snapshot does not match state root {state_root.hex()}")
+    return structs.replace(decode_snapshot(genesis, data, State), root=state_root)
 
+
+def decode_snapshot(genesis: Genesis, data: bytes, state_type: type[RecordT]) -> RecordT:
     def decode_custom_value(expected_type: Any, value: Any) -> object:
         if expected_type is Roster:
             return Roster(genesis, decode(value, tuple[AppliedChange, ...]))
@@ -80,10 +86,9 @@ def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
         return np.frombuffer(buffer, dtype).reshape(shape)
 
     try:
-        state = msgspec.msgpack.decode(data, type=State, dec_hook=decode_custom_value)
+        return msgspec.msgpack.decode(data, type=state_type, dec_hook=decode_custom_value)
     except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
         raise DecodeError(f"the snapshot is malformed: {error}") from error
-    return structs.replace(state, root=state_root)
 
 
 def _encode_custom_value(value: object) -> object:

@@ -5,12 +5,13 @@ Nothing here flags a site. An honest site can miss promises too, and its agent o
 """
 
 from collections.abc import Sequence
-from typing import Final
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_SITE
 from gridquorum.market.credit.history import IntervalRecord, MeterHistory
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan
@@ -37,16 +38,16 @@ SUSPECT_INTERVAL_COUNT: Final = 4
 
 class Conduct(Record, frozen=True):
     # By site, market and direction: a bit per tested promise, set for a miss, with the latest lowest.
-    miss_bits: Int64Array
+    miss_bits: Annotated[Int64Array, BY_SITE]
     # The first interval in which a measure no longer applies. The last array is by site only.
-    cap_end_intervals: Int64Array
-    suspect_end_intervals: Int64Array
-    uncovered_end_intervals: Int64Array
+    cap_end_intervals: Annotated[Int64Array, BY_SITE]
+    suspect_end_intervals: Annotated[Int64Array, BY_SITE]
+    uncovered_end_intervals: Annotated[Int64Array, BY_SITE]
     # By site: the last solve in which it signed a row, and the first interval in which no row binds it.
-    signed_solves: Int64Array
-    commitment_end_intervals: Int64Array
+    signed_solves: Annotated[Int64Array, BY_SITE]
+    commitment_end_intervals: Annotated[Int64Array, BY_SITE]
     # By unsettled interval: the sites that bid in a plan which began with it.
-    signers: dict[int, Mask]
+    signers: dict[int, Annotated[Mask, BY_SITE]]
     # By market and interval modulo HORIZON: the prices of the last plan without a violator.
     clean_prices: Int64Array | None = None
 

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.market.arithmetic import pack_array, pack_zeros, unpack_array
+from gridquorum.market.columns import PackedBySite
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
@@ -17,9 +18,9 @@ RECENT_INTERVAL_COUNT: Final = 8
 
 class IntervalRecord(Record, frozen=True):
     interval: int
-    packed_promised_w: bytes
-    packed_delivered_w: bytes
-    packed_is_measured: bytes
+    packed_promised_w: PackedBySite
+    packed_delivered_w: PackedBySite
+    packed_is_measured: PackedBySite
 
     @property
     def promised_w(self) -> Int64Array:
@@ -36,9 +37,9 @@ class IntervalRecord(Record, frozen=True):
 
 
 class MeterHistory(Record, frozen=True):
-    packed_lowest_w: bytes
-    packed_highest_w: bytes
-    packed_measured_counts: bytes
+    packed_lowest_w: PackedBySite
+    packed_highest_w: PackedBySite
+    packed_measured_counts: PackedBySite
     # The latest scheduled intervals, oldest first.
     recent: tuple[IntervalRecord, ...] = ()
 

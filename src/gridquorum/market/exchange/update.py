@@ -5,12 +5,13 @@ Arrays by site are stored in the smallest type that fits, and widened block by b
 every intermediate value within int64.
 """
 
-from typing import Final
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Struct
 
 from gridquorum.market.arrays import Mask, clip_values, split_sites
+from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange import weights as weight_rules
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import Logarithms
@@ -32,8 +33,8 @@ MAX_PULL_PER_WIDTH: Final = 4
 class WarmStart(Record, frozen=True):
     first_interval: int
     prices: Int64Array
-    reference_w: Int32Array
-    weights: Logarithms
+    reference_w: Annotated[Int32Array, BY_SITE]
+    weights: Annotated[Logarithms, BY_SITE]
 
 
 class Requests(Struct, frozen=True):

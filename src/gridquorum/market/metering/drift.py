@@ -19,6 +19,7 @@ from gridquorum.market.arithmetic import (
     pack_zeros,
     unpack_array,
 )
+from gridquorum.market.columns import PackedBySite
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.delivery import Span, get_net_wh
 from gridquorum.market.metering.drift_detection import (
@@ -55,10 +56,10 @@ class Drift(Record, frozen=True):
     accounts: tuple[DriftAccount, ...]
     # The interval in which drift is being counted, and each meter's drift that counts in it.
     interval: int
-    packed_counted_qwh: bytes
+    packed_counted_qwh: PackedBySite
     # The magnitudes of that in the cap's earlier intervals, and their sum.
-    packed_earlier_qwh: tuple[bytes, ...]
-    packed_used_qwh: bytes
+    packed_earlier_qwh: tuple[PackedBySite, ...]
+    packed_used_qwh: PackedBySite
     detector: Detector
     # Whether the last solve began with a shift.
     is_shift_requested: tuple[bool, ...] = (False,) * MARKET_COUNT

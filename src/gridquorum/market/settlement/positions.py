@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from gridquorum.market.arithmetic import pack_array, unpack_array
+from gridquorum.market.columns import PackedBySite
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
@@ -15,8 +16,8 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_
 class Position(Record, frozen=True):
     """One interval. Packed arrays are by site and market, tuples by market."""
 
-    packed_power_w: bytes
-    packed_traded_micros: bytes
+    packed_power_w: PackedBySite
+    packed_traded_micros: PackedBySite
     prices_micros_per_kwh: tuple[int, ...]
     shift_w: tuple[int, ...]
     # The sum of the sites' draw, without suppliers and the grid connection.

@@ -6,9 +6,10 @@ are billed at published rates, so that a site can recompute its share; the round
 """
 
 from collections.abc import Collection, Mapping, Sequence
-from typing import Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 from gridquorum.market.arithmetic import clip_magnitude, pack_zeros
+from gridquorum.market.columns import BY_FEEDER, BY_SITE
 from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.delivery import Delivery
@@ -30,10 +31,10 @@ LOSS_RATE_MARKETS: Final = (*range(MARKET_COUNT), None)
 
 class Funds(Record, frozen=True):
     # By site.
-    held_micros: tuple[int, ...]
-    deposits_micros: tuple[int, ...]
+    held_micros: Annotated[tuple[int, ...], BY_SITE]
+    deposits_micros: Annotated[tuple[int, ...], BY_SITE]
     # By feeder: the value of unexplained energy that no site has been charged for.
-    unexplained_micros: tuple[int, ...]
+    unexplained_micros: Annotated[tuple[int, ...], BY_FEEDER]
     balancing_micros: int = 0
     # The value of the district's gap that is in doubt. The balancing account has paid it, and does not share
     # it out yet.
