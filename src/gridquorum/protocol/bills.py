@@ -1,4 +1,4 @@
-"""An interval's bills and the balancing account's figures.
+"""An interval's bills, a site's invoices and the balancing account's figures.
 
 Money is in millionths of the unit of account (`micros`). A positive amount is paid by its account.
 """
@@ -15,9 +15,9 @@ MICROS_PER_CURRENCY = 1_000_000
 
 
 class LineKind(IntEnum):
-    # Price times the change in position, summed over the published plans.
+    # The billed price times the change in position, summed over the published plans.
     TRADE = 0
-    # Metered minus scheduled energy, at the interval's last published price.
+    # Metered minus scheduled energy, at the interval's last billed price.
     DEVIATION = 1
     DEVIATION_ADDER = 2
     # A late reading replaces an estimate in earlier bills, which never change.
@@ -28,15 +28,48 @@ class LineKind(IntEnum):
     BALANCING = 5
     # Into escrow while the site is flagged; negative when it is released.
     HELD = 6
+    # Only in the bills of release 0.1.0, which collected collateral through them.
     DEPOSIT = 7
     RESTITUTION = 8
     PENALTY = 9
+    # The grid connection pays its congestion rent, and the members that draw receive it.
+    RENT = 10
+    # An unpaid invoice is written off, charged to other sites, or recovered.
+    DEFAULT = 11
+    # For a solve that failed because the site withdrew supply, or overstated its draw.
+    FAILED_SOLVE = 12
 
 
 class Line(Record, frozen=True):
     kind: LineKind
     market: Index | None
     amount_micros: int
+
+
+class Invoice(Record, frozen=True):
+    """The net amount of a site's bills for the intervals from `first_interval` to before `end_interval`."""
+
+    first_interval: Counter
+    end_interval: Counter
+    due_ms: Counter
+    amount_micros: int
+
+
+class Account(Record, frozen=True):
+    """A site's balances after a bill."""
+
+    # The net amount of the bills that no invoice covers yet.
+    uninvoiced_micros: int
+    # Those that are not cleared, oldest first. Clearing takes an invoice from the site's deposit.
+    invoices: tuple[Invoice, ...]
+    # The part of the deposit that must remain after all invoices are cleared.
+    required_collateral_micros: int
+    # Written off in a default, and not yet recovered.
+    arrears_micros: int
+    # Recorded since the previous bill; negative for a payout.
+    payment_micros: int
+    # The largest payout that the ledger would accept.
+    payable_micros: int
 
 
 class Bill(Record, frozen=True):
@@ -49,14 +82,25 @@ class Bill(Record, frozen=True):
     correction_wh: tuple[int, ...]
     is_estimated: bool
     lines: tuple[Line, ...]
-    # The site's escrow balances after this bill.
+    # After this bill: the site's money in escrow, and all that it has paid in or been credited at clearing.
     held_micros: int
     deposit_micros: int
     salt: Salt = b""
+    # None in the bills of release 0.1.0.
+    account: Account | None = None
 
     @property
     def total_micros(self) -> int:
         return sum(line.amount_micros for line in self.lines)
+
+    @property
+    def due_micros(self) -> int:
+        """The payment that would cover the site's invoices, arrears and required collateral."""
+        if (account := self.account) is None:
+            return 0
+        invoiced_micros = sum(max(invoice.amount_micros, 0) for invoice in account.invoices)
+        owed_micros = invoiced_micros + account.arrears_micros + account.required_collateral_micros
+        return max(owed_micros - self.deposit_micros, 0)
 
 
 class BillsSummary(Record, frozen=True):
@@ -65,6 +109,7 @@ class BillsSummary(Record, frozen=True):
     interval: Counter
     # The height of the previous interval's bills; 0 for the first.
     previous_height: Counter
+    # The billed prices of deviations.
     prices_micros_per_kwh: tuple[int, ...]
     # By feeder: unexplained energy that no site has been charged for yet.
     feeder_payments_micros: tuple[int, ...]
@@ -79,6 +124,16 @@ class BillsSummary(Record, frozen=True):
     # that is no longer in doubt.
     loss_rates_micros_per_kwh: tuple[tuple[int, ...], ...]
     balancing_rate_micros_per_kwh: int
+    # By market, and empty in the bills of release 0.1.0: the last plan's uncapped prices, and the largest
+    # magnitude of a billed price in any trade for this interval.
+    shadow_prices_micros_per_kwh: tuple[int, ...] = ()
+    price_caps_micros_per_kwh: tuple[int, ...] = ()
+    # No plan covered the interval, so its prices are the usual ones for its time of day.
+    is_unplanned: bool = False
+    # Per kWh of electricity that a member drew.
+    rent_rate_micros_per_kwh: int = 0
+    # The number of the last PaymentBatch that has taken effect.
+    payment_batch_number: Counter = 0
 
 
 class BillsReference(Record, frozen=True):

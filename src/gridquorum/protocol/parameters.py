@@ -49,6 +49,19 @@ class MeteringParameters(Record, frozen=True):
     deposit_micros_per_kw: Micros = 1_000_000
 
 
+class BillingParameters(Record, frozen=True):
+    # The largest magnitude of a billed price, in millionths of the unit of account.
+    price_cap_micros_per_kwh: Annotated[int, Meta(ge=1000, le=1 << 30)] = 4_000_000
+    # A price is scarce above this share of the cap. It is the cap once a market has had
+    # `scarce_interval_count` scarce intervals within a week.
+    scarcity_cap_ppm: PartsPerMillion = 250_000
+    scarce_interval_count: Annotated[int, Meta(ge=0, le=1024)] = 16
+    period_day_count: Annotated[int, Meta(ge=1, le=366)] = 30
+    # From the end of a period until its invoices are due, and from then until an unpaid one is in default.
+    payment_term_day_count: Annotated[int, Meta(ge=0, le=366)] = 30
+    payment_grace_day_count: Annotated[int, Meta(ge=0, le=366)] = 15
+
+
 class MarketParameters(Record, frozen=True):
     balance_tolerance_w: Counter = 10_000
     # Closing cannot begin before this round.
@@ -72,6 +85,7 @@ class MarketParameters(Record, frozen=True):
     # An imbalance that persists at this price ends the solve. It must exceed every site's marginal cost.
     infeasible_price: PriceLimit = 256 * PRICE_SCALE
     metering: MeteringParameters = MeteringParameters()
+    billing: BillingParameters = BillingParameters()
     # The ledger's unit of account is 10 to this power of the currency.
     account_unit_exponent: Annotated[int, Meta(ge=-MAX_EXPONENT, le=MAX_EXPONENT)] = 0
     # Labels prices and amounts, such as "EUR". No rule reads it.

@@ -1,0 +1,45 @@
+"""The entries that tell the ledger of money outside it: bank transfers, and the grid's tariff."""
+
+from typing import Annotated, Final
+
+from msgspec import Meta
+
+from gridquorum.protocol.encoding import Counter, Index, Record, Vector32
+
+# So that a batch fits one entry.
+MAX_PAYMENT_COUNT: Final = 200
+MAX_PAYMENT_MICROS: Final = 1 << 53
+
+
+class Payment(Record, frozen=True):
+    site: Index
+    # Positive from the site to the district, negative for a payout.
+    amount_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
+
+
+class PaymentBatch(Record, frozen=True, tag=30):
+    """One validator owner's record of transfers on the district's bank account.
+
+    It takes effect once the owners of more validators than may be Byzantine have signed equal records.
+    """
+
+    # Increases with each record of its signer, so that the latest counts.
+    sequence: Counter
+    # Counts the batches from 1, so that none takes effect twice.
+    number: Counter
+    payments: Annotated[tuple[Payment, ...], Meta(max_length=MAX_PAYMENT_COUNT)]
+    # Every transfer before this time is in this batch or an earlier one. No invoice defaults without it.
+    complete_until_ms: Counter = 0
+
+
+class Tariff(Record, frozen=True, tag=31):
+    """What a grid connection pays the utility, for a day from `first_interval`. It repeats daily."""
+
+    site: Index
+    sequence: Counter
+    first_interval: Counter
+    # Two rows: the import price, then the export price.
+    prices_micros_per_kwh: Vector32
+    # The site's other devices may trade more, on which it keeps the whole price.
+    max_import_w: Index
+    max_export_w: Index
