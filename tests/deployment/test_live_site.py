@@ -13,6 +13,7 @@ import pytest
 from aiohttp.test_utils import TestClient, TestServer
 
 from gridquorum.client.readings import parse_reading
+from gridquorum.local_io.messages import decode_message
 from gridquorum.network import SystemClock
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.errors import InputError, ServiceError
@@ -23,7 +24,7 @@ from gridquorum.site.live.controller import Controller
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.http_gateway import create_application
-from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Measurement, decode_message
+from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Measurement
 from gridquorum.site.live.optimizer import load_optimizer
 from gridquorum.site.live.records import Commitment
 from gridquorum.site.live.site import LiveSite

@@ -19,7 +19,7 @@ def test_readings_do_not_depend_on_the_clock_steps():
     registers_wh = [[reading.entry.payload.registers_wh for reading in run] for run in runs]
     assert np.abs(np.subtract(*registers_wh)).max() <= 1
     offsets_s = [(reading.time_ms - district.start_ms) // 1000 for reading in runs[0] if reading.meter == 1]
-    assert offsets_s == sorted([0, 900, 1800, *range(15, 1800, 60)])
+    assert offsets_s == sorted([0, 4, 900, 904, 1800, *range(15, 1800, 60)])
 
 
 def test_grid_and_check_meter_see_a_load_step_within_seconds():
@@ -27,7 +27,9 @@ def test_grid_and_check_meter_see_a_load_step_within_seconds():
     district.physics.advance(district.start_ms + 100_000)
     district.physics.start_event(LoadStep(sites=("site-0",), market="electricity", delta_kw=500, at_minute=0))
     assert district.physics.compute_power_w()[:, 0].tolist() == [900_000, 100_000, -1_020_000, 1_020_000]
-    assert [reading.meter for reading in district.physics.advance(district.start_ms + 105_000)] == [0, 2, 3]
+    readings = district.physics.advance(district.start_ms + 105_000)
+    offsets_ms = [(reading.time_ms - district.start_ms, reading.meter) for reading in readings]
+    assert offsets_ms == [(offset_ms, meter) for offset_ms in (100_000, 104_000) for meter in (0, 2, 3)]
 
 
 def test_phantom_supplier_delivers_nothing():

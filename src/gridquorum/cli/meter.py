@@ -4,23 +4,26 @@ from typing import Annotated
 
 import typer
 
-from gridquorum.cli.services import ConfigPath
+from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.cli.submission import submit_entry
 from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 
 _TIMEOUT_ADVICE = (
     "check that the validators are reachable and know this meter. The next reading covers this one's energy"
 )
-_CAUSE_BY_REASON = {
-    "IMPLAUSIBLE_REGISTER": "a register fell, or rose faster than the meter's rating; pass cumulative Wh",
-    "METER_SUSPENDED": "the meter is suspended; rebase it with `gridquorum member exchange-meter`",
-    "FUTURE_READING": "the reading's time is ahead of the ledger's; check this machine's clock",
-    "WRONG_KEY": "the key is not that of an installed meter",
-}
 
-app = typer.Typer(help="Sign a meter's readings.", no_args_is_help=True)
+app = typer.Typer(help="Sign and submit a meter's readings.", no_args_is_help=True)
 
 Register = Annotated[int, typer.Option(min=0, help="A cumulative register.")]
+
+
+@app.command("run")
+def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
+    """Take register values by HTTP or MQTT, and submit readings every minute and at each load step."""
+    from gridquorum.meter.gateway import run_meter
+    from gridquorum.network import SystemClock
+
+    run_service(run_meter(config_path, SystemClock()), log_format)
 
 
 @app.command("sign")
@@ -40,19 +43,18 @@ def run_sign(
 
     from gridquorum.client import Verifier
     from gridquorum.client.meter import sign_reading
-    from gridquorum.client.readings import format_reading
-    from gridquorum.config.client_config import read_client_config, resolve_path
+    from gridquorum.client.readings import CAUSE_BY_REASON, format_reading
     from gridquorum.config.key_files import KeyRole
+    from gridquorum.config.toml_files import read_toml
+    from gridquorum.meter.config import MeterConfig
 
-    config = read_client_config(config_path)
+    config = read_toml(config_path, MeterConfig)
     credentials = config.load_credentials(config_path, KeyRole.METER)
     registers_wh = [electricity_drawn_wh, electricity_supplied_wh, heat_drawn_wh, heat_supplied_wh]
     time_ms = get_time_ms() if timestamp is None else parse_past_time_ms(timestamp)
-    entry = sign_reading(credentials, resolve_path(config_path, config.key), time_ms, registers_wh)
+    entry = sign_reading(credentials, config.get_chain_base_path(config_path), time_ms, registers_wh)
     typer.echo(format_reading(entry))
     if is_submitted:
         verifier = Verifier(credentials.genesis)
-        height = asyncio.run(
-            submit_entry(verifier, credentials.key, entry, _CAUSE_BY_REASON, _TIMEOUT_ADVICE)
-        )
+        height = asyncio.run(submit_entry(verifier, credentials.key, entry, CAUSE_BY_REASON, _TIMEOUT_ADVICE))
         typer.echo(f"Saved at height {height}", err=True)

@@ -12,9 +12,8 @@ def get_time_ms() -> int:
 
 
 def parse_past_time_ms(text: str) -> int:
-    from gridquorum.market.metering.metering import MAX_CLOCK_SKEW_MS
+    from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
 
-    # A reading from the future would block the chain until that time.
     if not 0 <= (time_ms := _parse_time_ms("--time", text)) <= get_time_ms() + MAX_CLOCK_SKEW_MS:
         raise InputError(f"--time {text!r}: must be between 1970 and now")
     return time_ms

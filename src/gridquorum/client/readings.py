@@ -1,12 +1,20 @@
 """Signed meter readings as text: one Base64 entry per line."""
 
 import base64
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.payloads import Reading
+
+CAUSE_BY_REASON: Final = {
+    "IMPLAUSIBLE_REGISTER": "a register fell, or rose faster than the meter's rating; pass cumulative Wh",
+    "METER_SUSPENDED": "the meter is suspended; rebase it with `gridquorum member exchange-meter`",
+    "FUTURE_READING": "the reading's time is ahead of the ledger's; check this machine's clock",
+    "REPLAY": "the ledger has a later reading of this meter; if that repeats, check the meter's clock",
+    "WRONG_KEY": "the key is not that of an installed meter",
+}
 
 
 class SignedReading(NamedTuple):

@@ -11,6 +11,8 @@ from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.votes import Vote
 
 REGISTER_MODULUS = 1 << 32
+# How far a reading may be ahead of its block. Block time is within 2 s of the validators' clocks.
+MAX_CLOCK_SKEW_MS = 10_000
 Register = Annotated[int, Meta(ge=0, lt=REGISTER_MODULUS)]
 # Solve and round.
 RoundId = tuple[int, int]

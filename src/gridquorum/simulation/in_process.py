@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 
 from gridquorum import market
+from gridquorum.meter.policy import READING_PERIOD_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Context, Header
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
@@ -19,7 +20,6 @@ from gridquorum.simulation.event_schedule import EventSchedule
 from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.physics.district import PhysicalDistrict
-from gridquorum.simulation.physics.meters import READING_PERIOD_MS
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.site_attacks import Outgoing, SiteAdversary, create_adversary
 from gridquorum.site.agent_core import AgentCore

@@ -7,14 +7,13 @@ from typing import NamedTuple
 
 from gridquorum.client import VerifyingReader
 from gridquorum.market.credit.cases import RULE_DISTRICT_GAP
-from gridquorum.market.metering.metering import MAX_CLOCK_SKEW_MS
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.changes import MeterExchange
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 

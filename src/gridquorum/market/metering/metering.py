@@ -20,11 +20,9 @@ from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import Digest, Record
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REGISTER_MODULUS, Reading
 from gridquorum.protocol.units import HOUR_MS
 
-# Block time is within 2 s of the validators' clocks, and a meter's clock may be off as well.
-MAX_CLOCK_SKEW_MS: Final = 10_000
 ROUNDING_ALLOWANCE_WH: Final = 2
 RECENT_READING_COUNT: Final = 4
 RULE_ROLLBACK: Final = "meter_rollback"

@@ -9,7 +9,7 @@ from gridquorum.market.credit import cases as case_rules
 from gridquorum.market.members.proposals import approve_proposal
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.drift import count_drift
-from gridquorum.market.metering.metering import MAX_CLOCK_SKEW_MS, Violation, apply_reading, apply_service
+from gridquorum.market.metering.metering import Violation, apply_reading, apply_service
 from gridquorum.market.metering.reconciliation import Monitor
 from gridquorum.market.settlement.accounts import Accounts, get_draw_w
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
@@ -18,7 +18,7 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 
 ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling, Proposal)
 RULE_FORGERY: Final = "meter_forgery"

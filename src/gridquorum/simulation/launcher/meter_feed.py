@@ -14,11 +14,11 @@ from gridquorum.simulation.history import History
 from gridquorum.simulation.launcher.checkpoint import Checkpoint
 from gridquorum.simulation.launcher.energy import EnergyLog
 from gridquorum.simulation.physics.district import PhysicalDistrict
-from gridquorum.simulation.physics.meters import STEP_REPORT_DELAYS_MS, DueReading
+from gridquorum.simulation.physics.meters import DueReading
 from gridquorum.simulation.scenario import Scenario
 
-# A meter's periodic reading, one at an interval's boundary, and those after a large step.
-MAX_READINGS_PER_STEP: Final = 2 + len(STEP_REPORT_DELAYS_MS)
+# A meter's periodic reading, two at an interval's boundary, and two at a step.
+MAX_READINGS_PER_STEP: Final = 5
 
 
 class MeterFeed:

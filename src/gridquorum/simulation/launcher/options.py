@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from gridquorum.meter.policy import READING_PERIOD_MS
 from gridquorum.protocol.blocks import Header
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.founding import District
-from gridquorum.simulation.physics.meters import READING_PERIOD_MS
 from gridquorum.simulation.report import ProcessUsage, SolveReport
 
 

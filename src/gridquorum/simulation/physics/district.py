@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
+from gridquorum.meter.policy import READING_PERIOD_MS
 from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS, FloatArray
 from gridquorum.simulation.events import DeviceOutage, Event, LoadStep, SiteAttack
@@ -26,7 +27,6 @@ from gridquorum.simulation.physics.meter_adversaries import (
     ScaledMeter,
 )
 from gridquorum.simulation.physics.meters import (
-    READING_PERIOD_MS,
     DueReading,
     MeterFleet,
     MeterStates,

@@ -1,12 +1,14 @@
 """Simulated meters: they integrate power with their own errors, and sign hash-chained readings."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
+from gridquorum.meter.policy import POWER_SPAN_MS, Sample, SigningPolicy
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
@@ -15,11 +17,11 @@ from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, FloatA
 from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
 from gridquorum.simulation.scenario import Scenario
 
-READING_PERIOD_MS = 60_000
-# A meter reports this long after its power changes by LARGE_STEP_W inside an interval. The first reading
-# separates the old power from the new.
-STEP_REPORT_DELAYS_MS = (0, 10_000, 50_000)
-LARGE_STEP_W = 20_000
+# A gateway samples every second. A simulated meter's power is piecewise constant, so the policy gets only
+# the samples that can matter: those that it has made due, and these around each change of power.
+STEP_SAMPLE_DELAYS_MS = (0, 1000, 2000, 3000, 4000, 8000, 16_000, 32_000)
+# By then the policy has reported a large step, and a small one.
+STEP_REPORT_DELAYS_MS = (POWER_SPAN_MS, 2 * POWER_SPAN_MS)
 
 
 class NoiseSource(IntEnum):
@@ -79,15 +81,19 @@ class MeterFleet:
             raise ValueError(f"`period_ms` = {period_ms} does not divide an interval")
         self.meters = meters
         self._scenario = scenario
-        self._period_ms = period_ms
+        # With one reading per interval, a meter is sampled only at boundaries and around changes.
+        self._is_sparse = period_ms == INTERVAL_MS
         count = len(meters)
         generator = create_generator(scenario.seed, NoiseSource.METER_CONSTANTS)
         self._gains = 1 + scenario.meter_error_fraction * generator.uniform(-1, 1, (count, 1))
         # Meters that have been in service, so that some registers wrap during a run.
         self._registers_wh = generator.uniform(0, REGISTER_MODULUS, (count, 2 * MARKET_COUNT))
-        # With one reading per interval, the boundary reading is that reading.
-        self._offsets_ms = np.arange(count) * (period_ms % INTERVAL_MS) // count
-        self._step_reports: set[tuple[int, int]] = set()
+        self._policies = [
+            SigningPolicy(meter * (period_ms % INTERVAL_MS) // count, period_ms) for meter in range(count)
+        ]
+        self._due_times_ms = np.zeros(count, np.int64)
+        # By meter: the pending sample times after its latest change of power, in descending order.
+        self._step_times_ms: dict[int, list[int]] = {}
         self._last_power_w = np.zeros((count, MARKET_COUNT))
 
     def get_states(self) -> MeterStates:
@@ -99,18 +105,20 @@ class MeterFleet:
             meter.sequence = sequence + skipped_count
 
     def read_all(self, time_ms: int) -> list[DueReading]:
-        due = [(time_ms, meter) for meter in range(len(self.meters))]
-        return self._sign_readings(due, time_ms, np.zeros_like(self._registers_wh))
+        return self._sample_meters(
+            range(len(self.meters)), np.zeros_like(self._registers_wh), time_ms, time_ms
+        )
 
     def measure(self, power_w: FloatArray, start_ms: int, end_ms: int) -> list[DueReading]:
-        """Integrate constant power within one interval. Return the readings due in (`start_ms`, `end_ms`]."""
+        """Integrate constant power within one interval. Return the readings signed until `end_ms`."""
+        # The policy follows each boundary with a reading anyway.
         if start_ms % INTERVAL_MS:
-            stepped = np.abs(power_w - self._last_power_w).max(axis=1) >= LARGE_STEP_W
-            for meter in np.flatnonzero(stepped).tolist():
-                self._step_reports.update((start_ms + delay_ms, meter) for delay_ms in STEP_REPORT_DELAYS_MS)
+            for meter in np.flatnonzero((power_w != self._last_power_w).any(axis=1)).tolist():
+                self._step_times_ms[meter] = [start_ms + delay for delay in reversed(STEP_SAMPLE_DELAYS_MS)]
         self._last_power_w = power_w
         rates = self._compute_register_rates(power_w, start_ms // INTERVAL_MS)
-        readings = self._sign_readings(self._pop_due(start_ms, end_ms), start_ms, rates)
+        meters = {*np.flatnonzero(self._due_times_ms <= end_ms).tolist(), *self._step_times_ms}
+        readings = self._sample_meters(meters, rates, start_ms, end_ms)
         self._registers_wh += rates * (end_ms - start_ms)
         return readings
 
@@ -127,24 +135,26 @@ class MeterFleet:
         rates: FloatArray = (directed_w * gains[:, :, None]).reshape(len(power_w), -1) / HOUR_MS
         return rates
 
-    def _pop_due(self, start_ms: int, end_ms: int) -> list[tuple[int, int]]:
-        due = {report for report in self._step_reports if report[0] <= end_ms}
-        self._step_reports -= due
-        for period_start_ms in range(start_ms - start_ms % self._period_ms, end_ms + 1, self._period_ms):
-            times_ms = period_start_ms + self._offsets_ms
-            meters = np.flatnonzero((times_ms > start_ms) & (times_ms <= end_ms))
-            due.update(zip(times_ms[meters].tolist(), meters.tolist(), strict=True))
-        if end_ms % INTERVAL_MS == 0:
-            due.update((end_ms, meter) for meter in range(len(self.meters)))
-        return sorted(due)
-
-    def _sign_readings(
-        self, due: list[tuple[int, int]], start_ms: int, rates: FloatArray
+    def _sample_meters(
+        self, meters: Iterable[int], rates: FloatArray, start_ms: int, end_ms: int
     ) -> list[DueReading]:
-        times_ms, meters = np.array(due, np.int64).reshape(-1, 2).T
-        registers_wh = self._registers_wh[meters] + rates[meters] * (times_ms - start_ms)[:, None]
-        rows = (np.floor(registers_wh).astype(np.int64) % REGISTER_MODULUS).tolist()
-        return [
-            DueReading(time_ms, meter, self.meters[meter].sign_reading(time_ms, row))
-            for (time_ms, meter), row in zip(due, rows, strict=True)
-        ]
+        readings = []
+        for meter in meters:
+            policy, step_times_ms = self._policies[meter], self._step_times_ms.pop(meter, [])
+            lines = list(zip(self._registers_wh[meter].tolist(), rates[meter].tolist(), strict=True))
+            due_ms = max(int(self._due_times_ms[meter]), start_ms)
+            while (time_ms := min([due_ms, *step_times_ms[-1:]])) <= end_ms:
+                if step_times_ms[-1:] == [time_ms]:
+                    step_times_ms.pop()
+                elapsed_ms = time_ms - start_ms
+                values_wh = [math.floor(wh + rate * elapsed_ms) % REGISTER_MODULUS for wh, rate in lines]
+                for sample in policy.add_sample(Sample(time_ms, tuple(values_wh))):
+                    readings.append(
+                        DueReading(sample.time_ms, meter, self.meters[meter].sign_reading(*sample))
+                    )
+                is_idle = self._is_sparse and not time_ms % INTERVAL_MS
+                due_ms = time_ms + INTERVAL_MS if is_idle else max(policy.due_ms, time_ms + 1)
+            self._due_times_ms[meter] = due_ms
+            if step_times_ms:
+                self._step_times_ms[meter] = step_times_ms
+        return sorted(readings, key=lambda reading: reading[:2])

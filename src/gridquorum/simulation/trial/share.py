@@ -13,6 +13,7 @@ from typing import Final
 from gridquorum.config.durable_files import lock_directory
 from gridquorum.config.genesis_file import GENESIS_FILE_NAME, read_genesis_file, write_genesis_file
 from gridquorum.config.secret_files import read_secret
+from gridquorum.local_io.http import TOKEN_FILE_NAME
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation.trial.building import Building
@@ -20,7 +21,6 @@ from gridquorum.simulation.trial.founding import Trial
 from gridquorum.simulation.trial.parties import prepare_site, prepare_validator
 from gridquorum.simulation.trial.physical_share import PhysicalShare, create_session
 from gridquorum.simulation.worker.child import end_with_parent
-from gridquorum.site.live.http_gateway import TOKEN_FILE_NAME
 
 RESTART_DELAY_S: Final = 5.0
 STOP_TIMEOUT_S: Final = 5.0

@@ -2,21 +2,16 @@
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated
 from zoneinfo import ZoneInfo
-
-import msgspec
-from msgspec import Meta
 
 from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
-from gridquorum.config.identifiers import is_host_valid
 from gridquorum.config.key_files import KeyRole, check_private_file
 from gridquorum.config.roster_file import read_roster_file
 from gridquorum.config.times import load_timezone
 from gridquorum.config.toml_files import read_toml
-from gridquorum.network.addresses import is_loopback
+from gridquorum.local_io.config import HttpConfig, MqttConfig, Table
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, SiteCard
@@ -31,53 +26,9 @@ from gridquorum.site.inputs.device_file import (
 from gridquorum.site.inputs.profile_format import ProfileFormat
 from gridquorum.site.specification import SiteSpecification
 
-Port = Annotated[int, Meta(ge=1, le=65535)]
 
-
-class _Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    pass
-
-
-class FilesConfig(_Table, frozen=True, kw_only=True):
+class FilesConfig(Table, frozen=True, kw_only=True):
     directory: PathText
-
-
-class HttpConfig(_Table, frozen=True, kw_only=True):
-    host: str = "127.0.0.1"
-    port: Port = 7410
-    certificate: PathText | None = None
-    private_key: PathText | None = None
-
-    def __post_init__(self) -> None:
-        if (self.certificate is None) != (self.private_key is None):
-            raise ValueError("set both `certificate` and `private_key`, or neither")
-        if self.certificate is None and not is_loopback(self.host):
-            raise ValueError(
-                f"`host` = {self.host!r} is not loopback, so set `certificate` and `private_key`"
-            )
-
-
-class MqttConfig(_Table, frozen=True, kw_only=True):
-    host: str = "127.0.0.1"
-    # By default 8883 with TLS and 1883 without; and TLS unless `host` is loopback.
-    port: Port | None = None
-    tls: bool | None = None
-    ca_file: PathText | None = None
-    username: str | None = None
-    password_file: PathText | None = None
-    topic_prefix: Annotated[str, Meta(pattern=r"^[^+#\x00]*[^+#\x00/]\Z")] = "gridquorum"
-
-    def __post_init__(self) -> None:
-        if not is_host_valid(self.host):
-            raise ValueError(f"`host` = {self.host!r} is not a host name or an IP address, without a port")
-        if self.password_file is not None and self.username is None:
-            raise ValueError("`password_file` needs `username`")
-        if self.ca_file is not None and self.tls is False:
-            raise ValueError("`ca_file` needs `tls` = true")
-
-    @property
-    def has_tls(self) -> bool:
-        return (self.ca_file is not None or not is_loopback(self.host)) if self.tls is None else self.tls
 
 
 class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -4,11 +4,8 @@ from enum import StrEnum
 from typing import Final
 
 import msgspec
-import webencodings
 
 from gridquorum.config.times import Timestamp
-from gridquorum.config.validation import StructT, convert_document
-from gridquorum.protocol.errors import InputError
 from gridquorum.site.specification import NonNegative, Number, PowerKw
 
 # A month of quarter-hourly rows with 100 columns has 2 MiB.
@@ -82,11 +79,3 @@ class Status(msgspec.Struct, frozen=True):
     queued_reading_count: int
     # The latest error of each kind of input, until a good input of that kind arrives.
     input_errors: dict[InputKind, str]
-
-
-def decode_message(source: str, data: bytes, message_type: type[StructT]) -> StructT:
-    try:
-        document = msgspec.json.decode(webencodings.decode(data, "utf-8", "replace")[0])
-    except (msgspec.MsgspecError, RecursionError) as error:
-        raise InputError(f"{source}: expected one JSON object ({error})") from error
-    return convert_document(source, document, message_type)

@@ -6,6 +6,8 @@ from typing import Final
 
 from gridquorum.client import VerifiedRow, Verifier
 from gridquorum.config.times import format_time
+from gridquorum.local_io.messages import decode_message
+from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
@@ -22,11 +24,10 @@ from gridquorum.site.live.messages import (
     Override,
     SetPoints,
     Status,
-    decode_message,
 )
 from gridquorum.site.live.optimizer import load_optimizer
-from gridquorum.site.live.reading_queue import ReadingQueue
 from gridquorum.site.live.records import Commitment
+from gridquorum.site.live.signed_readings import parse_readings
 
 TICK_S: Final = 0.5
 # A site that the schedule leaves out asks to be heard, but rarely, since it may be excluded for a cause.
@@ -44,7 +45,7 @@ class LiveSite:
         self.set_points = SetPoints(setup.specification.id, {}, [])
         self._solve_store, self._clock = solve_store, clock
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS)
-        self._readings = ReadingQueue(setup)
+        self._readings = ReadingQueue(setup.state_directory)
         self._optimizer = load_optimizer(setup, setup.config.optimizer) if setup.config.optimizer else None
         self._controller: Controller | None = None
         self._agent: ConfirmingAgent | None = None
@@ -120,7 +121,9 @@ class LiveSite:
 
     def _apply_input(self, kind: InputKind, source: str, data: bytes, time_ms: int) -> None:
         if kind is InputKind.READING:
-            self._readings.add_readings(source, data, time_ms)
+            readings = parse_readings(self.setup, source, data, time_ms)
+            self._readings.check_capacity(source, len(readings))
+            self._readings.add_readings(readings)
         elif kind is InputKind.FORECAST:
             is_material = self._forecasts.accept(source, data, time_ms // INTERVAL_MS)
             if self._controller is None:

@@ -1,0 +1,166 @@
+"""Accepts inputs and publishes outputs through a local MQTT broker."""
+
+import asyncio
+import logging
+import ssl
+import sys
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Final, NamedTuple, TypeVar
+
+import msgspec
+from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.reasoncodes import ReasonCode
+
+from gridquorum.config.client_config import resolve_path
+from gridquorum.config.secret_files import read_secret
+from gridquorum.local_io.config import MqttConfig
+from gridquorum.local_io.messages import InputHandler
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.errors import InputError
+
+RECONNECT_DELAY_S: Final = 1
+# Only QoS 0 can reach it, since a broker limits its unacknowledged messages (Mosquitto to 20).
+MAX_QUEUED_MESSAGE_COUNT: Final = 4096
+AT_LEAST_ONCE: Final = 1
+_ABSENT_STATUS: Final = b"null"
+
+T = TypeVar("T")
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class MqttInput(NamedTuple):
+    handle: InputHandler
+    # The broker repeats a retained message at each connection, which would undo a later change.
+    accepts_retained: bool
+
+
+class MqttSession:
+    """Subscribes to PREFIX/in/NAME, and publishes retained outputs on PREFIX/out/NAME.
+
+    An input is acknowledged once its handler has returned, so a persistent session loses none in a crash.
+    The client's callbacks run on its network thread, and only pass their arguments to the event loop.
+    """
+
+    def __init__(
+        self,
+        config: MqttConfig,
+        config_path: Path,
+        public_key: PublicKey,
+        inputs: Mapping[str, MqttInput],
+        is_persistent: bool,
+    ) -> None:
+        self._config, self._inputs = config, inputs
+        self._name_by_topic = {f"{config.topic_prefix}/in/{name}": name for name in inputs}
+        self._messages: asyncio.Queue[MQTTMessage] = asyncio.Queue(MAX_QUEUED_MESSAGE_COUNT)
+        self._outputs: Mapping[str, object] = {}
+        # By name, what this connection has published; None until it has subscribed.
+        self._published: dict[str, object] | None = None
+        self._reported_errors: set[str] = set()
+        self._client = client = _create_client(config, config_path, public_key, is_persistent)
+        client.will_set(self._get_output_topic("status"), _ABSENT_STATUS, AT_LEAST_ONCE, retain=True)
+        loop = asyncio.get_running_loop()
+
+        def call_soon(callback: Callable[[T], None], argument: T) -> None:
+            loop.call_soon_threadsafe(callback, argument)
+
+        client.on_connect = lambda *arguments: call_soon(self._handle_connack, arguments[3])
+        client.on_subscribe = lambda *arguments: call_soon(self._handle_suback, arguments[3])
+        client.on_message = lambda *arguments: call_soon(self._queue_message, arguments[2])
+        client.on_disconnect = lambda *_: call_soon(self._handle_error, "the connection was closed")
+        # The client passes no cause, but calls this while it handles the exception.
+        client.on_connect_fail = lambda *_: call_soon(self._handle_error, str(sys.exception()))
+
+    async def run(self) -> None:
+        client, config = self._client, self._config
+        client.connect_async(config.host, config.port or (8883 if config.has_tls else 1883))
+        client.loop_start()
+        try:
+            await self._accept_inputs()
+        finally:
+            client.on_disconnect = None
+            # The broker discards the will after a DISCONNECT.
+            client.publish(self._get_output_topic("status"), _ABSENT_STATUS, retain=True)
+            client.disconnect()
+            await asyncio.to_thread(client.loop_stop)
+
+    def set_outputs(self, outputs: Mapping[str, object]) -> None:
+        """Publish the values that have changed, and all of them after each reconnection."""
+        self._outputs = outputs
+        for name, value in outputs.items():
+            if self._published is not None and value != self._published.get(name):
+                self._published[name] = value
+                self._publish(name, value, is_retained=True)
+
+    def _handle_connack(self, reason: ReasonCode) -> None:
+        if reason.is_failure:
+            self._handle_error(f"it refused the connection: {reason}")
+        else:
+            self._client.subscribe([(topic, AT_LEAST_ONCE) for topic in self._name_by_topic])
+
+    def _handle_suback(self, reasons: list[ReasonCode]) -> None:
+        _logger.info("connected to MQTT broker %s", self._config.host)
+        for topic, reason in zip(self._name_by_topic, reasons, strict=False):
+            if reason.is_failure:
+                _logger.warning("the broker refused the subscription to %s; check its access control", topic)
+        # By now the client has resent its unacknowledged outputs, so none can replace a newer one.
+        self._published, self._reported_errors = {}, set()
+        self.set_outputs(self._outputs)
+
+    def _handle_error(self, cause: str) -> None:
+        self._published = None
+        if cause not in self._reported_errors:
+            self._reported_errors.add(cause)
+            _logger.warning("MQTT broker %s: %s; retrying", self._config.host, cause)
+
+    def _queue_message(self, message: MQTTMessage) -> None:
+        try:
+            self._messages.put_nowait(message)
+        except asyncio.QueueFull:
+            _logger.warning("dropped a message on %s, since inputs arrive too fast; use QoS 1", message.topic)
+
+    async def _accept_inputs(self) -> None:
+        while message := await self._messages.get():
+            if name := self._name_by_topic.get(message.topic):
+                self._publish("result", {"input": name, "error": self._accept_message(name, message)}, False)
+            self._client.ack(message.mid, message.qos)
+            # `get` does not yield while messages are queued, and a solve's rounds must go on.
+            await asyncio.sleep(0)
+
+    def _accept_message(self, name: str, message: MQTTMessage) -> str | None:
+        """Return the cause if the input is refused."""
+        if message.retain and not self._inputs[name].accepts_retained:
+            return f"a retained {name} is ignored; publish it without the retain flag"
+        try:
+            self._inputs[name].handle(f"topic {message.topic}", bytes(message.payload))
+        except InputError as error:
+            return str(error)
+        return None
+
+    def _publish(self, name: str, value: object, is_retained: bool) -> None:
+        self._client.publish(
+            self._get_output_topic(name), msgspec.json.encode(value), AT_LEAST_ONCE, is_retained
+        )
+
+    def _get_output_topic(self, name: str) -> str:
+        return f"{self._config.topic_prefix}/out/{name}"
+
+
+def _create_client(
+    config: MqttConfig, config_path: Path, public_key: PublicKey, is_persistent: bool
+) -> Client:
+    # Every broker must accept an identifier of up to 23 letters and digits.
+    identifier = f"gridquorum{public_key[:6].hex()}"
+    client = Client(CallbackAPIVersion.VERSION2, identifier, clean_session=not is_persistent, manual_ack=True)
+    client.reconnect_delay_set(RECONNECT_DELAY_S, RECONNECT_DELAY_S)
+    password = config.password_file and read_secret(resolve_path(config_path, config.password_file))
+    client.username_pw_set(config.username, password)
+    if config.has_tls:
+        ca_path = config.ca_file and resolve_path(config_path, config.ca_file)
+        try:
+            client.tls_set_context(ssl.create_default_context(cafile=ca_path))
+        except OSError as error:
+            raise InputError(f"{ca_path}: cannot load the certificates: {error}") from error
+    return client

@@ -1,0 +1,1 @@
+"""A meter's gateway: which register values it signs, and the service that submits them."""

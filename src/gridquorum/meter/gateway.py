@@ -1,0 +1,85 @@
+"""Runs a meter's service with its HTTP and MQTT inputs."""
+
+import asyncio
+import logging
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+from msgspec import Meta
+
+from gridquorum.config.durable_files import lock_directory, sync_directory
+from gridquorum.config.key_files import KeyRole
+from gridquorum.config.secret_files import ensure_token
+from gridquorum.config.times import Timestamp, convert_to_ms
+from gridquorum.config.toml_files import read_toml
+from gridquorum.local_io.http import TOKEN_FILE_NAME, create_local_application, serve_application
+from gridquorum.local_io.messages import decode_message
+from gridquorum.local_io.mqtt import MqttInput, MqttSession
+from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
+from gridquorum.meter.config import MeterConfig
+from gridquorum.meter.service import MeterService
+from gridquorum.network import Clock
+from gridquorum.protocol.errors import InputError
+
+MAX_INPUT_BYTES: Final = 1 << 20
+INPUT_NAME: Final = "registers"
+STATUS_PERIOD_S: Final = 1.0
+
+RegisterWh = Annotated[float, Meta(ge=0, le=1 << 53)]
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class Registers(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Cumulative values. None has a default, since a forgotten register would be billed as 0."""
+
+    electricity_drawn_wh: RegisterWh
+    electricity_supplied_wh: RegisterWh
+    heat_drawn_wh: RegisterWh
+    heat_supplied_wh: RegisterWh
+    # By default the time of arrival.
+    time: Timestamp | None = None
+
+
+async def run_meter(config_path: Path, clock: Clock) -> None:
+    """Run until cancelled. Any error that is not an input's ends the run."""
+    config = read_toml(config_path, MeterConfig)
+    if config.http is None and config.mqtt is None:
+        raise InputError(f"{config_path}: add [http] or [mqtt], by which the register values arrive")
+    credentials = config.load_credentials(config_path, KeyRole.METER)
+    chain_base_path = config.get_chain_base_path(config_path)
+    directory = chain_base_path.parent
+    with convert_disk_errors(directory, "gridquorum-meter"):
+        directory.mkdir(0o700, parents=True, exist_ok=True)
+        sync_directory(directory.parent)
+        with lock_directory(directory):
+            service = MeterService(credentials, chain_base_path, clock, config.resolution_wh)
+            accept = partial(accept_registers, service)
+            tasks = []
+            if config.mqtt:
+                # A message that a broker had queued would get the wrong time of arrival.
+                inputs = {INPUT_NAME: MqttInput(accept, accepts_retained=False)}
+                public_key = credentials.key.public_key
+                session = MqttSession(config.mqtt, config_path, public_key, inputs, is_persistent=False)
+                tasks += [session.run(), _publish_status(service, session)]
+            if config.http:
+                token, outputs = ensure_token(directory / TOKEN_FILE_NAME), {"status": service.get_status}
+                application = create_local_application(token, {INPUT_NAME: accept}, outputs, MAX_INPUT_BYTES)
+                tasks.append(serve_application(application, config.http, config_path))
+            _logger.info("waiting for register values; the state is in %s", directory)
+            await run_tasks([*tasks, service.submit_readings()])
+
+
+def accept_registers(service: MeterService, source: str, data: bytes) -> None:
+    if len(data) > MAX_INPUT_BYTES:
+        raise InputError(f"{source}: the input exceeds {MAX_INPUT_BYTES >> 20} MiB")
+    *values, time = msgspec.structs.astuple(decode_message(source, data, Registers))
+    service.add_sample(time and convert_to_ms(time), list(map(int, values)))
+
+
+async def _publish_status(service: MeterService, session: MqttSession) -> None:
+    while True:
+        session.set_outputs({"status": service.get_status()})
+        await asyncio.sleep(STATUS_PERIOD_S)

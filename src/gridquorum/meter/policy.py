@@ -1,0 +1,135 @@
+"""Selects the register samples that a meter signs. Real and simulated meters run this same policy.
+
+The ledger takes a site's power from its last two readings. A meter therefore signs:
+
+- once per period, and at each interval boundary;
+- the last sample before a step in its power;
+- POWER_SPAN_MS after a boundary or a step, so that the last two readings show only the new power.
+
+The step threshold is relative. The steps that no meter reports then sum to at most that share of the
+district's throughput, over however many sites they are spread.
+"""
+
+from bisect import bisect_right
+from typing import Final, NamedTuple
+
+from gridquorum.common.token_bucket import TokenBucket
+from gridquorum.protocol.payloads import REGISTER_MODULUS
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS
+
+READING_PERIOD_MS: Final = 60_000
+POWER_SPAN_MS: Final = 4_000
+STEP_FRACTION: Final = 0.0075
+# A small step needs a long window to exceed the registers' resolution. 1 ms selects the previous sample.
+STEP_WINDOWS_MS: Final = (1, POWER_SPAN_MS, 8_000, 16_000, 32_000)
+# Smaller steps spend an allowance, so that a fluctuating load settles at one reading per refill period.
+LARGE_STEP_W: Final = 50_000
+SMALL_STEP_BURST_COUNT: Final = 48
+SMALL_STEP_REFILL_MS: Final = 20_000
+# Bounds the retained samples at 600 per minute.
+MIN_SAMPLE_SPACING_MS: Final = 100
+
+
+class Sample(NamedTuple):
+    time_ms: int
+    # In the order of a reading's registers, modulo REGISTER_MODULUS.
+    registers_wh: tuple[int, ...]
+
+
+class SigningPolicy:
+    """`offset_ms` shifts the periodic readings, so that a district's meters do not all report at once."""
+
+    def __init__(
+        self, offset_ms: int = 0, period_ms: int = READING_PERIOD_MS, resolution_wh: int = 1
+    ) -> None:
+        self._offset_ms, self._period_ms, self._resolution_wh = offset_ms, period_ms, resolution_wh
+        self._allowance = TokenBucket(1 / SMALL_STEP_REFILL_MS, SMALL_STEP_BURST_COUNT)
+        # The last signed sample and those after it.
+        self._samples: list[Sample] = []
+        # The signed sample before that one.
+        self._anchor: Sample | None = None
+        # The first sample at or after this time is signed.
+        self.due_ms = 0
+
+    def add_sample(self, sample: Sample) -> list[Sample]:
+        """Return the samples to sign, in order. One that is not later than its predecessor is ignored."""
+        if not self._samples:
+            return [self._select(sample, is_step=True)]
+        previous, selected = self._samples[-1], []
+        if sample.time_ms <= previous.time_ms:
+            return []
+        boundary_ms = sample.time_ms - sample.time_ms % INTERVAL_MS
+        if previous.time_ms < boundary_ms < sample.time_ms and self._can_interpolate(previous, sample):
+            previous = self._select(_interpolate_sample(previous, sample, boundary_ms))
+            selected.append(previous)
+        if sample.time_ms >= self.due_ms:
+            return [*selected, self._select(sample)]
+        if sample.time_ms - previous.time_ms < MIN_SAMPLE_SPACING_MS:
+            return selected
+        step_w = self._measure_step_w(sample)
+        if step_w >= LARGE_STEP_W or (step_w and self._allowance.try_spend(2, sample.time_ms)):
+            if previous is not self._samples[0]:
+                selected.append(self._select(previous, is_step=True))
+            if sample.time_ms - previous.time_ms >= POWER_SPAN_MS:
+                return [*selected, self._select(sample)]
+        elif step_w and self._allowance.try_spend(1, sample.time_ms):
+            return [*selected, self._select(sample)]
+        self._samples.append(sample)
+        return selected
+
+    def _can_interpolate(self, earlier: Sample, later: Sample) -> bool:
+        """Across a longer gap the ledger interpolates, and marks the bill as estimated."""
+        is_adjacent = later.time_ms - earlier.time_ms <= 2 * READING_PERIOD_MS
+        return is_adjacent and min(_compute_steps_wh(earlier, later)) >= 0
+
+    def _select(self, sample: Sample, is_step: bool = False) -> Sample:
+        self._anchor = self._samples[0] if self._samples else None
+        self._samples = [sample]
+        due_ms = sample.time_ms + POWER_SPAN_MS
+        # Every schedule steps at a boundary, so a site that keeps its power there has a step in its drift.
+        if not is_step and sample.time_ms % INTERVAL_MS:
+            due_ms += (self._offset_ms - due_ms) % self._period_ms
+        self.due_ms = min(due_ms, (sample.time_ms // INTERVAL_MS + 1) * INTERVAL_MS)
+        return sample
+
+    def _measure_step_w(self, sample: Sample) -> float:
+        """Return the first window's change of net power that exceeds the threshold, or 0."""
+        anchor, samples = self._anchor, self._samples
+        if anchor is None or sample.time_ms - samples[0].time_ms < POWER_SPAN_MS:
+            return 0
+        for window_ms in STEP_WINDOWS_MS:
+            index = bisect_right(samples, sample.time_ms - window_ms, key=lambda item: item.time_ms)
+            start = samples[max(index - 1, 0)]
+            span_ms, reference_ms = sample.time_ms - start.time_ms, start.time_ms - anchor.time_ms
+            # A short window has the tolerance of a POWER_SPAN_MS one, which absorbs timestamp jitter.
+            tolerance_ms = max(span_ms, POWER_SPAN_MS)
+            rounding_wh = self._resolution_wh * (1 + span_ms / reference_ms)
+            for earlier_wh, later_wh in zip(
+                _compute_net_wh(anchor, start), _compute_net_wh(start, sample), strict=True
+            ):
+                rate = earlier_wh / reference_ms
+                error_wh = abs(later_wh - rate * span_ms)
+                if error_wh > STEP_FRACTION * abs(rate) * tolerance_ms + rounding_wh:
+                    return error_wh * HOUR_MS / tolerance_ms
+        return 0
+
+
+def _compute_steps_wh(earlier: Sample, later: Sample) -> list[int]:
+    """A register that wraps has a positive step, and one that falls a negative step."""
+    half = REGISTER_MODULUS // 2
+    pairs = zip(earlier.registers_wh, later.registers_wh, strict=True)
+    return [(new_wh - old_wh + half) % REGISTER_MODULUS - half for old_wh, new_wh in pairs]
+
+
+def _compute_net_wh(earlier: Sample, later: Sample) -> tuple[int, int]:
+    drawn_wh, supplied_wh, heat_drawn_wh, heat_supplied_wh = _compute_steps_wh(earlier, later)
+    return drawn_wh - supplied_wh, heat_drawn_wh - heat_supplied_wh
+
+
+def _interpolate_sample(earlier: Sample, later: Sample, time_ms: int) -> Sample:
+    elapsed_ms, span_ms = time_ms - earlier.time_ms, later.time_ms - earlier.time_ms
+    pairs = zip(earlier.registers_wh, _compute_steps_wh(earlier, later), strict=True)
+    return Sample(
+        time_ms,
+        tuple([(old_wh + step_wh * elapsed_ms // span_ms) % REGISTER_MODULUS for old_wh, step_wh in pairs]),
+    )

@@ -1,0 +1,98 @@
+"""Signs the samples that the policy selects, queues them durably and submits them to the validators."""
+
+import logging
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from gridquorum.client import Client, Verifier
+from gridquorum.client.meter import ReadingChain
+from gridquorum.client.readings import SignedReading
+from gridquorum.config.client_config import Credentials
+from gridquorum.config.times import format_time
+from gridquorum.local_io.reading_queue import ReadingQueue
+from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
+from gridquorum.network import Clock
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REGISTER_MODULUS, Reading
+
+# With samples further apart, a step can take over 60 s to reach a schedule.
+MAX_SAMPLE_SPACING_MS: Final = 20_000
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class MeterStatus(msgspec.Struct, frozen=True):
+    is_connected: bool
+    last_sample_time: str | None
+    queued_reading_count: int
+    # Of the block that saved the latest reading since the service started; 0 before that.
+    saved_height: int
+    rejection: str | None
+
+
+class MeterService:
+    """The chain's file is named after `chain_base_path`, whose directory also holds the queue."""
+
+    def __init__(
+        self, credentials: Credentials, chain_base_path: Path, clock: Clock, resolution_wh: int = 1
+    ) -> None:
+        self._credentials, self._clock, self._resolution_wh = credentials, clock, resolution_wh
+        self._chain = ReadingChain(credentials, chain_base_path)
+        self._queue = ReadingQueue(chain_base_path.parent)
+        self._policy = self._create_policy()
+        self._client: Client | None = None
+        self._last_sample_ms: int | None = None
+        self._has_reported_spacing = False
+
+    def add_sample(self, time_ms: int | None, registers_wh: Sequence[int]) -> None:
+        """Return once any resulting reading is durable. A `time_ms` of None means now."""
+        now_ms = self._clock.get_time_ms()
+        time_ms = now_ms if time_ms is None else time_ms
+        if not 0 <= time_ms <= now_ms + MAX_CLOCK_SKEW_MS:
+            raise InputError(
+                f"`time` is {(time_ms - now_ms) / 1000:+,.0f} s from this machine's clock; check both clocks"
+            )
+        self._chain.check_order(time_ms, now_ms)
+        self._queue.check_capacity("the sample", 1)
+        self._record_sample_time(time_ms, now_ms)
+        sample = Sample(time_ms, tuple([value % REGISTER_MODULUS for value in registers_wh]))
+        for selected in self._policy.add_sample(sample):
+            entry = self._chain.sign_reading(*selected)
+            if isinstance(entry.payload, Reading):
+                self._queue.add_readings([SignedReading(entry, entry.payload)])
+
+    async def submit_readings(self, verifier: Verifier | None = None) -> None:
+        """Run until cancelled. Meters in one process may share `verifier`."""
+        genesis, key = self._credentials
+        self._client = Client(verifier or Verifier(genesis), key)
+        with closing(self._client):
+            await self._queue.submit_forever(self._client)
+
+    def get_status(self) -> MeterStatus:
+        return MeterStatus(
+            is_connected=self._client is not None and self._client.links.relay is not None,
+            last_sample_time=None if self._last_sample_ms is None else format_time(self._last_sample_ms),
+            queued_reading_count=len(self._queue),
+            saved_height=self._queue.saved_height,
+            rejection=self._queue.rejection,
+        )
+
+    def _create_policy(self) -> SigningPolicy:
+        offset_ms = int.from_bytes(self._credentials.key.public_key[:4]) % READING_PERIOD_MS
+        return SigningPolicy(offset_ms, resolution_wh=self._resolution_wh)
+
+    def _record_sample_time(self, time_ms: int, now_ms: int) -> None:
+        last_ms = time_ms if self._last_sample_ms is None else self._last_sample_ms
+        if last_ms > now_ms + MAX_CLOCK_SKEW_MS:  # The clock was set back.
+            self._policy, last_ms = self._create_policy(), time_ms
+        if time_ms - last_ms > MAX_SAMPLE_SPACING_MS and not self._has_reported_spacing:
+            self._has_reported_spacing = True
+            _logger.warning(
+                "%.0f s passed between two samples; send one per second, or load steps are reported late",
+                (time_ms - last_ms) / 1000,
+            )
+        self._last_sample_ms = max(time_ms, last_ms)

@@ -1,0 +1,62 @@
+import itertools
+
+import numpy as np
+import pytest
+
+from gridquorum.meter.policy import Sample, SigningPolicy
+from gridquorum.protocol.payloads import REGISTER_MODULUS
+from gridquorum.protocol.units import INTERVAL_MS
+
+START_MS = 2_000_000 * INTERVAL_MS
+
+
+def sign_load(power_w, phase_ms=0, resolution_wh=1, first_wh=REGISTER_MODULUS - 5_000):
+    """Sample a load with one power per second. Return the signed samples, and when each was selected."""
+    policy, signed = SigningPolicy(30_000, resolution_wh=resolution_wh), []
+    for second, energy_wh in enumerate(np.cumsum([0, *power_w]) / 3600):
+        register_wh = (first_wh + int(energy_wh) // resolution_wh * resolution_wh) % REGISTER_MODULUS
+        time_ms = START_MS + phase_ms + 1000 * second
+        signed += [(sample, second) for sample in policy.add_sample(Sample(time_ms, (register_wh, 0, 0, 0)))]
+    return signed
+
+
+def get_reported_power_w(signed, second):
+    earlier, later = [sample for sample, selected in signed if selected <= second][-2:]
+    step_wh = (later.registers_wh[0] - earlier.registers_wh[0]) % REGISTER_MODULUS
+    return step_wh * 3_600_000 / (later.time_ms - earlier.time_ms)
+
+
+@pytest.mark.parametrize("resolution_wh", [1, 100])
+@pytest.mark.parametrize("power_w", [0, 7_321, 161_803, 31_415_926])
+def test_constant_load_is_signed_once_per_period_and_twice_per_boundary(power_w, resolution_wh):
+    signed = sign_load([power_w] * 899, resolution_wh=resolution_wh)
+    assert [second for _, second in signed] == [0, 4, *range(30, 900, 60)]
+
+
+def test_boundary_between_two_samples_is_interpolated():
+    signed = sign_load([3_600_000] * 910, phase_ms=250, first_wh=0)
+    assert Sample(START_MS + INTERVAL_MS, (899_750, 0, 0, 0)) in [sample for sample, _ in signed]
+
+
+@pytest.mark.parametrize(("step_w", "delay_s"), [(500_000, 8), (-500_000, 8), (20_000, 8)])
+def test_step_is_reported_within_seconds_at_every_offset(step_w, delay_s):
+    for second in [*range(60, 125), *range(890, 910)]:
+        signed = sign_load([1_000_000] * second + [1_000_000 + step_w] * 20)
+        reported_w = get_reported_power_w(signed, second + delay_s)
+        assert reported_w == pytest.approx(1_000_000 + step_w, abs=7_500 + 1_800)
+
+
+def test_fluctuating_load_settles_at_a_bounded_rate_and_still_reports_a_large_step():
+    power_w = np.random.default_rng(0).normal(100_000, 5_000, 3620)
+    power_w[3590:] += 400_000
+    signed = sign_load(power_w)
+    assert sum(1800 <= second < 3590 for _, second in signed) <= 30 * 4.3
+    assert get_reported_power_w(signed, 3598) == pytest.approx(500_000, rel=0.03)
+
+
+def test_selected_samples_are_in_order_for_irregular_input():
+    generator, policy, signed = np.random.default_rng(0), SigningPolicy(), []
+    spacings_ms = generator.choice([-500, 0, 1, 99, 1000, 7000, 200_000], 5000)
+    for time_ms in (START_MS + np.cumsum(spacings_ms)).tolist():
+        signed += policy.add_sample(Sample(time_ms, tuple(generator.integers(0, 1000, 4).tolist())))
+    assert all(earlier.time_ms < later.time_ms for earlier, later in itertools.pairwise(signed))
