@@ -23,7 +23,7 @@ def test_readings_do_not_depend_on_the_clock_steps():
 
 
 def test_grid_and_check_meter_see_a_load_step_within_seconds():
-    district = MeteredDistrict(create_scenario([400, 100], feeder_loss_fraction=0.02))
+    district = MeteredDistrict(create_scenario([400, 100], feeder_loss_fraction=0.02), 60_000)
     district.physics.advance(district.start_ms + 100_000)
     district.physics.start_event(LoadStep(sites=("site-0",), market="electricity", delta_kw=500, at_minute=0))
     assert district.physics.compute_power_w()[:, 0].tolist() == [900_000, 100_000, -1_020_000, 1_020_000]
