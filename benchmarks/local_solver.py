@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.rounds import Driver, load_district
+from tests.oracle.driver import Driver, load_district
 
 PROCESS_COUNT = 31
 

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.rounds import Driver, measure_schedule
+from tests.oracle.comparison import measure_schedule
+from tests.oracle.driver import Driver
 from tests.scenario.builders import BATTERY, GENERATOR, build_document, build_load, build_rows, build_scenario
 
 
@@ -31,4 +32,4 @@ def test_cost_is_within_the_target_when_curtailment_sets_the_price(tmp_path, imp
     for step in "cr":
         assert driver.run_step(step).is_published
         assert driver.state.schedule.plan.prices.max() / 2**24 == pytest.approx(cost, rel=0.1)
-        assert abs(measure_schedule(driver)[0]) < (0.001 if fault == "none" else 0.005)
+        assert abs(measure_schedule(driver).cost_gap) < (0.001 if fault == "none" else 0.005)

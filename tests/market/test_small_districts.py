@@ -2,8 +2,9 @@
 
 from pathlib import Path
 
-from benchmarks.rounds import Driver, load_district, measure_schedule
 from gridquorum.market.solve.solve import FORCED_CLOSING_ROUND
+from tests.oracle.comparison import measure_schedule
+from tests.oracle.driver import Driver, load_district
 from tests.scenario.builders import GENERATOR, build_document, build_load, build_rows, build_scenario
 
 
@@ -12,7 +13,7 @@ def test_cost_is_within_the_target_when_stores_slide_along_a_nearly_flat_cost():
     driver = Driver(*load_district(str(Path(__file__).parent / "sliding_stores")))
     for step in "crr":
         assert driver.run_step(step).is_published
-        assert abs(measure_schedule(driver)[0]) < 0.001
+        assert abs(measure_schedule(driver).cost_gap) < 0.001
 
 
 def test_high_price_converges_although_a_site_is_not_connected_to_its_market(tmp_path):

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tests.oracle.model import INTERVAL_COUNT, PlanInputs, SiteModel
+from tests.oracle.model import DT, INTERVAL_COUNT, PlanInputs, SiteModel
 from tests.oracle.program import Program, sum_affines
 
 SOLVER_TOLERANCE = 1e-9
@@ -23,21 +23,38 @@ class Optimum:
     """Site id to its devices' states after the first interval."""
     solution: np.ndarray
     """The value of every variable. The sites' variables come first, in the scenario's order."""
+    prices: np.ndarray
+    """The shadow prices per kWh, shaped (market, interval)."""
 
 
-def solve_central(scenario, inputs=None, imbalance_kw=0.0):
-    """Return the optimum for `inputs` (default: the first plan) within `imbalance_kw` of the target."""
-    inputs = inputs or PlanInputs(scenario.start_interval)
+def build_district(scenario, inputs):
+    """Return a program without the balance, its models by site id, and each market's excess draw."""
     program = Program()
     sites = [site for site in scenario.sites if site.id not in inputs.held_kw]
     models = {site.id: SiteModel(program, site, scenario.forecast, inputs) for site in sites}
     for site in sites:
         for draw, limits in zip(models[site.id].draw_kw, (site.electricity, site.heat), strict=True):
             program.require_between(draw, -limits.max_supply_kw, limits.max_draw_kw)
-    for market, free_target_kw in enumerate(inputs.target_kw - sum(inputs.held_kw.values())):
-        total = sum_affines((model.draw_kw[market] for model in models.values()), INTERVAL_COUNT)
+    excesses_kw = [
+        sum_affines((model.draw_kw[market] for model in models.values()), INTERVAL_COUNT) - free_target_kw
+        for market, free_target_kw in enumerate(inputs.target_kw - sum(inputs.held_kw.values()))
+    ]
+    return program, models, excesses_kw
+
+
+def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0, 0.0)):
+    """Return the optimum for `inputs` (default: the first plan) within `imbalance_kw` of the target.
+
+    The imbalance is bought at `imbalance_prices`, so among several optimal prices the result has the nearest.
+    """
+    inputs = inputs or PlanInputs(scenario.start_interval)
+    program, models, excesses_kw = build_district(scenario, inputs)
+    sites = [site for site in scenario.sites if site.id in models]
+    balance_rows = []
+    for excess_kw, prices in zip(excesses_kw, imbalance_prices, strict=True):
         imbalance = program.add_variables(INTERVAL_COUNT, -imbalance_kw, imbalance_kw)
-        program.require_zero(total - imbalance - free_target_kw)
+        program.add_cost(imbalance, DT * prices)
+        balance_rows.append(program.require_zero(excess_kw - imbalance))
     solution = program.solve(SOLVER_TOLERANCE)
 
     terms = [model.compute_cost_terms(solution) for model in models.values()]
@@ -50,6 +67,7 @@ def solve_central(scenario, inputs=None, imbalance_kw=0.0):
         absolute_cost=float(sum(np.abs(site_terms).sum() for site_terms in terms)),
         draw_kw=draw_kw | inputs.held_kw,
         solution=solution,
+        prices=np.array([program.multipliers[rows] for rows in balance_rows]) / DT,
         next_states={
             site.id: [
                 {

@@ -97,6 +97,8 @@ class Program:
         self._costs = []
         self._equalities = _Rows()
         self._inequalities = _Rows()
+        # Of the last solution, by equality: the cost of adding 1 to its vector; NaN if it has no variable.
+        self.multipliers = np.zeros(0)
 
     def add_variables(self, size, lower=-np.inf, upper=np.inf, scale=1.0):
         """Add variables. `scale` is their typical magnitude where `upper` is infinite."""
@@ -108,14 +110,17 @@ class Program:
         return Affine(np.zeros(size), [(variables, np.ones(size))])
 
     def add_cost(self, vector, linear, quadratic=0.0):
-        """Add `linear * vector + quadratic * vector^2`, for a vector that `add_variables` returned."""
-        self._costs.append((vector.terms[0][0], linear, quadratic))
+        """Add `linear * vector + quadratic * vector^2`; `quadratic` only for a result of `add_variables`."""
+        self._costs += [(variables, linear * factor, quadratic) for variables, factor in vector.terms]
 
     def clear_costs(self):
         self._costs = []
 
     def require_zero(self, vector, is_summed=False):
+        """Return the new rows' slice of `multipliers`."""
+        start = self._equalities.row_count
         self._equalities.append(vector, is_summed)
+        return slice(start, self._equalities.row_count)
 
     def require_between(self, vector, lower=None, upper=None):
         if upper is not None:
@@ -145,6 +150,7 @@ class Program:
             can_bind & (np.diff(inequalities.indptr) == 0)
         ):
             raise InfeasibleError("a constraint on fixed values does not hold")
+        self.multipliers = np.full(len(has_variable), np.nan)
         if not is_free.any():
             return solution
 
@@ -156,7 +162,7 @@ class Program:
             (identity[has_upper], upper[has_upper]),
             (-identity[has_lower], -lower[has_lower]),
         ]
-        solution[is_free] = scale * _solve_scaled(
+        scaled_solution, self.multipliers[has_variable] = _solve_scaled(
             quadratic[is_free] * scale**2,
             linear[is_free] * scale,
             sparse.vstack([block for block, _ in blocks], format="csr"),
@@ -165,6 +171,7 @@ class Program:
             int(has_variable.sum()),
             tolerance,
         )
+        solution[is_free] = scale * scaled_solution
         return solution
 
 
@@ -187,5 +194,5 @@ def _solve_scaled(quadratic, linear, matrix, limits, scale, equality_count, tole
         settings.iterative_refinement_enable = is_refined
         result = clarabel.DefaultSolver(*problem, cones, settings).solve()
         if str(result.status) in ("Solved", "AlmostSolved"):
-            return np.array(result.x)
+            return np.array(result.x), (np.array(result.z) / row_norms)[:equality_count]
     raise InfeasibleError(f"the solver's status is {result.status}")

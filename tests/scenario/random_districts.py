@@ -20,10 +20,11 @@ class RandomDistrict:
         self.currency = self.random.choice([1, 1, 1, 10, 100, 150])
         self.sites = []
 
-    def build(self, directory):
+    def build(self, directory, site_count=None):
+        """`site_count` includes the four sites that every district has."""
         choose = self.random.choice
         start = START + datetime.timedelta(minutes=15 * self.random.randrange(365 * 96))
-        for index in range(choose([1, 2, 3, 5, 9, 15, 29, 60])):
+        for index in range(site_count - 4 if site_count else choose([1, 2, 3, 5, 9, 15, 29, 60])):
             size_kw = 20 + self.random.lognormvariate(5, 1.1)
             powers_kw = [size_kw * self.random.uniform(0.2, 1) for _ in range(self.random.randint(1, 4))]
             self._add_site(f"site-{index}", [self._draw_device(power_kw) for power_kw in powers_kw])
@@ -153,6 +154,24 @@ class RandomDistrict:
             if limit_kw := math.ceil(sum(_get_rating_kw(device, market) for device in devices)):
                 site[market] = {"max_draw_kw": limit_kw, "max_supply_kw": limit_kw}
         self.sites.append(site)
+
+
+class RigidDistrict(RandomDistrict):
+    """Few devices respond to a price, so a small shortage must raise it a long way."""
+
+    def build(self, directory, site_count):
+        return super().build(directory, site_count + 1)
+
+    def _draw_device(self, power_kw):
+        if self.random.random() < 0.05:
+            return super()._draw_device(power_kw)
+        return build_load(power_kw, self.random.choice(MARKETS), self.random.choice(["shift", "wave", 1.0]))
+
+    def _add_supply(self):
+        """The grid connection replaces the standby generator."""
+        super()._add_supply()
+        supply_kw, grid = self.sites.pop(-2)["electricity"]["max_supply_kw"], self.sites[-1]
+        grid["devices"][0]["max_import_kw"] = grid["electricity"]["max_supply_kw"] = supply_kw
 
 
 def _get_rating_kw(device, market):

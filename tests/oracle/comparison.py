@@ -1,0 +1,85 @@
+"""Compares a driver's schedule and prices with those of the central solver."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from gridquorum.protocol.units import PRICE_SCALE
+from tests.oracle.central import SOLVER_TOLERANCE, build_district, solve_central
+from tests.oracle.model import DT
+from tests.oracle.program import InfeasibleError
+from tests.oracle.site_fit import fit_site
+
+# Small enough to change no optimum, and large enough for the solver to resolve.
+ROUNDING_KW = 0.02
+# In units of account, in which a typical kWh costs 0.06 to 0.6. A price of 0 has no relative error.
+MIN_REFERENCE_PRICE = 0.06
+
+
+class Comparison(NamedTuple):
+    # Both are relative to the sum of the optimum's absolute cost terms.
+    cost_gap: float
+    # What the sites would gain by leaving the schedule at its prices.
+    lost_opportunity: float
+    # By market and interval: the relative distance from the nearest optimal prices.
+    price_errors: np.ndarray
+
+
+def is_feasible(driver, imbalance_kw=0.0):
+    try:
+        solve_central(driver.scenario, driver.describe_inputs(), imbalance_kw)
+    except InfeasibleError:
+        return False
+    return True
+
+
+def measure_schedule(driver):
+    """Raises InfeasibleError if no plan balances exactly."""
+    scenario, plan = driver.scenario, driver.state.schedule.plan
+    inputs, prices = _describe_inputs(driver), _get_prices(driver)
+    optimum = solve_central(scenario, inputs, ROUNDING_KW, prices)
+    cost = sum(
+        fit_site(site, scenario.forecast, inputs, row_w / 1000).cost
+        for site, row_w in zip(scenario.sites, plan.power_w, strict=True)
+        if site.id not in inputs.held_kw
+    )
+    optimal_cost = optimum.cost + DT * np.vdot(prices, sum(optimum.draw_kw.values()) - inputs.target_kw)
+    imbalance_value = DT * np.vdot(prices, plan.power_w.sum(0) / 1000 - inputs.target_kw)
+    lost_opportunity = cost + imbalance_value - _compute_dual_bound(scenario, inputs, prices)
+    return Comparison(
+        (cost - optimal_cost) / optimum.absolute_cost,
+        lost_opportunity / optimum.absolute_cost,
+        _compare_prices(driver, optimum),
+    )
+
+
+def measure_price_errors(driver, imbalance_kw):
+    """Return the distance from the nearest prices that are optimal for a target within `imbalance_kw`."""
+    optimum = solve_central(driver.scenario, _describe_inputs(driver), imbalance_kw, _get_prices(driver))
+    return _compare_prices(driver, optimum)
+
+
+def _describe_inputs(driver):
+    inputs, plan = driver.describe_inputs(), driver.state.schedule.plan
+    for site in np.flatnonzero(plan.rounds == 0):
+        inputs.held_kw[driver.scenario.sites[site].id] = plan.power_w[site] / 1000
+    return inputs
+
+
+def _get_prices(driver):
+    return driver.state.schedule.plan.prices * driver.genesis.parameters.account_unit.value / PRICE_SCALE
+
+
+def _compare_prices(driver, optimum):
+    min_price = MIN_REFERENCE_PRICE * driver.genesis.parameters.account_unit.value
+    return np.abs(_get_prices(driver) - optimum.prices) / np.maximum(np.abs(optimum.prices), min_price)
+
+
+def _compute_dual_bound(scenario, inputs, prices):
+    """Return the cost of the sites' best responses to `prices`, with their net payments."""
+    program, models, excesses_kw = build_district(scenario, inputs)
+    for excess_kw, market_prices in zip(excesses_kw, prices, strict=True):
+        program.add_cost(excess_kw, DT * market_prices)
+    solution = program.solve(SOLVER_TOLERANCE)
+    payments = DT * np.vdot(prices, [excess_kw.evaluate(solution) for excess_kw in excesses_kw])
+    return payments + sum(model.compute_cost_terms(solution).sum() for model in models.values())

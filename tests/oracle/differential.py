@@ -1,0 +1,117 @@
+"""Compares sequences of solves of fresh random districts with the central solver. Exits 1 on a violation.
+
+    OPENBLAS_NUM_THREADS=1 python -m tests.oracle.differential --first-seed 1 --districts 420 --jobs 8
+
+A price counts as wrong if it is over 5% from every price that is optimal for a target within the balance
+tolerance. The summary also gives the share of prices that are over 5% from those of the exact target.
+"""
+
+import argparse
+import logging
+import sys
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from tests.oracle.comparison import is_feasible, measure_price_errors, measure_schedule
+from tests.oracle.driver import KINDS
+from tests.oracle.program import InfeasibleError
+from tests.oracle.stressed_districts import MAX_SITE_COUNT, StressedDistrict
+
+MAX_COST_GAP, MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR = 0.001, 0.002, 0.05
+
+
+class Verdict(NamedTuple):
+    seed: int
+    solve_index: int
+    site_count: int
+    kind: str
+    round_count: int
+    is_published: bool
+    # Whether the central solver balances exactly, and whether it does within the tolerance.
+    is_feasible: bool
+    is_tolerable: bool
+    cost_gap: float = 0.0
+    lost_opportunity: float = 0.0
+    price_error: float = 0.0
+    inexact_price_share: float = 0.0
+
+    def list_violations(self):
+        checks = {
+            "false failure": self.is_feasible and not self.is_published,
+            "false schedule": self.is_published and not self.is_tolerable,
+            "cost gap": abs(self.cost_gap) > MAX_COST_GAP,
+            "lost opportunity": self.lost_opportunity > MAX_LOST_OPPORTUNITY,
+            "price error": self.price_error > MAX_PRICE_ERROR,
+        }
+        return [name for name, is_violated in checks.items() if is_violated]
+
+
+def judge_solve(driver, is_published):
+    """Return the fields of a Verdict from `is_feasible` on."""
+    tolerance_kw = driver.scenario.balance_tolerance_kw
+    if not is_published:
+        return is_feasible(driver), True
+    try:
+        cost_gap, lost_opportunity, errors = measure_schedule(driver)
+    except InfeasibleError:
+        return False, is_feasible(driver, tolerance_kw)
+    inexact_share = np.mean(errors > MAX_PRICE_ERROR)
+    if inexact_share:
+        errors = measure_price_errors(driver, tolerance_kw)
+    return True, True, *map(float, (cost_gap, lost_opportunity, errors.max(), inexact_share))
+
+
+def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT):
+    logging.disable(logging.WARNING)
+    district, verdicts = StressedDistrict(seed, max_site_count), []
+    driver = district.driver
+    for index in range(solve_count):
+        result = driver.run_solve(district.change_inputs())
+        kind = "disturbed" if district.is_disturbed else result.kind
+        judgement = judge_solve(driver, result.is_published)
+        verdicts.append(
+            Verdict(seed, index, len(driver.keys), kind, result.round_count, result.is_published, *judgement)
+        )
+        if violations := verdicts[-1].list_violations():
+            print(f"{', '.join(violations)}: {verdicts[-1]}", flush=True)
+    logging.disable(logging.NOTSET)
+    return verdicts
+
+
+def print_summary(verdicts):
+    print("kind      solves infeasible  rounds: p50  p99  max  max: cost gap  lost opp.  price  inexact")
+    for kind in (*KINDS.values(), "disturbed"):
+        if group := [verdict for verdict in verdicts if verdict.kind == kind]:
+            columns = Verdict(*map(np.array, zip(*group, strict=True)))
+            median, tail, maximum = np.percentile(columns.round_count, [50, 99, 100])
+            print(
+                f"{kind:10}{len(group):6}{np.sum(~columns.is_feasible):11}{median:13.0f}{tail:5.0f}"
+                f"{maximum:5.0f}{np.abs(columns.cost_gap).max():15.3%}{columns.lost_opportunity.max():11.3%}"
+                f"{columns.price_error.max():7.1%}{columns.inexact_price_share.mean():9.2%}"
+            )
+    violations = [name for verdict in verdicts for name in verdict.list_violations()]
+    print(f"violations: { ({name: violations.count(name) for name in sorted(set(violations))} or 'none') }")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--districts", type=int, default=420)
+    parser.add_argument("--solves", type=int, default=12, help="per district; the first is cold")
+    parser.add_argument("--max-sites", type=int, default=MAX_SITE_COUNT)
+    parser.add_argument("--jobs", type=int, default=1)
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.districts)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        run = partial(run_district, solve_count=options.solves, max_site_count=options.max_sites)
+        runs = pool.map(run, seeds)
+        verdicts = [verdict for run in runs for verdict in run]
+    print_summary(verdicts)
+    sys.exit(any(verdict.list_violations() for verdict in verdicts))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,207 @@
+"""Runs whole solves: the real market and site planners in one process, without consensus or meters."""
+
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import structs
+
+from gridquorum import market
+from gridquorum.market.solve.lifecycle import start_solve
+from gridquorum.protocol.encoding import decode, decode_vector32, decode_vector64, encode_vector32
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.outcome import Reason, Request, Trigger
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.payloads import Bid, Fallback
+from gridquorum.protocol.steps import decode_steps
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, VECTOR_SHAPE
+from gridquorum.simulation.founding import found_district
+from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.scenario import load_scenario
+from gridquorum.site.devices import create_model
+from gridquorum.site.planner import SitePlanner
+from tests.oracle.model import PlanInputs
+from tests.scenario.random_districts import RandomDistrict
+
+ROUND_MS = 50
+SHIFT_INTERVAL_COUNT = 8
+KINDS = {"c": "cold", "r": "roll", "d": "drift", "o": "outage"}
+FAULTS = {
+    "none": "every site answers every round",
+    "missing": "20% of the bids are lost at random",
+    "silent": "10% of the sites never answer",
+    "late": "10% of the sites and the energy centre answer 1 to 3 rounds late",
+    "grid": "the grid connection misses 12 of every 30 rounds",
+}
+
+
+class Result(NamedTuple):
+    kind: str
+    round_count: int
+    is_published: bool
+    execution_ms: list
+    cost_gap: float = np.nan
+    # What the sites would gain by leaving the schedule at its prices, relative to the cost like the gap.
+    lost_opportunity: float = np.nan
+
+
+class Driver:
+    def __init__(self, scenario, start_interval, fault="none", min_round_count=0):
+        parameters = MarketParameters(min_round_count=min_round_count)
+        district = found_district(scenario, [("localhost", 1)], parameters, b"benchmark")
+        self.genesis = structs.replace(district.genesis, first_interval=start_interval)
+        self.scenario, self.fault, self.interval = scenario, fault, start_interval
+        self.keys = [keys.bidding for keys in district.keys.sites]
+        self.planners = [SitePlanner(site, scenario.forecast, start_interval) for site in scenario.sites]
+        for planner in self.planners:
+            planner.account_unit_value = self.genesis.parameters.account_unit.value
+        self.random = np.random.default_rng(scenario.seed)
+        self.is_centre = np.array([site.kind == "energy_centre" for site in scenario.sites])
+        self.is_grid = np.array([card.is_grid_connection for card in self.genesis.sites])
+        self.is_faulty = (self.random.random(len(self.keys)) < 0.1) & ~self.is_centre & ~self.is_grid
+        self.shift_w = np.zeros(VECTOR_SHAPE, np.int64)
+        # The site index and device type of each outage.
+        self.outages = set()
+        self.state = market.create_state(self.genesis)
+        self.height, self.time_ms = 0, 0
+        self.problems, self.previous_w, self.solve_end = [], None, None
+
+    def run_step(self, step):
+        self.change_inputs(step)
+        return self.run_solve(step)
+
+    def run_solve(self, step):
+        self.problems = [
+            self.create_problem(site, self.shift_w[ELECTRICITY] != 0) for site in range(len(self.keys))
+        ]
+        self.time_ms = max(self.time_ms, (self.interval - 1) * INTERVAL_MS)
+        faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
+        self._commit([self._sign_fallback(site) for site in faulty_sites], closes_round=False)
+        block = market.BlockInput(self.height, 0, self.time_ms, False, ())
+        parent = structs.replace(self.state, solve=None)
+        self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
+        result = Result(KINDS[step], *self._run_rounds())
+        if not result.is_published:
+            # A retry would solve another problem than the oracle.
+            self.state = structs.replace(parent, solve_count=self.state.solve_count)
+        return result
+
+    def create_problem(self, site, shifted_mask):
+        previous_w = None if self.previous_w is None else self.previous_w[site]
+        return self.planners[site].create_problem(self.interval, shifted_mask, previous_w)
+
+    def solve_step(self, site, reference_w, step_w, prices):
+        return self.problems[site].solve_step(reference_w, step_w, prices)
+
+    def change_inputs(self, step):
+        """Apply a key of KINDS."""
+        if step in "ro":
+            self.interval += 1
+            self.shift_w = np.pad(self.shift_w[:, 1:], ((0, 0), (0, 1)))
+        if step == "o":
+            for site in np.flatnonzero(self.is_centre).tolist():
+                self.toggle_outage(site, "chp")
+        if (schedule := self.state.schedule) is None:
+            return
+        self.previous_w = np.roll(schedule.plan.power_w, schedule.plan.first_interval - self.interval, 2)
+        if step == "d":
+            draw_w = schedule.plan.power_w[:, :, :SHIFT_INTERVAL_COUNT].clip(0).sum(0).mean(1)
+            shares = self.random.uniform([0.005, 0], [0.04, 0.01]) * self.random.choice([-1, -1, 1], 2)
+            self.shift_w = np.zeros(VECTOR_SHAPE, np.int64)
+            self.shift_w[:, :SHIFT_INTERVAL_COUNT] = (draw_w * shares)[:, None]
+
+    def toggle_outage(self, site, device_type):
+        self.outages ^= {(site, device_type)}
+        self.planners[site].set_outage(device_type, self.interval, (site, device_type) in self.outages)
+
+    def set_forecast(self, forecast):
+        self.scenario = structs.replace(self.scenario, forecast=forecast)
+        for planner in self.planners:
+            planner.forecast = forecast
+
+    def describe_inputs(self):
+        """Return the current plan's inputs in the oracle's terms."""
+        inputs = PlanInputs(self.interval, self.shift_w / 1000)
+        for index, site in enumerate(self.scenario.sites):
+            inputs.states[site.id] = self._describe_states(index)
+            if self.previous_w is not None:
+                inputs.previous_kw[site.id] = self.previous_w[index] / 1000
+        return inputs
+
+    def _describe_states(self, site):
+        planner, descriptions = self.planners[site], []
+        states = planner.project_states(self.interval)
+        for device, state in zip(planner.specification.devices, states, strict=True):
+            model = create_model(device, self.genesis.first_interval)
+            description = model.describe_state(planner.forecast, self.interval, state)
+            descriptions.append(description | {"out_of_service": (site, device.type_name) in self.outages})
+        return descriptions
+
+    def _run_rounds(self):
+        outcome, _ = self._commit([], closes_round=False)
+        plans, arrivals, execution_ms = {}, defaultdict(list), []
+        busy_until = np.zeros(len(self.keys), np.int64)
+        while outcome.solve_end is None:
+            solve, prices = outcome.open_solve, decode_vector64(outcome.prices)
+            is_answering, delays = self._draw_faults(solve.round)
+            for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
+                request = decode(market.get_requests(self.state).leaves[site], Request)
+                vectors = decode_vector32(request.reference_w), decode_steps(request.step_bits)
+                plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)
+                busy_until[site] = solve.round + delays[site]
+                bid = Bid(site, solve.solve, solve.round, encode_vector32(plan.power_w))
+                arrivals[busy_until[site]].append(self._sign(bid))
+            outcome, elapsed_ms = self._commit(arrivals.pop(solve.round, []), closes_round=True)
+            execution_ms.append(elapsed_ms)
+            if any(rejection.reason == Reason.NON_CONVEX for rejection in outcome.rejections):
+                raise RuntimeError(f"an honest answer to round {solve.round} failed the convexity check")
+        self.solve_end, is_published = outcome.solve_end, outcome.solve_end.failure is None
+        if is_published:
+            for site, round_number in enumerate(self.state.schedule.plan.rounds.tolist()):
+                if round_number:
+                    self.planners[site].adopt_plan(self.interval, plans[site, round_number])
+        return outcome.solve_end.round_count, is_published, execution_ms
+
+    def _draw_faults(self, round_number):
+        count = len(self.keys)
+        is_answering = {
+            "missing": self.random.random(count) >= 0.2,
+            "silent": ~self.is_faulty,
+            "grid": ~self.is_grid | ((round_number - 3) % 30 >= 12),
+        }.get(self.fault, np.ones(count, bool))
+        is_late = (self.is_faulty | self.is_centre) & (self.fault == "late")
+        return is_answering, self.random.integers(1, 4, count) * is_late
+
+    def _sign_fallback(self, site):
+        power_w = self.planners[site].compute_fallback(self.interval)
+        return self._sign(Fallback(site, self.height, self.interval, encode_vector32(power_w)))
+
+    def _sign(self, payload):
+        return sign_entry(payload, self.keys[payload.site], self.genesis.fingerprint)
+
+    def _commit(self, entries, closes_round):
+        self.height += 1
+        self.time_ms += ROUND_MS
+        block = market.BlockInput(self.height, 0, self.time_ms, closes_round, entries)
+        start = time.thread_time()
+        transition = market.execute_block(self.state, block)
+        self.state = transition.state
+        return transition.outcome, 1000 * (time.thread_time() - start)
+
+
+def load_district(name):
+    """Return the scenario and the interval to start in, which for a generated one depends on its seed."""
+    if Path(name).is_dir():
+        scenario = load_scenario(Path(name))
+        return scenario, scenario.start_interval
+    with tempfile.TemporaryDirectory() as directory:
+        if name.startswith("random:"):
+            scenario = RandomDistrict(int(name.removeprefix("random:"))).build(Path(directory))
+            return scenario, scenario.start_interval
+        site_count, season, seed = name.split(":")
+        generate_scenario(Path(directory), int(site_count), season, seed=int(seed))
+        scenario = load_scenario(Path(directory))
+    return scenario, scenario.start_interval + int(np.random.default_rng(int(seed)).integers(HORIZON))
