@@ -75,12 +75,12 @@ def test_only_the_skewed_validator_is_told_to_fix_its_clock(root, monkeypatch):
         for index in range(4):
             setup = load_validator_setup(root / f"validator-{index}" / "validator.toml")
             service.initialize_validator(setup)
-            monkeypatch.setattr(service, "SystemClock", FastClock if index == 3 else SystemClock)
+            monkeypatch.setattr(service, "BootClock", FastClock if index == 3 else SystemClock)
             services.append(service.ValidatorService(setup))
         tasks = [asyncio.create_task(item.run()) for item in services]
         async with asyncio.timeout(TIMEOUT_S):
             while any(
-                (healths := [item.assess_health() for item in services])[i].unreachable_validators
+                (healths := [item.assess_health() for item in services])[i].clock_offset_ms is None
                 for i in range(4)
             ):
                 await asyncio.sleep(0.05)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from gridquorum.market.solve.solve import MAX_PAUSED_ROUND_COUNT, PAUSE_STALE_ROUND_COUNT
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.validator.clients import FAILOVER_ROUND_COUNT
-from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from tests.market.district import District
 from tests.market.test_solve import compute_max_price_error
 

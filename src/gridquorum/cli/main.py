@@ -26,9 +26,9 @@ from gridquorum.cli import (
     trial,
     validator,
 )
-from gridquorum.cli.services import FAILURE_EXIT_CODE, INPUT_ERROR_EXIT_CODE
+from gridquorum.cli.services import FAILURE_EXIT_CODE, INPUT_ERROR_EXIT_CODE, SAFETY_EXIT_CODE
 from gridquorum.config.process_settings import prepare_environment
-from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 
 
 class _RootGroup(TyperGroup):
@@ -40,6 +40,9 @@ class _RootGroup(TyperGroup):
         except InputError as error:
             typer.echo(f"error: {error}", err=True)
             raise typer.Exit(INPUT_ERROR_EXIT_CODE) from error
+        except SafetyError as error:
+            typer.echo(f"error: {error}; compare the validators' ledgers with `gridquorum audit`", err=True)
+            raise typer.Exit(SAFETY_EXIT_CODE) from error
         except UnicodeEncodeError as error:
             typer.echo(f"error: cannot encode {error.object!a}; use a UTF-8 locale and terminal", err=True)
             raise typer.Exit(INPUT_ERROR_EXIT_CODE) from error

@@ -13,6 +13,8 @@ import typer
 INPUT_ERROR_EXIT_CODE = 2
 # A failure at run time. Unlike an invalid file, it may be gone after a restart.
 FAILURE_EXIT_CODE = 1
+# A fork, or another broken invariant. A restart could sign or follow the wrong side.
+SAFETY_EXIT_CODE = 3
 
 
 class LogFormat(StrEnum):
@@ -57,13 +59,15 @@ def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> No
 
     import uvloop
 
-    from gridquorum.protocol.errors import InputError, ServiceError
+    from gridquorum.health.systemd import feed_watchdog
+    from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 
     async def run_until_signal() -> None:
-        task = asyncio.create_task(service)
+        task, watchdog = asyncio.create_task(service), asyncio.create_task(feed_watchdog())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         await asyncio.wait([task])
+        watchdog.cancel()
         if not task.cancelled():
             task.result()
 
@@ -75,5 +79,5 @@ def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> No
         is_expected = isinstance(error, InputError | ServiceError)
         logger.error("%s", error, exc_info=not is_expected)
         exit_code = INPUT_ERROR_EXIT_CODE if isinstance(error, InputError) else FAILURE_EXIT_CODE
-        raise typer.Exit(exit_code) from error
+        raise typer.Exit(SAFETY_EXIT_CODE if isinstance(error, SafetyError) else exit_code) from error
     logger.info("stopped on request")

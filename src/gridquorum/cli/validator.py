@@ -57,7 +57,7 @@ def run_status(
     wait_s: Annotated[float, typer.Option("--wait", help="Seconds to wait for it to be healthy.")] = 0,
     is_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
-    """Ask the validator on this machine. Exit 0 if it is healthy, or 1 with each problem and its cure."""
+    """Ask the validator on this machine. Exit 0 if it is healthy, or 1 with each problem and its remedy."""
     import msgspec
 
     from gridquorum.validator.hosting.config import load_validator_setup
@@ -82,6 +82,8 @@ def run_status(
             f"leader {health.leader}, schedule of solve {health.schedule_solve or 'none'}\n"
             f"Unreachable validators: {', '.join(health.unreachable_validators) or 'none'}"
         )
+        if health.duplicated_validators:
+            typer.echo(f"Validators that run twice: {', '.join(health.duplicated_validators)}")
         for code, problem in health.problems.items():
             typer.echo(f"{code}: {problem}")
     raise typer.Exit(FAILURE_EXIT_CODE if health.problems else 0)

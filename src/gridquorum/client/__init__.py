@@ -2,6 +2,7 @@
 
 from gridquorum.client.answers import Schedule
 from gridquorum.client.client import Client
+from gridquorum.client.monitor import DistrictMonitor
 from gridquorum.client.observer import Observer
 from gridquorum.client.outbox import QueueFullError, SubmitResult
 from gridquorum.client.reader import Reader
@@ -11,6 +12,7 @@ from gridquorum.client.verifying_reader import ReadError, Verified, VerifyingRea
 
 __all__ = [
     "Client",
+    "DistrictMonitor",
     "Observer",
     "QueueFullError",
     "ReadError",

@@ -6,7 +6,9 @@ from enum import StrEnum
 from typing import Final, NamedTuple
 
 from gridquorum.client import Reader, ReadError
-from gridquorum.protocol.client_messages import StatusReport
+from gridquorum.health.ledger import diagnose_district, merge_statuses
+from gridquorum.health.problems import Problem
+from gridquorum.protocol.client_messages import LedgerStatus, StatusReport
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.hosting.health import MAX_HEALTHY_LAG_BLOCK_COUNT
 
@@ -51,6 +53,18 @@ class HealthMonitor:
         if Condition.UNKNOWN in conditions:
             return None
         return conditions.count(Condition.HEALTHY) - self._committee.quorum
+
+    def get_ledger_status(self) -> LedgerStatus | None:
+        """Return what f + 1 validators claim; None if fewer answer."""
+        return merge_statuses(self._list_statuses(), self._committee.max_faulty)
+
+    def list_problems(self) -> list[Problem]:
+        """Return the district's problems, once every validator has been asked."""
+        is_known = self.count_tolerable_failures() is not None
+        return diagnose_district(self._list_statuses(), self._committee) if is_known else []
+
+    def _list_statuses(self) -> list[LedgerStatus]:
+        return [validator.report.ledger for validator in self.validators if validator.report]
 
     def find_leader(self) -> int | None:
         """Return the leader that f + 1 validators name, since one of those is honest."""

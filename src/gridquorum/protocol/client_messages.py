@@ -11,11 +11,13 @@ from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record
 from gridquorum.protocol.entries import EntryBytes
 from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.merkle import Inclusion, Path
+from gridquorum.protocol.outcome import SolveEnd
 from gridquorum.protocol.proofs import Proof
 
 MAX_CLIENT_MESSAGE_SIZE: Final = 16 * 1024
 HEADER_PAGE_SIZE: Final = 64
 MAX_STAGE_COUNT: Final = 16
+MAX_PROBLEM_COUNT: Final = 32
 
 
 class Subscribe(Record, frozen=True, tag=1):
@@ -111,6 +113,20 @@ class ReadFailure(Record, frozen=True, tag=4):
     cause: Annotated[str, Meta(max_length=512)]
 
 
+class LedgerStatus(Record, frozen=True):
+    """How the ledger is doing, as one validator sees it."""
+
+    # The time that a block would have now, and how far that is ahead of the validators' clocks.
+    time_ms: Counter = 0
+    lead_ms: Counter = 0
+    # For how long a block has been due.
+    stall_ms: Counter = 0
+    # Since the schedule in force was published.
+    schedule_age_ms: Counter = 0
+    # The end of the latest solve, if it published nothing.
+    failed_solve: SolveEnd | None = None
+
+
 class StatusReport(Record, frozen=True, tag=5):
     """A validator's claims about itself, which nothing proves. Totals count from its process's start."""
 
@@ -127,6 +143,10 @@ class StatusReport(Record, frozen=True, tag=5):
     # Of the file system that holds the data directory.
     disk_used_bytes: Counter
     disk_free_bytes: Counter
+    # Its own clock, from which clients take the median.
+    clock_ms: Counter = 0
+    ledger: LedgerStatus = LedgerStatus()
+    problem_codes: Annotated[tuple[Name, ...], Meta(max_length=MAX_PROBLEM_COUNT)] = ()
 
 
 ServerMessage = Update | Refusal | ReadResult | ReadFailure | StatusReport

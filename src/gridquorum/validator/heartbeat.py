@@ -4,10 +4,12 @@ from typing import Final
 
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
-from gridquorum.network.clock import Clock
+from gridquorum.health.clock import CLOCK_TOLERANCE_MS
+from gridquorum.protocol.encoding import Digest, hash_record
 from gridquorum.protocol.votes import Vote
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.messages import Greeting, PeerTransport, Status
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
@@ -20,15 +22,17 @@ class Heartbeat:
     def __init__(
         self,
         index: int,
+        nonce: Digest,
         simplex: Simplex,
         chain: Chain,
         store: Store,
         peers: Peers,
         pacemaker: Pacemaker,
-        clock: Clock,
+        clock: DistrictClock,
         transport: PeerTransport,
     ) -> None:
         self._index = index
+        self._instance = int.from_bytes(hash_record(b"instance", nonce)[:6])
         self._simplex = simplex
         self._chain = chain
         self._store = store
@@ -38,6 +42,7 @@ class Heartbeat:
         self._transport = transport
         self._complaint_term: int | None = None
         self._deadline_ms = 0.0
+        self._clock_offset_ms = clock.local.get_time_ms() - clock.get_monotonic_ms()
         self._period_count = self._previous_height = 0
         self._previous_votes: list[Vote] = []
 
@@ -53,6 +58,10 @@ class Heartbeat:
         terms = (complaint_term, self._complaint_term)
         is_changed = complaint_term != self._complaint_term and self._simplex.term in terms
         self._complaint_term = complaint_term
+        # The median follows a step of all clocks as soon as the peers have reported theirs.
+        offset_ms = self._clock.local.get_time_ms() - self._clock.get_monotonic_ms()
+        is_changed |= abs(offset_ms - self._clock_offset_ms) > CLOCK_TOLERANCE_MS / 2
+        self._clock_offset_ms = offset_ms
         if is_periodic or is_changed:
             peers = self._peers.list_connected()
             for peer in peers if is_changed else self._select_receivers(peers):
@@ -91,6 +100,7 @@ class Heartbeat:
         ]
 
     def _send_status(self, peer: int, now_ms: float) -> None:
+        receiver = self._peers.by_index[peer]
         status = Status(
             self._chain.height,
             self._simplex.view,
@@ -98,6 +108,10 @@ class Heartbeat:
             self._store.voting_floor or 0,
             int(now_ms * 1000),
             self._peers.get_echo_us(peer, now_ms),
-            self._clock.get_time_ms(),
+            self._clock.local.get_time_ms(),
+            self._clock.get_own_time_ms(),
+            self._instance,
+            receiver.is_duplicated(now_ms),
+            receiver.is_port_unreachable,
         )
         self._transport.send(peer, status)

@@ -43,8 +43,13 @@ class Status(Record, frozen=True, tag=11):
     # The sender's monotonic clock, and the receiver's last such value plus the time that it was held.
     sent_us: Counter
     echo_us: Counter | None
-    # The sender's wall clock. It only lets an operator be warned of skew.
+    # The sender's clock, and the later time at which it would continue a ledger that is ahead.
     time_ms: Counter = 0
+    ledger_time_ms: Counter = 0
+    # Identifies the sender's process, so that two with one key are noticed.
+    instance: Counter = 0
+    is_receiver_duplicated: bool = False
+    is_receiver_port_unreachable: bool = False
 
 
 class BatchMessage(Record, frozen=True, tag=12):

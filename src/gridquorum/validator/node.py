@@ -29,6 +29,7 @@ from gridquorum.validator.catch_up.sync import CatchUp
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import Client, ClientService
 from gridquorum.validator.deferral import StepDeferral
+from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.messages import PeerMessage, PeerTransport
@@ -71,6 +72,8 @@ class Node:
         self.limits = limits = Limits(len(genesis.sites), len(genesis.validators))
         self.chain = chain = Chain(genesis, store)
         self.committee = committee = chain.epochs.committee
+        self.clock = DistrictClock(clock, committee)
+        self.clock.record_block(chain.tip.context.time_ms)
         records = select_records(store, committee.epoch)
         self.simplex = simplex = Simplex(committee, index, key, chain.tip_id, records)
         self.pacemaker = pacemaker = Pacemaker(committee.max_faulty)
@@ -85,7 +88,9 @@ class Node:
         self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)
         self.clients = ClientService(chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)
-        self._heartbeat = Heartbeat(index, simplex, chain, store, peers, pacemaker, clock, transport)
+        self._heartbeat = Heartbeat(
+            index, nonce, simplex, chain, store, peers, pacemaker, self.clock, transport
+        )
         self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._time_announcer = TimeAnnouncer()
@@ -148,6 +153,7 @@ class Node:
                 self._speculator.receive(peer, message)
             case messages.Status():
                 self.peers.record_status(peer, message, now_ms)
+                self.clock.record_status(peer, message, now_ms)
                 self.simplex.set_complaint(peer, message.complaint_term)
                 self.oversight.record_voting_floor(peer, message.voting_floor, now_ms)
             case messages.Omission():
@@ -174,9 +180,9 @@ class Node:
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         self._vote_queue.count_votes()
-        timer = Timer(self._clock)
+        timer = Timer(self.clock)
         if not self._deferral.defer_step(timer) or self._publish_batch(timer):
-            timer = Timer(self._clock)
+            timer = Timer(self.clock)
             self._take_decisions(timer)
             self._deferral.record_step(timer)
         return timer.wake_ms
@@ -225,6 +231,7 @@ class Node:
         # Freeing the previous block and its state takes a millisecond, which can wait for the announcement.
         _previous_tip = self.chain.tip
         blocks = self.chain.commit(finalization)
+        self.clock.record_block(self.chain.tip.context.time_ms)
         now_ms = self._clock.get_monotonic_ms()
         self._follow_roster()
         if blocks:

@@ -8,6 +8,8 @@ from gridquorum.validator.messages import Status
 
 STATUS_INTERVAL_MS: Final = 200.0
 FORWARDING_MS: Final = 20_000.0
+# A key counts as duplicated for this long after the latest evidence.
+DUPLICATE_EXPIRY_MS: Final = 10_000.0
 _ROUND_TRIP_WEIGHT: Final = 0.25
 
 
@@ -26,6 +28,13 @@ class Peer:
     round_trip_ms: float = 0.0
     # The view that it has entered according to its latest vote, which nothing has checked.
     voting_view: int = 0
+    is_port_unreachable: bool = False
+    # The process that the one in `status` has replaced. After a restart, that one never returns.
+    previous_instance: int | None = None
+    duplicated_ms: float = float("-inf")
+
+    def is_duplicated(self, now_ms: float) -> bool:
+        return now_ms - self.duplicated_ms < DUPLICATE_EXPIRY_MS
 
 
 class Peers:
@@ -42,6 +51,10 @@ class Peers:
 
     def record_status(self, index: int, status: Status, now_ms: float) -> None:
         peer = self.by_index[index]
+        if peer.status and peer.status.instance != status.instance:
+            if status.instance == peer.previous_instance:
+                peer.duplicated_ms = now_ms
+            peer.previous_instance, peer.is_port_unreachable = peer.status.instance, False
         peer.status, peer.status_ms = status, now_ms
         if status.echo_us is not None:
             sample_ms = max(now_ms - status.echo_us / 1000, 0.0)

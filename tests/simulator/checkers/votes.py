@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from tests.simulator.checkers import CheckError
 
 
@@ -109,8 +109,16 @@ class VoteChecker:
             return None if block.header.outcome.handover else "for a block of another view"
         if not self._are_views_nullified(max(context.parent_view + 1, committee.first_view), context.view):
             return "skipping a view without a nullification"
-        skew_ms = abs(context.time_ms - host.clock.get_time_ms())
-        if statement.kind == VoteKind.NOTARIZE and skew_ms > MAX_CLOCK_SKEW_MS:
+        skew_ms = abs(context.time_ms - host.node.clock.get_time_ms())
+        parent = host.node.chain.resolve(context.parent_digest)
+        # A ledger that is ahead must still be extended.
+        is_earliest = parent is not None and context.time_ms == parent.context.time_ms + 1
+        is_ahead = context.time_ms > host.node.clock.get_time_ms()
+        if (
+            statement.kind == VoteKind.NOTARIZE
+            and skew_ms > MAX_CLOCK_SKEW_MS
+            and not (is_ahead and is_earliest)
+        ):
             return "for a block time far from its clock"
         return None
 

@@ -18,8 +18,8 @@ from gridquorum.simulation.launcher.options import RunOptions
 from gridquorum.simulation.launcher.recorder import Recorder
 from gridquorum.simulation.report import HaltReport
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.node import NodeStatus
-from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS
 
 # Within the validators' tolerance for a block's time, so it is safe while a block is in flight.
 BACKLOG_STEP_MS: Final = MAX_CLOCK_SKEW_MS * 3 // 4

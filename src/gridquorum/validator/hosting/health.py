@@ -1,23 +1,29 @@
-"""A running validator's view of itself, with the cause and cure of each problem."""
+"""A running validator's view of itself and of the ledger, with the cause and the remedy of each problem."""
 
-import statistics
 from typing import Final
 
 import msgspec
 
-from gridquorum.network import Clock
+from gridquorum import market
+from gridquorum.health.ledger import diagnose_ledger
+from gridquorum.health.problems import Problem, ProblemCode, format_problems
+from gridquorum.protocol.client_messages import LedgerStatus
+from gridquorum.protocol.outcome import SolveEnd
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.validator.messages import Status
 from gridquorum.validator.node import Node
-from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS
 
-# Half of the skew at which votes are refused, so that the warning comes first.
-MAX_HEALTHY_CLOCK_OFFSET_MS: Final = MAX_CLOCK_SKEW_MS // 2
 # A solve finalizes dozens of blocks between two reports of a peer.
 MAX_HEALTHY_LAG_BLOCK_COUNT: Final = 32
 MIN_HEALTHY_FREE_BYTES: Final = 1 << 30
 MAX_REPORT_AGE_MS: Final = 2000
+# After a restart, the end of a failed solve is searched for in this many headers: over an interval's worth.
+MAX_FAILURE_SEARCH_BLOCK_COUNT: Final = 1024
 
 
 class Health(msgspec.Struct, frozen=True):
+    """What `validator status` prints."""
+
     name: str
     index: int
     height: int
@@ -27,67 +33,170 @@ class Health(msgspec.Struct, frozen=True):
     connected_peer_count: int
     # Of the schedule in force.
     schedule_solve: int | None
-    # This clock minus the median of the peers' clocks.
+    # This clock minus the median of the validators' clocks.
     clock_offset_ms: int | None
+    # Those that are not connected, or whose card's port does not lead to them.
     unreachable_validators: list[str]
+    # Those whose key is in use in two processes.
+    duplicated_validators: list[str]
     # By a code that stays the same while the problem lasts.
     problems: dict[str, str]
 
 
-def assess_health(node: Node, clock: Clock, free_bytes: int) -> Health:
-    status, committee, now_ms = node.get_status(), node.committee, clock.get_monotonic_ms()
-    reports = {
-        index: (peer.status, now_ms - peer.status_ms)
-        for index, peer in node.peers.by_index.items()
-        if peer.is_connected and peer.status and now_ms - peer.status_ms < MAX_REPORT_AGE_MS
-    }
-    offsets_ms = [clock.get_time_ms() - report.time_ms - age_ms for report, age_ms in reports.values()]
-    offset_ms = round(statistics.median(offsets_ms)) if offsets_ms else None
-    # At least one of the f + 1 highest reports is honest.
-    peer_heights = sorted((report.height for report, _ in reports.values()), reverse=True)
-    lag = max(peer_heights[committee.max_faulty :], default=0) - status.height
+class HealthTracker:
+    def __init__(self, node: Node) -> None:
+        # Whether another process with this validator's keys answers at its card's address.
+        self.is_displaced = False
+        self._node = node
+        # The height at which a block is overdue, and the monotonic time since which it is.
+        self._stall: tuple[int, float] | None = None
+        # The height and the time of the block that published the schedule in force.
+        self._publication = (0, (node.genesis.first_interval - 1) * INTERVAL_MS)
+        # The number of solves that have been checked for a failure, and the latest failed one.
+        self._checked_solve_count = 0
+        self._failed_solve: SolveEnd | None = None
 
-    problems = {}
-    if len(reports) + 1 < committee.quorum:
-        problems["no_quorum"] = (
-            f"only {len(reports)} other validators are reachable, and a quorum needs {committee.quorum - 1}; "
-            "check that they run with the same genesis, and that firewalls pass the ports on their cards"
+    def track_progress(self) -> None:
+        """Call several times a second."""
+        node = self._node
+        state, height = node.chain.tip.state, node.chain.height
+        is_block_due = (
+            market.get_open_round(state) is not None
+            or node.clock.get_time_ms() >= market.get_due_time_ms(state)
+            or node.dissemination.has_obligations
+            or len(self._get_reports()) + 1 < node.committee.quorum
         )
-    if not node.recovery.has_seat:
-        problems["no_seat"] = (
-            f"the seat is another key's in epoch {committee.epoch}; a successor votes once it has caught up, "
-            "and a validator that has been replaced can be stopped"
+        if not is_block_due:
+            self._stall = None
+        elif self._stall is None or self._stall[0] != height:
+            self._stall = (height, node.clock.get_monotonic_ms())
+
+    def get_ledger_status(self) -> LedgerStatus:
+        node, clock = self._node, self._node.clock
+        self.track_progress()
+        self._read_solve_results()
+        time_ms, median_ms = clock.get_time_ms(), clock.get_median_clock_ms()
+        return LedgerStatus(
+            time_ms,
+            lead_ms=0 if median_ms is None else max(time_ms - median_ms, 0),
+            stall_ms=round(clock.get_monotonic_ms() - self._stall[1]) if self._stall else 0,
+            schedule_age_ms=max(time_ms - self._publication[1], 0) if node.chain.height else 0,
+            failed_solve=self._failed_solve,
         )
-    elif node.recovery.has_lost_votes:
-        problems["rejoining"] = (
-            "the data directory is new, old or damaged, so this validator votes only after the others have "
-            "finalized its rejoin; at the founding, stop it, remove the directory and run `validator init`"
+
+    def get_clock_skew_ms(self) -> int | None:
+        median_ms = self._node.clock.get_median_clock_ms()
+        return None if median_ms is None else self._node.clock.local.get_time_ms() - median_ms
+
+    def list_problems(self, free_bytes: int) -> list[Problem]:
+        problems = self._diagnose_connections() + self._diagnose_voting()
+        if (lag := self._get_lag()) > MAX_HEALTHY_LAG_BLOCK_COUNT:
+            cause = f"this validator is fetching the {lag:,} blocks that it lacks"
+            problems.append(Problem(ProblemCode.CATCHING_UP, cause, "wait"))
+        else:
+            problems += diagnose_ledger(self.get_ledger_status())
+        if free_bytes < MIN_HEALTHY_FREE_BYTES:
+            cause, remedy = (
+                f"the disk has {free_bytes >> 20} MiB free",
+                "enlarge it or run `validator move-segments`",
+            )
+            problems.append(Problem(ProblemCode.DISK_SPACE, cause, remedy))
+        return problems
+
+    def describe_health(self, name: str, problems: list[Problem]) -> Health:
+        node, reports, now_ms = self._node, self._get_reports(), self._node.clock.get_monotonic_ms()
+        status, cards, peers = node.get_status(), node.committee.cards, node.peers.by_index.items()
+        schedule = node.chain.tip.state.schedule
+        return Health(
+            name=name,
+            index=node.index,
+            height=status.height,
+            view=status.view,
+            leader=cards[status.leader].name,
+            is_voting=status.is_voting,
+            connected_peer_count=len(reports),
+            schedule_solve=None if schedule is None else schedule.reference.solve,
+            clock_offset_ms=self.get_clock_skew_ms(),
+            unreachable_validators=[
+                cards[index].name for index, peer in peers if index not in reports or peer.is_port_unreachable
+            ],
+            duplicated_validators=[cards[index].name for index, peer in peers if peer.is_duplicated(now_ms)],
+            problems=format_problems(problems),
         )
-    elif not status.is_voting and not problems:
-        problems["not_voting"] = "this validator votes from the next term on; wait"
-    if lag > MAX_HEALTHY_LAG_BLOCK_COUNT:
-        problems["catching_up"] = f"this validator is fetching the {lag:,} blocks that it lacks; wait"
-    if offset_ms is not None and abs(offset_ms) > MAX_HEALTHY_CLOCK_OFFSET_MS:
-        direction = "ahead of" if offset_ms > 0 else "behind"
-        problems["clock_skew"] = (
-            f"this clock is {abs(offset_ms) / 1000:.1f} s {direction} the others', "
-            f"and votes stop at {MAX_CLOCK_SKEW_MS / 1000:g} s; synchronize it with NTP"
-        )
-    if free_bytes < MIN_HEALTHY_FREE_BYTES:
-        problems["disk_space"] = (
-            f"the disk has {free_bytes >> 20} MiB free; enlarge it or run `validator move-segments`"
-        )
-    schedule = node.chain.tip.state.schedule
-    return Health(
-        name=committee.cards[node.index].name,
-        index=node.index,
-        height=status.height,
-        view=status.view,
-        leader=committee.cards[status.leader].name,
-        is_voting=status.is_voting,
-        connected_peer_count=len(reports),
-        schedule_solve=None if schedule is None else schedule.plan.solve,
-        clock_offset_ms=offset_ms,
-        unreachable_validators=[committee.cards[i].name for i in node.peers.by_index if i not in reports],
-        problems=problems,
-    )
+
+    def _get_reports(self, includes_disconnected: bool = False) -> dict[int, Status]:
+        now_ms = self._node.clock.get_monotonic_ms()
+        return {
+            index: peer.status
+            for index, peer in self._node.peers.by_index.items()
+            if (peer.is_connected or includes_disconnected)
+            and peer.status
+            and now_ms - peer.status_ms < MAX_REPORT_AGE_MS
+        }
+
+    def _get_lag(self) -> int:
+        """At least one of the f + 1 highest reports is honest."""
+        heights = sorted((report.height for report in self._get_reports().values()), reverse=True)
+        return max(heights[self._node.committee.max_faulty :], default=0) - self._node.chain.height
+
+    def _diagnose_connections(self) -> list[Problem]:
+        node, committee = self._node, self._node.committee
+        card, reports = committee.cards[node.index], self._get_reports(includes_disconnected=True).values()
+        # A second process connects only to the validators with a lower index.
+        witness_count = max(min(node.index, committee.max_faulty + 1), 1)
+        if self.is_displaced or sum(report.is_receiver_duplicated for report in reports) >= witness_count:
+            cause = "this validator's signing key is in use in two processes, whose votes can conflict"
+            remedy = f"stop the one that does not listen at {card.host}:{card.port}"
+            # The two displace each other's connections, so a missing quorum is only a symptom.
+            return [
+                Problem(
+                    ProblemCode.DUPLICATE_KEY, cause, remedy + (", which is this one" * self.is_displaced)
+                )
+            ]
+        problems = []
+        if (peer_count := len(self._get_reports())) + 1 < committee.quorum:
+            cause = (
+                f"only {peer_count} other validators are reachable, and a quorum needs {committee.quorum - 1}"
+            )
+            remedy = (
+                "check that they run with the same genesis, and that firewalls pass the ports on all cards"
+            )
+            problems.append(Problem(ProblemCode.NO_QUORUM, cause, remedy))
+        if (count := sum(report.is_receiver_port_unreachable for report in reports)) > committee.max_faulty:
+            cause = f"{count} validators cannot connect to {card.host}:{card.port}, and so neither can sites"
+            remedy = "check `listen_host`, the firewall and the forwarding of that port"
+            problems.append(Problem(ProblemCode.PORT_UNREACHABLE, cause, remedy))
+        return problems
+
+    def _diagnose_voting(self) -> list[Problem]:
+        node = self._node
+        if not node.recovery.has_seat:
+            cause = f"the seat is another key's in epoch {node.committee.epoch}"
+            remedy = "a successor votes once it has caught up, and a replaced validator can be stopped"
+            return [Problem(ProblemCode.NO_SEAT, cause, remedy)]
+        if node.recovery.has_lost_votes:
+            cause = "the data directory is new, old or damaged, so this validator must rejoin before it votes"
+            remedy = "wait; at the founding, stop it, remove the directory and run `validator init`"
+            return [Problem(ProblemCode.REJOINING, cause, remedy)]
+        if not node.simplex.is_voting and len(self._get_reports()) + 1 >= node.committee.quorum:
+            return [Problem(ProblemCode.NOT_VOTING, "this validator votes from the next term on", "wait")]
+        return []
+
+    def _read_solve_results(self) -> None:
+        """Read the store only when a solve has ended."""
+        node, state = self._node, self._node.chain.tip.state
+        published_solve, published_height = 0, 0
+        if state.schedule is not None:
+            published_solve, published_height = (
+                state.schedule.reference.solve,
+                state.schedule.reference.height,
+            )
+        if published_height != self._publication[0] and (header := node.store.read_header(published_height)):
+            self._publication, self._failed_solve = (published_height, header.context.time_ms), None
+        if market.get_open_round(state) is not None or state.solve_count == self._checked_solve_count:
+            return
+        self._checked_solve_count = state.solve_count
+        if state.solve_count != published_solve:
+            heights = range(node.chain.height, published_height, -1)[:MAX_FAILURE_SEARCH_BLOCK_COUNT]
+            ends = (header.outcome.solve_end for header in map(node.store.read_header, heights) if header)
+            self._failed_solve = next(filter(None, ends), None)

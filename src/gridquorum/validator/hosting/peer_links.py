@@ -66,9 +66,8 @@ class PeerLinks:
         cards = self._committee.cards
         return next((peer for peer, card in enumerate(cards) if card.signing_key == key), None)
 
-    def authorize(self, peer: int) -> tuple[network.Limits, network.Handler] | None:
-        """Each pair shares one connection, which the higher index opens."""
-        return (self._limits, _PeerHandler(self, peer)) if peer > self._node.index else None
+    def authorize(self, peer: int) -> tuple[network.Limits, network.Handler]:
+        return self._limits, _PeerHandler(self, peer)
 
     def connect_committee(self) -> None:
         """Dial the peers, and disconnect those that have been replaced."""

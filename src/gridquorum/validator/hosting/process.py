@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Final, cast
 
 from gridquorum import network
+from gridquorum.health.problems import Problem
 from gridquorum.network import Clock, Connection
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, StatusReport, StatusRequest
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
@@ -20,7 +21,9 @@ from gridquorum.storage.store import Store
 from gridquorum.validator.clients import Client
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
 from gridquorum.validator.hosting.client_links import ClientLinks
+from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.peer_links import PeerLinks
+from gridquorum.validator.hosting.port_probe import PortProbe
 from gridquorum.validator.hosting.runtime import tune_runtime
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.messages import HistoryRequest, PeerMessage, SyncRequest
@@ -74,6 +77,9 @@ class ValidatorProcess:
         self._stepper = stepper = Stepper(self._step, clock)
         self.peer_links = PeerLinks(node, signing_key, committee, stepper, traffic, self.receive_from_peer)
         self.client_links = ClientLinks(node, stepper, traffic, self.receive_from_client)
+        self.health = HealthTracker(node)
+        self.is_listening = asyncio.Event()
+        self._port_probe = PortProbe(node, signing_key, self.health)
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
@@ -83,18 +89,25 @@ class ValidatorProcess:
         self.peer_links.connect_committee()
         tune_runtime()
         self._stepper.queue_step()
+        self.is_listening.set()
+        probe = asyncio.create_task(self._port_probe.run())
         try:
             while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
+                self.health.track_progress()
                 await self._maintain_store()
             failure.result()
         finally:
             self._stepper.stop()
+            probe.cancel()
             listener.close()
             self.peer_links.close()
             self._disk.close()
 
     def get_status(self) -> NodeStatus:
         return self.node.get_status()
+
+    def list_problems(self) -> list[Problem]:
+        return self.health.list_problems(shutil.disk_usage(self._data_directory).free)
 
     def get_statistics(self) -> Statistics:
         stage_times, traffic = self.node.stage_times, self._traffic
@@ -159,11 +172,17 @@ class ValidatorProcess:
             received_bytes=self._traffic.received_frame_bytes,
             disk_used_bytes=disk_usage.used,
             disk_free_bytes=disk_usage.free,
+            clock_ms=self.node.clock.local.get_time_ms(),
+            ledger=self.health.get_ledger_status(),
+            problem_codes=tuple(problem.code for problem in self.list_problems()),
         )
 
     def _authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
         peer = self.peer_links.find_peer(key)
-        return self.client_links.authorize(key) if peer is None else self.peer_links.authorize(peer)
+        if peer is None:
+            return self.client_links.authorize(key)
+        # Each pair shares one connection, which the higher index opens.
+        return (self.peer_links if peer > self.node.index else self._port_probe).authorize(peer)
 
     def _step(self) -> float:
         if not self.node.recovery.is_ready:

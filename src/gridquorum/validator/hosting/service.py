@@ -5,7 +5,6 @@ import contextlib
 import errno
 import logging
 import os
-import shutil
 import socket
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,21 +17,27 @@ from gridquorum.config.client_config import resolve_path
 from gridquorum.config.durable_files import PRIVATE_MODE, create_file
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.roster_file import write_roster_file
-from gridquorum.network import SystemClock
-from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.health.clock import CLOCK_FILE_NAME, BootClock, GuardedClock
+from gridquorum.health.problems import Problem, ProblemLog
+from gridquorum.health.systemd import notify_ready
+from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
+from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.storage.errors import StorageError
 from gridquorum.validator.hosting.config import ValidatorSetup
-from gridquorum.validator.hosting.health import Health, assess_health
+from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
 
 STATUS_SOCKET_NAME: Final = "status.sock"
+SAFETY_STOP_NAME: Final = "safety-stop"
 STATUS_TIMEOUT_S: Final = 5.0
 HEALTH_POLL_S: Final = 1.0
 
-_FULL_DISK_CURE: Final = "free space, for example with `gridquorum validator move-segments`, and start again"
-_CURE_BY_ERRNO: Final = {
-    errno.ENOSPC: _FULL_DISK_CURE,
-    errno.EDQUOT: _FULL_DISK_CURE,
+_FULL_DISK_REMEDY: Final = (
+    "free space, for example with `gridquorum validator move-segments`, and start again"
+)
+_REMEDY_BY_ERRNO: Final = {
+    errno.ENOSPC: _FULL_DISK_REMEDY,
+    errno.EDQUOT: _FULL_DISK_REMEDY,
     errno.EAGAIN: "stop the other validator process first",
     errno.EACCES: "run as the user that owns the data directory",
     errno.EROFS: "mount the file system read-write, or add it to the unit's ReadWritePaths",
@@ -48,9 +53,9 @@ def explain_storage_errors(data_directory: Path) -> Iterator[None]:
         yield
     except StorageError as error:
         cause = error.__cause__
-        cure = _CURE_BY_ERRNO.get(cause.errno or 0) if isinstance(cause, OSError) else None
+        remedy = _REMEDY_BY_ERRNO.get(cause.errno or 0) if isinstance(cause, OSError) else None
         location = "" if str(data_directory) in str(error) else f"{data_directory}: "
-        raise ServiceError(f"{location}{error}" + (f"; {cure}" if cure else "")) from error
+        raise ServiceError(f"{location}{error}" + (f"; {remedy}" if remedy else "")) from error
 
 
 def initialize_validator(setup: ValidatorSetup) -> None:
@@ -69,26 +74,28 @@ def initialize_validator(setup: ValidatorSetup) -> None:
     create_file(marker_path, b"", PRIVATE_MODE)
 
 
+class _ServiceProcess(ValidatorProcess):
+    """A validator's process on this machine's clock."""
+
+    def __init__(self, setup: ValidatorSetup) -> None:
+        directory, start_ms = setup.data_directory, setup.genesis.first_interval * INTERVAL_MS
+        self.clock = GuardedClock(BootClock(), directory / CLOCK_FILE_NAME, start_ms)
+        keys, committee = (setup.signing_key, setup.tls_key), setup.members.epochs.committee
+        host = setup.config.listen_host
+        super().__init__(setup.genesis, setup.index, *keys, directory, self.clock, host, committee)
+
+    def list_problems(self) -> list[Problem]:
+        return super().list_problems() + self.clock.find_problems(self.health.get_clock_skew_ms())
+
+
 class ValidatorService:
     def __init__(self, setup: ValidatorSetup) -> None:
         self.setup = setup
-        self.clock = SystemClock()
-        keys, host = (setup.signing_key, setup.tls_key), setup.config.listen_host
-        self.process = ValidatorProcess(
-            setup.genesis,
-            setup.index,
-            *keys,
-            setup.data_directory,
-            self.clock,
-            host,
-            setup.members.epochs.committee,
-        )
+        self.process = _ServiceProcess(setup)
 
     def assess_health(self) -> Health:
-        free_bytes = shutil.disk_usage(self.setup.data_directory).free
-        health = assess_health(self.process.node, self.clock, free_bytes)
         # The seat has another name before a successor has caught up, and after a replacement.
-        return msgspec.structs.replace(health, name=self.setup.card.name)
+        return self.process.health.describe_health(self.setup.card.name, self.process.list_problems())
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -98,46 +105,82 @@ class ValidatorService:
             "%s of district %s starts at height %d", card.name, district, self.process.node.chain.height
         )
         server = await asyncio.start_unix_server(self._send_health, sock=_bind_socket(setup.data_directory))
-        monitor = asyncio.create_task(self._log_health())
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._monitor_health())
+                await self._run_process()
+        except ExceptionGroup as group:
+            raise group.exceptions[0] from group.exceptions[0].__cause__
+        finally:
+            server.close()
+
+    async def _run_process(self) -> None:
         try:
             await self.process.run()
         except OSError as error:
             if error.errno == errno.EADDRINUSE:
-                cure = "the port is in use; stop the process that `ss -ltnp` shows on it"
+                remedy = "the port is in use; stop the process that `ss -ltnp` shows on it"
             elif error.errno == errno.EADDRNOTAVAIL or isinstance(error, socket.gaierror):
-                cure = "this machine has no such address; correct `listen_host`"
+                remedy = "this machine has no such address; correct `listen_host`"
             else:
                 raise
-            raise ServiceError(
-                f"cannot listen on {setup.config.listen_host or '*'} port {card.port}: {cure}"
-            ) from error
-        finally:
-            monitor.cancel()
-            server.close()
+            host, port = self.setup.config.listen_host or "*", self.setup.card.port
+            raise ServiceError(f"cannot listen on {host} port {port}: {remedy}") from error
 
     def _send_health(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.write(msgspec.json.encode(self.assess_health()))
         writer.close()
 
-    async def _log_health(self) -> None:
+    async def _monitor_health(self) -> None:
+        process, log = self.process, ProblemLog(_logger)
+        await process.is_listening.wait()
+        process.clock.save_state()
+        notify_ready()
         previous: Health | None = None
         while True:
             await asyncio.sleep(HEALTH_POLL_S)
-            health = self.assess_health()
-            extra = {"height": health.height}
-            for code, problem in health.problems.items():
-                if previous is None or code not in previous.problems:
-                    _logger.warning("%s", problem, extra={**extra, "problem": code})
-            if not health.problems and (previous is None or previous.problems):
-                _logger.info("healthy, with %d peers", health.connected_peer_count, extra=extra)
-            if (solve := health.schedule_solve) and (previous is None or solve != previous.schedule_solve):
-                _logger.info("the schedule of solve %d is in force", solve, extra={**extra, "solve": solve})
+            if (median_ms := process.node.clock.get_median_clock_ms()) is not None:
+                process.clock.confirm_wall_clock(median_ms)
+            process.clock.save_state()
+            problems = process.list_problems()
+            health = process.health.describe_health(self.setup.card.name, problems)
+            log.log_changes(problems, height=health.height)
+            _log_events(health, previous)
             previous = health
 
 
+def _log_events(health: Health, previous: Health | None) -> None:
+    extra = {"height": health.height}
+    if not health.problems and (previous is None or previous.problems):
+        _logger.info("healthy, with %d peers", health.connected_peer_count, extra=extra)
+    if (solve := health.schedule_solve) and (previous is None or solve != previous.schedule_solve):
+        _logger.info("the schedule of solve %d is in force", solve, extra={**extra, "solve": solve})
+    for name in set(health.duplicated_validators).difference(
+        previous.duplicated_validators if previous else ()
+    ):
+        _logger.warning(
+            "the key of %s is in use in two processes; tell its owner to stop one", name, extra=extra
+        )
+
+
 async def run_validator(setup: ValidatorSetup) -> None:
-    with explain_storage_errors(setup.data_directory):
-        await ValidatorService(setup).run()
+    """After a SafetyError, a file keeps the validator from voting again, also after a reboot."""
+    stop_path = setup.data_directory / SAFETY_STOP_NAME
+    if stop_path.exists():
+        raise SafetyError(_describe_safety_stop(stop_path))
+    try:
+        with explain_storage_errors(setup.data_directory):
+            await ValidatorService(setup).run()
+    except SafetyError as error:
+        create_file(stop_path, str(error).encode(), PRIVATE_MODE)
+        raise SafetyError(_describe_safety_stop(stop_path)) from error
+
+
+def _describe_safety_stop(stop_path: Path) -> str:
+    return (
+        f"stopped because {stop_path.read_text()}; keep the data directory, compare the validators' ledgers "
+        f"with `gridquorum audit`, and remove {stop_path} once the cause is gone"
+    )
 
 
 def query_health(data_directory: Path) -> Health:
@@ -147,11 +190,13 @@ def query_health(data_directory: Path) -> Health:
             connection.connect(path)
             return msgspec.json.decode(connection.makefile("rb").read(), type=Health)
     except (FileNotFoundError, ConnectionError, msgspec.DecodeError) as error:
+        if (stop_path := data_directory / SAFETY_STOP_NAME).exists():
+            raise ServiceError(_describe_safety_stop(stop_path)) from error
         raise ServiceError(
             f"no validator runs on {data_directory}; start `gridquorum validator run`"
         ) from error
     except PermissionError as error:
-        raise ServiceError(f"{data_directory}: {error.strerror}; {_CURE_BY_ERRNO[errno.EACCES]}") from error
+        raise ServiceError(f"{data_directory}: {error.strerror}; {_REMEDY_BY_ERRNO[errno.EACCES]}") from error
     except TimeoutError as error:
         raise ServiceError(f"the validator on {data_directory} does not answer; check its log") from error
 

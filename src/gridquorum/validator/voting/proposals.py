@@ -20,7 +20,6 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.messages import Proposal
 from gridquorum.validator.timer import Timer
 
-MAX_CLOCK_SKEW_MS: Final = 2000
 # Blocks that may come faster than IDLE_BLOCK_INTERVAL_MS.
 IDLE_BLOCK_BURST: Final = 8
 

@@ -13,11 +13,12 @@ from gridquorum.protocol.votes import Statement, VoteKind
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import Proposal
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.voting.proposals import MAX_CLOCK_SKEW_MS, IdleSpacing
+from gridquorum.validator.voting.proposals import IdleSpacing
 
 MAX_PROPOSALS_PER_LEADER: Final = 4
 MIN_FETCH_DELAY_MS: Final = 5.0
@@ -135,14 +136,21 @@ class Voter:
         voters = simplex.tally.get_signers(Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest))
         if (
             simplex.can_extend(parent)
-            and timer.has_time_passed(context.time_ms - MAX_CLOCK_SKEW_MS)
-            and timer.time_ms <= context.time_ms + MAX_CLOCK_SKEW_MS
+            and self._is_timely(candidate.proposal, timer)
             and self._dissemination.is_vouched_for(batches, context.view, voters)
             and (not context.closes_round or self._may_close_round(batches, len(voters), timer))
             and self._chain.resolve(digest)
         ):
             self._chain.append_to_log(digest)
             simplex.notarize(BlockId(context.view, digest), parent)
+
+    def _is_timely(self, proposal: Proposal, timer: Timer) -> bool:
+        """A leader cannot choose less than its parent's time, however far ahead that is."""
+        time_ms, parent = proposal.context.time_ms, self._find_parent(proposal)
+        is_earliest = parent is not None and time_ms == parent.context.time_ms + 1
+        return timer.time_ms <= time_ms + MAX_CLOCK_SKEW_MS and (
+            is_earliest or timer.has_time_passed(time_ms - MAX_CLOCK_SKEW_MS)
+        )
 
     def _execute(self, candidate: _Candidate, timer: Timer) -> bool:
         proposal = candidate.proposal

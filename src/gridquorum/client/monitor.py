@@ -1,0 +1,128 @@
+"""The clock and the diagnosis of a long-running client, such as a site's agent or a meter's gateway."""
+
+import asyncio
+import logging
+import random
+import statistics
+from contextlib import closing
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from gridquorum.client.reader import Reader
+from gridquorum.client.verifier import Verifier
+from gridquorum.client.verifying_reader import ReadError
+from gridquorum.health.clock import CLOCK_TOLERANCE_MS, GuardedClock
+from gridquorum.health.ledger import diagnose_district, diagnose_ledger
+from gridquorum.health.problems import Problem, ProblemLog
+from gridquorum.network import Clock
+from gridquorum.protocol.client_messages import LedgerStatus
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.units import INTERVAL_MS
+
+TICK_S: Final = 0.25
+STATUS_TIMEOUT_S: Final = 2.0
+MIN_POLL_INTERVAL_MS: Final = 5000
+# Each poll costs a validator a TLS handshake. This keeps all sites together at 20 polls a second.
+POLL_INTERVAL_MS_PER_SITE: Final = 50
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class _Sample(NamedTuple):
+    # The validator's clock minus this machine's monotonic clock, and the largest error of that.
+    offset_ms: float
+    error_ms: float
+    ledger: LedgerStatus
+
+
+class DistrictMonitor:
+    """A `Clock` whose time is the local one, unless the validators' median differs from that.
+
+    That time can step back, when a wrong clock is corrected. `run` asks one random validator periodically and
+    after each step of the local clock, and asks all of them if that one contradicts what is known.
+    """
+
+    def __init__(self, verifier: Verifier, key: SigningKey, source: Clock, state_path: Path) -> None:
+        """`state_path` carries the clock's state across a restart."""
+        self._verifier, self._key = verifier, key
+        self._local = GuardedClock(source, state_path, verifier.genesis.first_interval * INTERVAL_MS)
+        # The validators' median minus the monotonic clock, while the local clock is wrong.
+        self._district_offset_ms: float | None = None
+        # The local clock minus the monotonic clock at the latest poll.
+        self._polled_offset_ms = float("inf")
+        self._district_problems: list[Problem] = []
+
+    @property
+    def is_time_checked(self) -> bool:
+        """False at the start and after a step, until the validators have answered or timed out."""
+        return abs(self._get_local_offset_ms() - self._polled_offset_ms) <= CLOCK_TOLERANCE_MS
+
+    def get_monotonic_ms(self) -> float:
+        return self._local.get_monotonic_ms()
+
+    def get_time_ms(self) -> int:
+        if self._district_offset_ms is None:
+            return self._local.get_time_ms()
+        return round(self.get_monotonic_ms() + self._district_offset_ms)
+
+    def list_problems(self) -> list[Problem]:
+        """Return those of the ledger, of the connection to it, and of this machine's clock."""
+        district_ms = self._district_offset_ms
+        skew_ms = None if district_ms is None else round(self._get_local_offset_ms() - district_ms)
+        return self._district_problems + self._local.find_problems(skew_ms)
+
+    async def run(self) -> None:
+        """Run until cancelled. It logs each problem."""
+        interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * len(self._verifier.genesis.sites))
+        log, poll_ms = ProblemLog(_logger), 0.0
+        while True:
+            if self.get_monotonic_ms() >= poll_ms or not self.is_time_checked:
+                await self._poll_validators()
+                poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
+            if self._district_offset_ms is not None:
+                self._local.confirm_wall_clock(self.get_time_ms())
+            self._local.save_state()
+            log.log_changes(self.list_problems())
+            await asyncio.sleep(TICK_S)
+
+    def _get_local_offset_ms(self) -> float:
+        return self._local.get_time_ms() - self.get_monotonic_ms()
+
+    async def _poll_validators(self) -> None:
+        size, local_offset_ms = self._verifier.committee.size, self._get_local_offset_ms()
+        with closing(Reader(self._verifier, self._key, STATUS_TIMEOUT_S)) as reader:
+            sample = await self._read_sample(reader, random.randrange(size))
+            may_be_corrected = self._district_offset_ms is not None and not self.is_time_checked
+            if sample is None or not self._is_expected(sample) or may_be_corrected:
+                samples = await asyncio.gather(*(self._read_sample(reader, index) for index in range(size)))
+                self._apply_samples([item for item in samples if item])
+        self._polled_offset_ms = local_offset_ms
+
+    async def _read_sample(self, reader: Reader, validator: int) -> _Sample | None:
+        start_ms = self.get_monotonic_ms()
+        try:
+            report = await reader.read_status(validator)
+        except ReadError:
+            return None
+        error_ms = (self.get_monotonic_ms() - start_ms) / 2
+        return _Sample(report.clock_ms - start_ms - error_ms, error_ms, report.ledger)
+
+    def _is_expected(self, sample: _Sample) -> bool:
+        difference_ms = self.get_time_ms() - self.get_monotonic_ms() - sample.offset_ms
+        codes = [problem.code for problem in diagnose_ledger(sample.ledger)]
+        has_same_problems = codes == [problem.code for problem in self._district_problems]
+        return has_same_problems and abs(difference_ms) <= CLOCK_TOLERANCE_MS + sample.error_ms
+
+    def _apply_samples(self, samples: list[_Sample]) -> None:
+        committee = self._verifier.committee
+        self._district_problems = diagnose_district([sample.ledger for sample in samples], committee)
+        district_ms, error_ms = self._district_offset_ms, 0.0
+        if len(samples) >= committee.quorum:
+            district_ms = statistics.median_low(sample.offset_ms for sample in samples)
+            error_ms = statistics.median_low(sample.error_ms for sample in samples)
+            self._local.confirm_wall_clock(round(self.get_monotonic_ms() + district_ms))
+        is_local_wrong = (
+            district_ms is not None
+            and abs(self._get_local_offset_ms() - district_ms) > CLOCK_TOLERANCE_MS + error_ms
+        )
+        self._district_offset_ms = district_ms if is_local_wrong else None

@@ -1,0 +1,1 @@
+"""What every service shares to keep time and to report its problems."""

@@ -1,0 +1,133 @@
+"""A wall clock that follows a large step only on evidence.
+
+The monotonic clock shows every step of the wall clock. A step of up to MAX_IMMEDIATE_STEP_MS is followed at
+once. A larger one is subtracted until one of these holds:
+
+- The wall clock steps back.
+- The validators' median time confirms the wall clock (`confirm_wall_clock`).
+- The step has lasted for 1 / HOLD_DIVISOR of its size. The larger the possible damage, the longer the hold.
+- The time before the step was impossible, as after a boot without a hardware clock.
+
+A file carries the state across a restart. journal/clocks.md has the alternatives.
+"""
+
+import contextlib
+import time
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
+from gridquorum.health.problems import Problem, ProblemCode, format_duration
+from gridquorum.network import Clock, SystemClock
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+
+# A false step of this size starts one interval early, and the readings correct that interval's bill.
+MAX_IMMEDIATE_STEP_MS: Final = INTERVAL_MS + MINUTE_MS
+HOLD_DIVISOR: Final = 12
+# Two clocks that differ by no more than this agree. Half of the skew at which a validator refuses to vote.
+CLOCK_TOLERANCE_MS: Final = 1000
+CLOCK_FILE_NAME: Final = "clock.json"
+CLOCK_REMEDY: Final = "check this machine's time server with `timedatectl` or `chronyc tracking`"
+
+_BOOT_ID_PATH: Final = Path("/proc/sys/kernel/random/boot_id")
+
+
+class BootClock(SystemClock):
+    """Its monotonic time includes suspends, which would otherwise look like steps of the wall clock."""
+
+    def get_monotonic_ms(self) -> float:
+        return time.clock_gettime(time.CLOCK_BOOTTIME) * 1000
+
+
+class _SavedState(msgspec.Struct, frozen=True):
+    boot_id: str
+    time_ms: int
+    wall_offset_ms: float
+    held_step_ms: int
+    hold_start_ms: float
+
+
+class GuardedClock:
+    def __init__(self, source: Clock, path: Path, min_time_ms: int) -> None:
+        """`min_time_ms` is a time that is known to have passed, such as the latest block's."""
+        self._source, self._path, self._min_time_ms = source, path, min_time_ms
+        self._boot_id = _BOOT_ID_PATH.read_text().strip()
+        # The sum of the steps that are not followed, and the monotonic time of the latest.
+        self._held_step_ms, self._hold_start_ms = 0, source.get_monotonic_ms()
+        # The wall clock minus the monotonic clock, which only a step changes.
+        self._wall_offset_ms = source.get_time_ms() - self._hold_start_ms
+        self._saved: _SavedState | None = None
+        # Without a readable file, the wall clock is the only evidence.
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            self._restore_state(msgspec.json.decode(path.read_bytes(), type=_SavedState))
+
+    def get_monotonic_ms(self) -> float:
+        return self._source.get_monotonic_ms()
+
+    def get_time_ms(self) -> int:
+        wall_ms, now_ms = self._source.get_time_ms(), self._source.get_monotonic_ms()
+        previous_time_ms = now_ms + self._wall_offset_ms - self._held_step_ms
+        step_ms, self._wall_offset_ms = wall_ms - now_ms - self._wall_offset_ms, wall_ms - now_ms
+        if abs(step_ms) > MAX_IMMEDIATE_STEP_MS:
+            self._held_step_ms, self._hold_start_ms = self._held_step_ms + round(step_ms), now_ms
+        if self._held_step_ms and (
+            abs(self._held_step_ms) <= MAX_IMMEDIATE_STEP_MS
+            or now_ms >= self._hold_end_ms
+            or (self._held_step_ms > 0 and previous_time_ms < self._min_time_ms - MAX_IMMEDIATE_STEP_MS)
+        ):
+            self._held_step_ms = 0
+        return wall_ms - self._held_step_ms
+
+    def confirm_wall_clock(self, district_time_ms: int) -> None:
+        """Follow a held step if the wall clock is close to the validators' median time."""
+        if abs(self.get_time_ms() + self._held_step_ms - district_time_ms) <= MAX_IMMEDIATE_STEP_MS:
+            self._held_step_ms = 0
+
+    def save_state(self) -> None:
+        """Call periodically. It writes only after a step."""
+        state = _SavedState(
+            self._boot_id, self.get_time_ms(), self._wall_offset_ms, self._held_step_ms, self._hold_start_ms
+        )
+        if (
+            self._saved is None
+            or self._saved.held_step_ms != state.held_step_ms
+            or abs(self._saved.wall_offset_ms - state.wall_offset_ms) > CLOCK_TOLERANCE_MS
+        ):
+            replace_file(self._path, msgspec.json.encode(state), PRIVATE_MODE)
+            self._saved = state
+
+    def find_problems(self, skew_ms: int | None) -> list[Problem]:
+        """`skew_ms` is this clock's time minus the validators' median; None if that is unknown."""
+        self.get_time_ms()
+        problems = []
+        if step_ms := self._held_step_ms:
+            remaining = format_duration(self._hold_end_ms - self.get_monotonic_ms())
+            cause = (
+                f"the wall clock stepped {format_duration(step_ms)} {'ahead' if step_ms > 0 else 'back'}, "
+                f"which this service ignores for another {remaining} unless the validators confirm it"
+            )
+            problems.append(Problem(ProblemCode.CLOCK_STEP, cause, f"if it is wrong, {CLOCK_REMEDY}"))
+        if skew_ms is not None and abs(skew_ms) > CLOCK_TOLERANCE_MS:
+            cause = (
+                f"this clock is {format_duration(skew_ms)} {'ahead of' if skew_ms > 0 else 'behind'} the "
+                "validators' median time, which this service uses instead"
+            )
+            problems.append(Problem(ProblemCode.CLOCK_SKEW, cause, CLOCK_REMEDY))
+        return problems
+
+    @property
+    def _hold_end_ms(self) -> float:
+        return self._hold_start_ms + abs(self._held_step_ms) / HOLD_DIVISOR
+
+    def _restore_state(self, saved: _SavedState) -> None:
+        if saved.boot_id == self._boot_id:
+            self._wall_offset_ms, self._held_step_ms = saved.wall_offset_ms, saved.held_step_ms
+            self._hold_start_ms = saved.hold_start_ms
+            return
+        # A reboot can take any time. A step ahead stays held if it still fits, since a time that is too
+        # early does no lasting damage.
+        self._min_time_ms = max(self._min_time_ms, saved.time_ms)
+        if 0 < saved.held_step_ms <= self._source.get_time_ms() - saved.time_ms:
+            self._held_step_ms = saved.held_step_ms

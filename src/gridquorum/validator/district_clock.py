@@ -1,0 +1,92 @@
+"""The time by which a validator proposes and votes.
+
+It is the median of the validators' clocks, so a minority's clocks can neither move nor halt the ledger.
+Block times never decrease. If the ledger is ahead of that median, time continues from the latest blocks at
+CATCH_UP_RATE until the clocks have caught up.
+"""
+
+from typing import Final
+
+from gridquorum.health.clock import CLOCK_TOLERANCE_MS
+from gridquorum.network.clock import Clock
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.messages import Status
+
+MAX_CLOCK_SKEW_MS: Final = 2 * CLOCK_TOLERANCE_MS
+# Any slower, and the timeouts in block time would stretch a solve past its limit.
+CATCH_UP_RATE: Final = 0.5
+# A status that has waited in a buffer says little about its sender's present time.
+MAX_SAMPLE_ROUND_TRIP_MS: Final = 1000.0
+MAX_SAMPLE_AGE_MS: Final = 5000.0
+
+
+class _Median:
+    """The median of this validator's time and its peers', which are offsets from the monotonic clock."""
+
+    def __init__(self, offsets_ms: list[float]) -> None:
+        bounds_ms = [float("-inf"), *sorted(offsets_ms), float("inf")]
+        index = len(offsets_ms) // 2
+        self._lower_ms, self._upper_ms = bounds_ms[index : index + 2]
+
+    def get_time_ms(self, own_time_ms: int, now_ms: float) -> int:
+        return round(min(max(own_time_ms, now_ms + self._lower_ms), now_ms + self._upper_ms))
+
+
+class DistrictClock:
+    def __init__(self, local: Clock, committee: Committee) -> None:
+        self.local = local
+        self._min_sample_count = committee.quorum - 1
+        # By peer: the monotonic time of the sample, and the offsets of its clock and of its ledger time.
+        self._samples: dict[int, tuple[float, float, float]] = {}
+        self._clock_median = self._ledger_median = _Median([])
+        self._expiry_ms = float("inf")
+        # The least ledger time is this plus CATCH_UP_RATE times the monotonic time.
+        self._floor_offset_ms = float("-inf")
+
+    def get_monotonic_ms(self) -> float:
+        return self.local.get_monotonic_ms()
+
+    def get_time_ms(self) -> int:
+        now_ms = self._update_medians()
+        own_ms = self.get_own_time_ms()
+        median_ms = self._ledger_median.get_time_ms(own_ms, now_ms)
+        # The samples' errors would only add noise to clocks that agree.
+        return own_ms if abs(own_ms - median_ms) <= CLOCK_TOLERANCE_MS // 2 else median_ms
+
+    def get_own_time_ms(self) -> int:
+        """Return the ledger time that this validator reports to its peers."""
+        floor_ms = self._floor_offset_ms + CATCH_UP_RATE * self.local.get_monotonic_ms()
+        return round(max(self.local.get_time_ms(), floor_ms))
+
+    def get_median_clock_ms(self) -> int | None:
+        """Return the median of the validators' clocks, whatever the ledger's time; None without a quorum."""
+        now_ms = self._update_medians()
+        if len(self._samples) < self._min_sample_count:
+            return None
+        return self._clock_median.get_time_ms(self.local.get_time_ms(), now_ms)
+
+    def record_block(self, time_ms: int) -> None:
+        """Some honest voter's time was within the skew, so no leader can push the floor past them all."""
+        offset_ms = time_ms - MAX_CLOCK_SKEW_MS - CATCH_UP_RATE * self.local.get_monotonic_ms()
+        self._floor_offset_ms = max(self._floor_offset_ms, offset_ms)
+
+    def record_status(self, peer: int, status: Status, now_ms: float) -> None:
+        round_trip_ms = float("inf") if status.echo_us is None else now_ms - status.echo_us / 1000
+        if abs(round_trip_ms) <= MAX_SAMPLE_ROUND_TRIP_MS:
+            sent_ms = now_ms - round_trip_ms / 2
+            self._samples[peer] = (now_ms, status.time_ms - sent_ms, status.ledger_time_ms - sent_ms)
+            self._expiry_ms = now_ms
+
+    def _update_medians(self) -> float:
+        """Return the monotonic time."""
+        if (now_ms := self.local.get_monotonic_ms()) >= self._expiry_ms:
+            self._samples = {
+                peer: sample
+                for peer, sample in self._samples.items()
+                if now_ms < sample[0] + MAX_SAMPLE_AGE_MS
+            }
+            self._expiry_ms = min(self._samples.values(), default=(float("inf"),))[0] + MAX_SAMPLE_AGE_MS
+            samples = list(self._samples.values()) if len(self._samples) >= self._min_sample_count else []
+            self._clock_median = _Median([sample[1] for sample in samples])
+            self._ledger_median = _Median([sample[2] for sample in samples])
+        return now_ms

@@ -1,0 +1,86 @@
+"""Dials the cards' addresses as a site would. Each pair of validators shares one connection, which the higher
+index opens, so nothing else shows whether the last validators' ports lead to them."""
+
+import asyncio
+from typing import Final
+
+from gridquorum import network
+from gridquorum.network import Connection, HandshakeError
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.validator.hosting.health import HealthTracker
+from gridquorum.validator.node import Node
+
+PROBE_LIMITS: Final = network.Limits(
+    max_frame_size=1, bytes_per_second=1024, frames_per_second=1, max_send_buffer_size=1024
+)
+PROBE_TIMEOUT_S: Final = 3.0
+PROBE_SPACING_S: Final = 1.0
+# An address that has answered is probed again after this long, or after its validator has restarted.
+PROBE_INTERVAL_MS: Final = 60_000
+
+
+class PortProbe:
+    """Is also the handler of both ends of a probe's connection, which carries nothing."""
+
+    def __init__(self, node: Node, key: SigningKey, tracker: HealthTracker) -> None:
+        self._node, self._key, self._tracker = node, key, tracker
+        self._has_accepted_own_probe = False
+        # By validator: its instance at the latest successful probe, and the time of the next probe.
+        self._successes: dict[int, tuple[int | None, float]] = {}
+
+    def authorize(self, validator: int) -> tuple[network.Limits, network.Handler]:
+        self._has_accepted_own_probe |= validator == self._node.index
+        return PROBE_LIMITS, self
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        node = self._node
+        while True:
+            await asyncio.sleep(PROBE_SPACING_S)
+            # A handshake would delay a round, and a validator without its seat is refused.
+            if node.dissemination.collection is None and node.recovery.has_seat:
+                peers = [peer for peer in node.peers.list_connected() if peer > node.index]
+                await asyncio.gather(self._probe_own_address(), *map(self._probe_peer, peers))
+
+    def handle_connect(self, connection: Connection) -> None:
+        connection.close()
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        pass
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        pass
+
+    async def _probe_peer(self, index: int) -> None:
+        peer = self._node.peers.by_index[index]
+        instance = peer.status.instance if peer.status else None
+        if self._is_due(index, instance):
+            peer.is_port_unreachable = not await self._try_connect(index)
+            if not peer.is_port_unreachable:
+                self._record_success(index, instance)
+
+    async def _probe_own_address(self) -> None:
+        """A failure proves nothing, since many routers do not pass a machine its own public address."""
+        if self._is_due(self._node.index, None):
+            self._has_accepted_own_probe = False
+            is_answered = await self._try_connect(self._node.index)
+            self._tracker.is_displaced = is_answered and not self._has_accepted_own_probe
+            if not self._tracker.is_displaced:
+                self._record_success(self._node.index, None)
+
+    def _is_due(self, validator: int, instance: int | None) -> bool:
+        probed_instance, next_ms = self._successes.get(validator, (None, 0.0))
+        return instance != probed_instance or self._node.clock.get_monotonic_ms() >= next_ms
+
+    def _record_success(self, validator: int, instance: int | None) -> None:
+        self._successes[validator] = (instance, self._node.clock.get_monotonic_ms() + PROBE_INTERVAL_MS)
+
+    async def _try_connect(self, validator: int) -> bool:
+        committee = self._node.committee
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                card = committee.cards[validator]
+                await network.connect(card, self._key, committee.district, PROBE_LIMITS, self)
+        except (HandshakeError, OSError):
+            return False
+        return True
