@@ -13,9 +13,9 @@ import numpy as np
 
 from gridquorum.audit.data_directory import audit_data_directory
 from gridquorum.audit.ledger import Reference
-from gridquorum.audit.run_output import load_run
 from gridquorum.client.relay_monitor import MAX_UNHEARD_ROUND_COUNT
 from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.run_audit import load_run
 from tests.oracle.checker import RunChecker
 from tests.oracle.run_files import get_state_path, read_json
 

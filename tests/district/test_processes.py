@@ -6,10 +6,10 @@ import subprocess
 
 import pytest
 
-from gridquorum.audit.run_output import audit_run
 from gridquorum.protocol.units import MINUTE_MS
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.launcher.checkpoint import read_checkpoint
+from gridquorum.simulation.run_audit import audit_run
 from tests.district.support import (
     COMMAND,
     TIMEOUT_S,

@@ -45,7 +45,7 @@ def run_audit(
     references = [] if min_height is None else [Reference("--min-height", min_height)]
     with show_progress("Auditing") as on_progress:
         if genesis_path is None:
-            from gridquorum.audit.run_output import audit_run
+            from gridquorum.simulation.run_audit import audit_run
 
             if references or reference_paths or from_height > 1:
                 raise InputError("--min-height, --compare and --from-height need --genesis")

@@ -83,7 +83,7 @@ def create_reader(path: Path, credentials: "Credentials") -> "Reader":
     if not is_finished_run(path):
         return Reader(verifier, credentials.key)
     from gridquorum.audit.copy_reader import CopyReader
-    from gridquorum.audit.run_output import load_run
+    from gridquorum.simulation.run_audit import load_run
 
     return CopyReader(verifier, credentials.key, load_run(path).directories)
 

@@ -73,9 +73,9 @@ def run_serve(
 def create_follower(
     district_path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None
 ) -> "Follower":
-    from gridquorum.audit.run_output import load_run
     from gridquorum.gateway.follower import Follower
     from gridquorum.gateway.replay import Recording
+    from gridquorum.simulation.run_audit import load_run
 
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     reader = create_reader(district_path, credentials)

@@ -16,7 +16,7 @@ from gridquorum.config.process_settings import count_cores
 from gridquorum.network.clock import SystemClock
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation import control
-from gridquorum.simulation.channel import Address, encode_frame, receive_blocking
+from gridquorum.simulation.channel import READ_SIZE, Address, MessageReader, encode_frame
 from gridquorum.simulation.control import Disk, Role
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.worker.child import Child
@@ -42,6 +42,7 @@ class Worker:
         self._directory = data_directory.resolve()
         self._listen_host = host if host == LOOPBACK_HOST else "0.0.0.0"
         self._next_port = first_port
+        self._messages = MessageReader()
         self._reservations: list[socket.socket] = []
         self._children: dict[int, Child] = {}
         self._host_module = importlib.import_module(_MODULE_BY_ROLE[role])
@@ -84,16 +85,21 @@ class Worker:
             if child.sentinel in ready:
                 del self._children[index]
                 self._send(control.ProcessExit(child.describe_exit()))
-        if self._connection not in ready:
-            return True
-        request = receive_blocking(self._connection, control.WorkerRequest)
+        if self._connection in ready:
+            self._messages.add_bytes(self._connection.recv(READ_SIZE))
+        while request := self._messages.take_message(control.WorkerRequest):
+            self._answer_request(request)
+            if isinstance(request, control.Stop):
+                return False
+        return True
+
+    def _answer_request(self, request: control.WorkerRequest) -> None:
         try:
             result = self._handle_request(request)
         except (InputError, OSError) as error:
             self._send(control.ProcessExit(f"the {self._role} worker on {self._host} failed: {error}"))
             raise SimulationError(str(error)) from error
         self._send(control.Reply(SystemClock().get_monotonic_ms(), result))
-        return not isinstance(request, control.Stop)
 
     def _handle_request(self, request: control.WorkerRequest) -> control.Result:
         match request:
