@@ -9,7 +9,6 @@ from msgspec import structs
 from numpy.testing import assert_array_equal
 
 from gridquorum.client import Verifier
-from gridquorum.protocol.client_messages import ReadFailure, ReadResult
 from gridquorum.protocol.encoding import decode, decode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.outcome import Request, ScheduleRow
@@ -19,7 +18,6 @@ from gridquorum.site import specification as spec
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import FileSolveStore, MemorySolveStore, SolveRecorder
-from gridquorum.site.live.agent import ConfirmingAgent
 from gridquorum.site.problem import LocalProblem
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
 from tests.network.support import run_in_loop, wait_until
@@ -52,6 +50,11 @@ def open_round(ledger):
 
 def publish_row(ledger):
     return ledger.publish(), decode(ledger.schedule.leaves[1 + SITE], ScheduleRow)
+
+
+def confirm_schedule(ledger, binding_interval):
+    ledger.schedule_reference = structs.replace(ledger.schedule_reference, binding_interval=binding_interval)
+    return ledger.finalize()
 
 
 def get_electricity_w(entry):
@@ -198,6 +201,9 @@ async def test_agent_bids_reports_its_row_and_then_adopts_it(tmp_path):
         await wait_until(lambda: ledger.pending and cluster.get_subscription_count() == 2)
         advance_ledger()
         cluster.announce()
+    await wait_until(lambda: events)
+    confirm_schedule(ledger, FIRST_INTERVAL)
+    cluster.announce()
     await wait_until(lambda: len(events) == 2)
     assert events == [(2, None), pytest.approx(100, abs=0.01)]
     payloads = [entry.payload for finalized in ledger.blocks.values() for entry in finalized.block.entries]
@@ -272,35 +278,21 @@ def test_schedule_does_not_bind_intervals_that_began_before_its_finality(ledger,
 @run_in_loop
 async def test_live_agent_skips_an_old_row_and_adopts_a_new_one_only_once_it_binds():
     cluster = await FakeCluster.start()
-    ledger, adopted, read_heights = cluster.ledger, [], []
-
-    def answer_read(read, key):
-        read_heights.append(read.height)
-        proof = ledger.read_proof(read.height)
-        return (
-            ReadResult(read.request_id, proof) if proof else ReadFailure(read.request_id, ledger.height, "")
-        )
-
-    def confirm_schedule(binding_interval):
-        ledger.schedule_reference = structs.replace(
-            ledger.schedule_reference, binding_interval=binding_interval
-        )
-        ledger.finalize()
-
-    for validator in cluster.validators:
-        validator.answer_read = answer_read
+    ledger, adopted = cluster.ledger, []
     ledger.open_round()
     ledger.publish()
-    confirm_schedule(FIRST_INTERVAL)
+    confirm_schedule(ledger, FIRST_INTERVAL)
     core = create_core(ledger)
-    agent = ConfirmingAgent(core, Verifier(cluster.genesis), adopted.append, min_height=5)
+    agent = SiteAgent(core, Verifier(cluster.genesis), on_adoption=adopted.append, min_height=5)
     await wait_until(lambda: agent.client.row and cluster.get_subscription_count() == 2)
     ledger.open_round()
     ledger.publish()
     cluster.announce()
-    await wait_until(lambda: read_heights)
-    assert (adopted, read_heights[0]) == ([], 6)
-    confirm_schedule(FIRST_INTERVAL + 1)
+    await wait_until(lambda: agent.client.row.header.context.height == 5)
+    await asyncio.sleep(0.02)
+    assert adopted == []
+    confirm_schedule(ledger, FIRST_INTERVAL + 1)
+    cluster.announce()
     await wait_until(lambda: adopted)
     assert [get_draw_kw(core, FIRST_INTERVAL + offset) for offset in (0, 1)] == pytest.approx(
         [100, 2], abs=0.01

@@ -36,11 +36,18 @@ class VerifiedRow(NamedTuple):
     header: Header
     row: ScheduleRow
 
+    @property
+    def binding_interval(self) -> int | None:
+        """None in the publishing block. The next one sets it, and a halt can delay that by any time."""
+        schedule = self.header.outcome.schedule
+        return None if schedule is None else schedule.binding_interval
+
 
 class SiteClient(Client):
     """Calls `on_change` when `request` or `row` is new.
 
-    It does so once per iteration of the event loop, so a site with a backlog sees only the latest request.
+    A row is new twice: when it is published, and when a header says from which interval it binds.
+    There is one call per iteration of the event loop, so a site with a backlog sees only the latest request.
     """
 
     has_standbys = True
@@ -49,6 +56,8 @@ class SiteClient(Client):
         super().__init__(verifier, key, site % verifier.committee.size)
         self.site = site
         self.height = 0
+        # The latest verified header.
+        self.header: Header | None = None
         # Of the round that is open at `height`.
         self.request: VerifiedRequest | None = None
         self.row: VerifiedRow | None = None
@@ -120,6 +129,7 @@ class SiteClient(Client):
             self._accept_row(header, update.schedule_row)
             if validator == self._default_relay != self.links.relay and self._open_round_id is None:
                 self._return_to_default_relay(header)
+        self._confirm_row()
         if update.request is not None:
             self._accept_request(header, update.request, validator == self.links.relay)
         for receipt in update.receipts:
@@ -148,7 +158,7 @@ class SiteClient(Client):
             self.links.promote(self._default_relay)
 
     def _advance_height(self, header: Header) -> None:
-        self.height = header.context.height
+        self.height, self.header = header.context.height, header
         solve = header.outcome.open_solve
         round_id = None if solve is None else (solve.solve, solve.round)
         if round_id != self._open_round_id:
@@ -176,6 +186,14 @@ class SiteClient(Client):
         if schedule.height > self._schedule_height:
             row = inclusion.verify_leaf(schedule.root, get_leaf_index(self.site), ScheduleRow)
             self._schedule_height, self.row = schedule.height, VerifiedRow(header, row)
+            self._schedule_notification()
+
+    def _confirm_row(self) -> None:
+        if self.row is None or self.row.binding_interval is not None or self.header is None:
+            return
+        schedule = self.header.outcome.schedule
+        if schedule and schedule.height == self._schedule_height and schedule.binding_interval is not None:
+            self.row = VerifiedRow(self.header, self.row.row)
             self._schedule_notification()
 
     def _schedule_notification(self) -> None:

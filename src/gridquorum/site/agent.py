@@ -22,8 +22,8 @@ _logger: Final = logging.getLogger(__name__)
 class SiteAgent:
     """Runs from its creation, inside a running event loop, until `close`.
 
-    `on_row` is called when the site holds a new verified row, and `on_adoption` when the planner's set-points
-    follow it. An error, such as a failed sync, goes to the loop's exception handler.
+    `on_row` is called when the site holds a new verified row, and `on_adoption` when the row binds and the
+    planner's set-points follow it. An error, such as a failed sync, goes to the loop's exception handler.
     """
 
     def __init__(
@@ -33,13 +33,16 @@ class SiteAgent:
         on_row: RowCallback | None = None,
         on_adoption: RowCallback | None = None,
         recorder: SolveRecorder | None = None,
+        min_height: int = 0,
     ) -> None:
+        self._min_height = min_height
         self.core = core
         self.client = SiteClient(verifier, core.key, core.site, self._handle_change)
         self._on_row, self._on_adoption = on_row, on_adoption
         self._recorder = recorder or SolveRecorder(core.store)
         self._loop = asyncio.get_running_loop()
-        self._reported_row: VerifiedRow | None = None
+        self._latest_row: VerifiedRow | None = None
+        self._logged_solve = 0
         self._is_recording = self._is_closed = False
         self._loop.call_soon(self._prepare_next_solve)
 
@@ -62,13 +65,16 @@ class SiteAgent:
             _logger.warning("site %d dropped a %s: %s", self.core.site, type(entry.payload).__name__, error)
 
     def _handle_change(self) -> None:
-        if (row := self.client.row) is not self._reported_row and row is not None:
-            self._reported_row = row
-            if self._on_row is not None:
-                self._on_row(row)
-            self._loop.call_soon(self._adopt_row, row)
-        else:
+        row, previous = self.client.row, self._latest_row
+        if row is None or row is previous:
             self._answer_request()
+            return
+        self._latest_row = row
+        if self._on_row is not None and (previous is None or row.row is not previous.row):
+            self._on_row(row)
+        schedule = row.header.outcome.schedule
+        if schedule and row.binding_interval is not None and schedule.height >= self._min_height:
+            self._loop.call_soon(self._adopt_row, row)
 
     def _adopt_row(self, row: VerifiedRow) -> None:
         if self._is_closed:
@@ -83,6 +89,14 @@ class SiteAgent:
         if (request := self.client.request) is None or self._is_recording or self._is_closed:
             return
         solve = request.header.outcome.open_solve
+        if solve is not None and solve.solve > self._logged_solve:
+            self._logged_solve, trigger = solve.solve, solve.trigger.name.lower()
+            extra = {
+                "solve": solve.solve,
+                "trigger": trigger,
+                "block_time_ms": request.header.context.time_ms,
+            }
+            _logger.info("solve %d (%s) is in round %d", solve.solve, trigger, solve.round, extra=extra)
         if solve is not None and not self.core.is_solve_recorded(solve.solve):
             # The sync overlaps the first local step.
             self._is_recording = True

@@ -54,6 +54,12 @@ def _find_unserved_sites(executed: ExecutedBlock) -> set[int]:
     }
 
 
+def _has_schedule_news(executed: ExecutedBlock) -> bool:
+    """One block publishes a schedule, and the next one says from which interval it binds."""
+    schedule = executed.header.outcome.schedule
+    return schedule is not None and executed.context.height - schedule.height <= 1
+
+
 class ClientService:
     def __init__(
         self,
@@ -109,7 +115,7 @@ class ClientService:
         for index, executed in enumerate(blocks if self._sessions else ()):
             proof = Proof(tuple(descendant.header for descendant in blocks[index:]), finalization)
             self._announce_block(executed, proof)
-            if executed.header.outcome.solve_end:
+            if _has_schedule_news(executed) and self._standby_deadline_ms is None:
                 self._standby_deadline_ms = now_ms + STANDBY_DELAY_MS
 
     def step(self, timer: Timer) -> None:
@@ -117,16 +123,14 @@ class ClientService:
             self._standby_deadline_ms = None
             schedule = self._chain.tip.header.outcome.schedule
             self._push_tip(
-                [
-                    client
-                    for client, session in self._sessions.items()
-                    if session.subscription and schedule and session.schedule_height < schedule.height
-                ]
+                [client for client, item in self._sessions.items() if item.lacks_schedule(schedule)]
             )
 
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
         outcome, closes_round = executed.header.outcome, executed.context.closes_round
-        is_news = bool(closes_round or outcome.solve_end or outcome.open_solve)
+        is_news = bool(closes_round or outcome.solve_end or outcome.open_solve) or _has_schedule_news(
+            executed
+        )
         unserved_sites = _find_unserved_sites(executed) if closes_round else set()
         for client, session in list(self._sessions.items()):
             receipts = session.take_receipts(executed.block) if session.awaited_digests else ()

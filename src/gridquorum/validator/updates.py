@@ -9,6 +9,7 @@ from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.client_messages import Receipt, Subscribe, Update
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.merkle import Document, Inclusion, get_leaf_index
+from gridquorum.protocol.outcome import ScheduleReference
 from gridquorum.protocol.proofs import Proof
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
@@ -23,11 +24,20 @@ class Session:
     subscription: Subscribe | None = None
     # The height of the last schedule whose row this client was sent.
     schedule_height: int = 0
+    # The same, for a header that also says from which interval that schedule binds.
+    binding_schedule_height: int = 0
     # The epoch up to which this client was sent the handovers.
     epoch: int = 0
     awaited_digests: BoundedMap[Digest, None] = field(
         default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
     )
+
+    def lacks_schedule(self, schedule: ScheduleReference | None) -> bool:
+        """Whether the client's site has yet to be sent its row, or the row's binding interval."""
+        if schedule is None or self.subscription is None or self.subscription.site is None:
+            return False
+        is_binding = schedule.binding_interval is not None
+        return (self.binding_schedule_height if is_binding else self.schedule_height) < schedule.height
 
     def take_receipts(self, block: Block) -> tuple[Receipt, ...]:
         digests = [digest for digest in self.awaited_digests if digest in block.entry_indexes]
@@ -62,6 +72,8 @@ class UpdateBuilder:
             requests = market.get_requests(executed.state)
             request = requests.get_inclusion(site) if requests and site < len(requests.leaves) else None
             row = self._take_schedule_row(session, site, executed)
+            if (schedule := executed.header.outcome.schedule) and schedule.binding_interval is not None:
+                session.binding_schedule_height = session.schedule_height
         return Update(proof, request, row, receipts, handovers)
 
     def _take_handovers(self, session: Session) -> tuple[Proof, ...]:

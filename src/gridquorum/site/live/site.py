@@ -11,9 +11,9 @@ from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
-from gridquorum.site.live.agent import ConfirmingAgent
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.controller import Controller
 from gridquorum.site.live.forecasts import ForecastStore
@@ -48,7 +48,7 @@ class LiveSite:
         self._readings = ReadingQueue(setup.state_directory)
         self._optimizer = load_optimizer(setup, setup.config.optimizer) if setup.config.optimizer else None
         self._controller: Controller | None = None
-        self._agent: ConfirmingAgent | None = None
+        self._agent: SiteAgent | None = None
         self._has_agent = asyncio.Event()
         self._input_errors: dict[InputKind, str] = {}
         self._refresh_ms = 0
@@ -152,7 +152,9 @@ class LiveSite:
             setup.genesis, setup.index, setup.key, planner, interval, self._solve_store, self._clock
         )
         min_height = max((item.height for item in self._controller.record.commitments), default=0)
-        self._agent = ConfirmingAgent(core, Verifier(setup.genesis), self._handle_adoption, min_height)
+        self._agent = SiteAgent(
+            core, Verifier(setup.genesis), None, self._handle_adoption, min_height=min_height
+        )
         self._has_agent.set()
         self._refresh_set_points()
 
