@@ -9,24 +9,64 @@ groups:
         annotations:
           summary: The gateway does not answer, so no other rule can fire.
       - alert: LedgerHalted
-        # Meters report every minute, so a working ledger never pauses for three.
-        expr: changes(gridquorum_height[3m]) == 0
+        expr: gridquorum_problem{problem="halted"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
+      - alert: NoQuorum
+        expr: gridquorum_problem{problem="no_quorum"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: No block was finalized for 3 minutes. The last schedule stays in force.
+          summary: "{{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
+      - alert: LedgerTimeAhead
+        expr: gridquorum_problem{problem="ledger_time_ahead"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
       - alert: NoFailureToSpare
         expr: gridquorum_tolerable_failures <= 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The healthy validators are no more than a quorum. Stop any maintenance.
+      - alert: ValidatorUnreachable
+        expr: gridquorum_validator_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.validator }} does not answer at the address on its card."
+          remedy: Its owner should run `gridquorum validator status`, and check the firewall and port forwarding.
       - alert: ValidatorUnhealthy
-        expr: gridquorum_validator_healthy == 0
+        expr: gridquorum_validator_healthy == 0 and gridquorum_validator_up == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.validator }} is unhealthy; its owner should run `gridquorum validator status`."
+      - alert: ValidatorKeyInUseTwice
+        expr: gridquorum_validator_problem{problem="duplicate_key"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.validator }}: {{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
+      - alert: ValidatorClockOff
+        expr: gridquorum_validator_problem{problem=~"clock_step|clock_skew"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.validator }}: {{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
+      - alert: ValidatorProblem
+        expr: gridquorum_validator_problem{problem!~"duplicate_key|clock_step|clock_skew"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.validator }}: {{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
       - alert: ValidatorDiskFilling
         expr: predict_linear(gridquorum_validator_disk_free_bytes[6h], 7 * 86400) < 0
         for: 1h
@@ -34,21 +74,22 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.validator }} will be full within a week."
       - alert: SolveFailed
-        expr: increase(gridquorum_solves_total{outcome="failed"}[15m]) > 0
+        expr: gridquorum_problem{problem="solve_failed"} == 1
         labels: {severity: critical}
         annotations:
-          summary: A solve published nothing. /v1/solves names the market and interval.
+          summary: "{{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
       - alert: SolvesSlow
         expr: histogram_quantile(0.9, rate(gridquorum_solve_duration_seconds_bucket[2h])) > 30
         labels: {severity: warning}
         annotations:
           summary: One solve in ten takes more than half of the 60 s limit.
       - alert: ScheduleStale
-        # A new 24-hour schedule is due every 15 minutes.
-        expr: gridquorum_schedule_end_timestamp_seconds - time() < 23 * 3600
+        expr: gridquorum_problem{problem="schedule_stale"} == 1
         labels: {severity: critical}
         annotations:
-          summary: The schedule in force is more than an hour old.
+          summary: "{{ $labels.cause }}"
+          remedy: "{{ $labels.remedy }}"
       - alert: CaseOpen
         expr: gridquorum_open_cases > 0
         labels: {severity: warning}

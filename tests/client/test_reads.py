@@ -8,6 +8,7 @@ from gridquorum.market import Roster
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.units import PRICE_SCALE
 from gridquorum.validator.reads import answer_read
@@ -63,6 +64,20 @@ async def test_member_reads_only_its_own_entries(role, indexes):
     assert (await reader.read_own_entries(2)).value == {index: entries[index] for index in indexes}
     with pytest.raises(ReadError, match="only validators and auditors"):
         await reader.read_block(2)
+
+
+@run_in_loop
+async def test_own_entries_exclude_one_that_a_relay_invented():
+    cluster = await start_cluster()
+    ledger, key = cluster.ledger, create_key("meter", 1)
+    invented, rejected = (
+        sign_entry(Reading(2, 0, (wh, 0, 0, 0), bytes(32)), key, district)
+        for wh, district in ((999, bytes(32)), (5, cluster.genesis.fingerprint))
+    )
+    ledger.pending = [invented, rejected]
+    ledger.rejections |= {invented.digest: Reason.BAD_SIGNATURE, rejected.digest: Reason.REPLAY}
+    ledger.finalize()
+    assert (await Reader(Verifier(cluster.genesis), key).read_own_entries(4)).value == {1: rejected}
 
 
 @pytest.mark.parametrize(("height", "cause"), [(0, "genesis"), (4, "not finalized"), (3, "does not hold")])

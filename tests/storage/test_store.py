@@ -143,8 +143,10 @@ def test_heights_out_of_order_are_refused():
         store.commit(make_finalized(2))
     store.install_snapshot([make_finalized(9)], make_state(9))
     assert store.get_gap() == range(1, 9)
-    with pytest.raises(SafetyError, match="height 7; expected 8"):
-        store.fill_gap([make_finalized(7)])
+    with pytest.raises(SafetyError, match="height 7; expected 6"):
+        store.fill_gap([make_finalized(5), make_finalized(7)])
+    with pytest.raises(SafetyError, match="from height 8 do not fit"):
+        store.fill_gap([make_finalized(8), make_finalized(9)])
     with pytest.raises(SafetyError, match="ahead of the log"):
         store.save_snapshot(10, b"")
 

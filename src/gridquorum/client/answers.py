@@ -12,7 +12,7 @@ from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, get_leaf_index
-from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.outcome import Reason, ScheduleReference, ScheduleRow, ScheduleSummary
 
 SummaryT = TypeVar("SummaryT")
 LeafT = TypeVar("LeafT")
@@ -69,7 +69,10 @@ def verify_own_entries(
         raise VerificationError("an entry is not under the header's `entries_root`")
     if not all(entry.public_key in own_keys for entry in entries.values()):
         raise VerificationError("an entry is not the reader's")
-    return entries
+    # A relay can put anything under the reader's key into a block, which then rejects it.
+    rejections = header.outcome.rejections
+    forged_indexes = {item.entry_index for item in rejections if item.reason is Reason.BAD_SIGNATURE}
+    return {index: entry for index, entry in entries.items() if index not in forged_indexes}
 
 
 def verify_own_bill(

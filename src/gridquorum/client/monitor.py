@@ -12,7 +12,7 @@ from gridquorum.client.reader import Reader
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS, GuardedClock
-from gridquorum.health.ledger import diagnose_district, diagnose_ledger
+from gridquorum.health.ledger import diagnose_district, list_ledger_codes
 from gridquorum.health.problems import Problem, ProblemLog
 from gridquorum.network import Clock
 from gridquorum.protocol.client_messages import LedgerStatus
@@ -109,8 +109,9 @@ class DistrictMonitor:
 
     def _is_expected(self, sample: _Sample) -> bool:
         difference_ms = self.get_time_ms() - self.get_monotonic_ms() - sample.offset_ms
-        codes = [problem.code for problem in diagnose_ledger(sample.ledger)]
-        has_same_problems = codes == [problem.code for problem in self._district_problems]
+        has_same_problems = list_ledger_codes(sample.ledger) == [
+            item.code for item in self._district_problems
+        ]
         return has_same_problems and abs(difference_ms) <= CLOCK_TOLERANCE_MS + sample.error_ms
 
     def _apply_samples(self, samples: list[_Sample]) -> None:

@@ -1,13 +1,14 @@
 """The validators' reports about themselves, and how many more of them may fail."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 from enum import StrEnum
 from typing import Final, NamedTuple
 
 from gridquorum.client import Reader, ReadError
-from gridquorum.health.ledger import diagnose_district, merge_statuses
-from gridquorum.health.problems import Problem
+from gridquorum.health.ledger import LEDGER_CODES, diagnose_district, merge_statuses
+from gridquorum.health.problems import Problem, ProblemCode, ProblemLog
 from gridquorum.protocol.client_messages import LedgerStatus, StatusReport
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.hosting.health import MAX_HEALTHY_LAG_BLOCK_COUNT
@@ -32,6 +33,12 @@ class ValidatorHealth(NamedTuple):
     report: StatusReport | None = None
     error: str | None = None
 
+    @property
+    def problems(self) -> list[Problem]:
+        """Those of its own that it reports. The text is this program's, since a validator may lie."""
+        codes = self.report.problem_codes if self.report else ()
+        return [Problem.from_code(code) for code in ProblemCode if code in codes and code not in LEDGER_CODES]
+
 
 def assess_report(report: StatusReport, verified_height: int, quorum: int) -> Condition:
     if not report.is_voting:
@@ -46,6 +53,7 @@ class HealthMonitor:
     def __init__(self, committee: Committee, get_height: Callable[[], int]) -> None:
         self.validators = [ValidatorHealth(Condition.UNKNOWN)] * committee.size
         self._committee, self._get_height = committee, get_height
+        self._log = ProblemLog(logging.getLogger(__name__))
 
     def count_tolerable_failures(self) -> int | None:
         """Negative without a quorum; None while a condition is unknown."""
@@ -85,4 +93,5 @@ class HealthMonitor:
             else:
                 health = ValidatorHealth(assess_report(report, height, self._committee.quorum), report)
             self.validators[validator] = health
+            self._log.log_changes(self.list_problems())
             await asyncio.sleep(POLL_INTERVAL_S)

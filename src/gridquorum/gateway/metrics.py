@@ -10,6 +10,8 @@ from prometheus_client.registry import Collector
 from gridquorum.gateway.follower import Follower
 from gridquorum.gateway.health import Condition
 from gridquorum.gateway.timeline import SolveRecord
+from gridquorum.health.ledger import LEDGER_CODES
+from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
@@ -62,6 +64,7 @@ class Metrics(Collector):
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_ledger()
         yield from self._collect_validators()
+        yield from self._collect_problems()
 
     def _count_events(self, header: Header, solve: SolveRecord | None) -> None:
         if solve and solve.end:
@@ -105,6 +108,23 @@ class Metrics(Collector):
             held_count = schedule.totals.held_site_count
             yield GaugeMetricFamily("gridquorum_schedule_end_timestamp_seconds", "When it runs out.", end_s)
             yield GaugeMetricFamily("gridquorum_held_sites", "In the schedule in force.", held_count)
+
+    def _collect_problems(self) -> Iterator[Metric]:
+        """The labels let an alert name the cause and the remedy."""
+        health, labels = self._follower.health, ["problem", "cause", "remedy"]
+        district = GaugeMetricFamily("gridquorum_problem", "Whether the district has it.", labels=labels)
+        own = GaugeMetricFamily(
+            "gridquorum_validator_problem", "Whether a validator reports it.", labels=["validator", *labels]
+        )
+        district_codes = {problem.code for problem in health.list_problems()}
+        for problem in map(Problem.from_code, ProblemCode):
+            values = [problem.code, problem.cause, problem.remedy]
+            if problem.code in (*LEDGER_CODES, ProblemCode.NO_QUORUM):
+                district.add_metric(values, problem.code in district_codes)
+            for card, item in zip(self._follower.members.validators, health.validators, strict=True):
+                if item.report and problem.code not in LEDGER_CODES:
+                    own.add_metric([card.name, *values], problem.code in item.report.problem_codes)
+        yield from (district, own)
 
     def _collect_validators(self) -> Iterator[Metric]:
         labels = ["validator"]

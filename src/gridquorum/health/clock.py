@@ -29,7 +29,6 @@ HOLD_DIVISOR: Final = 12
 # Two clocks that differ by no more than this agree. Half of the skew at which a validator refuses to vote.
 CLOCK_TOLERANCE_MS: Final = 1000
 CLOCK_FILE_NAME: Final = "clock.json"
-CLOCK_REMEDY: Final = "check this machine's time server with `timedatectl` or `chronyc tracking`"
 
 _BOOT_ID_PATH: Final = Path("/proc/sys/kernel/random/boot_id")
 
@@ -108,13 +107,13 @@ class GuardedClock:
                 f"the wall clock stepped {format_duration(step_ms)} {'ahead' if step_ms > 0 else 'back'}, "
                 f"which this service ignores for another {remaining} unless the validators confirm it"
             )
-            problems.append(Problem(ProblemCode.CLOCK_STEP, cause, f"if it is wrong, {CLOCK_REMEDY}"))
+            problems.append(Problem(ProblemCode.CLOCK_STEP, cause))
         if skew_ms is not None and abs(skew_ms) > CLOCK_TOLERANCE_MS:
             cause = (
                 f"this clock is {format_duration(skew_ms)} {'ahead of' if skew_ms > 0 else 'behind'} the "
                 "validators' median time, which this service uses instead"
             )
-            problems.append(Problem(ProblemCode.CLOCK_SKEW, cause, CLOCK_REMEDY))
+            problems.append(Problem(ProblemCode.CLOCK_SKEW, cause))
         return problems
 
     @property

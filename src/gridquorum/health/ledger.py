@@ -16,31 +16,27 @@ from gridquorum.protocol.votes import Committee
 MAX_STALL_MS: Final = 10_000
 # A schedule is due every interval, and its solve may take a minute.
 MAX_SCHEDULE_AGE_MS: Final = INTERVAL_MS + 2 * MINUTE_MS
+LEDGER_CODES: Final = (
+    ProblemCode.HALTED,
+    ProblemCode.SOLVE_FAILED,
+    ProblemCode.SCHEDULE_STALE,
+    ProblemCode.LEDGER_TIME_AHEAD,
+)
+
+
+def list_ledger_codes(status: LedgerStatus) -> list[ProblemCode]:
+    """Safe for any validator's claims, unlike the formatting of their figures."""
+    conditions = {
+        ProblemCode.HALTED: status.stall_ms > MAX_STALL_MS,
+        ProblemCode.SOLVE_FAILED: status.failed_solve is not None,
+        ProblemCode.SCHEDULE_STALE: status.schedule_age_ms > MAX_SCHEDULE_AGE_MS,
+        ProblemCode.LEDGER_TIME_AHEAD: status.lead_ms > CLOCK_TOLERANCE_MS,
+    }
+    return [code for code, is_present in conditions.items() if is_present]
 
 
 def diagnose_ledger(status: LedgerStatus) -> list[Problem]:
-    problems = []
-    if status.stall_ms > MAX_STALL_MS:
-        cause = f"no block has been finalized for {format_duration(status.stall_ms)} although one is due"
-        remedy = (
-            "the last schedule stays in force. Run `gridquorum validator status` on each validator, "
-            "and restart or reconnect those that it lists as unreachable"
-        )
-        problems.append(Problem(ProblemCode.HALTED, cause, remedy, status.time_ms - status.stall_ms))
-    if status.failed_solve is not None:
-        problems += _diagnose_failure(status.failed_solve)
-    if (age_ms := status.schedule_age_ms) > MAX_SCHEDULE_AGE_MS:
-        cause = f"no schedule has been published for {format_duration(age_ms)}; one is due every 15 min"
-        remedy = "sites follow the last one until it ends. Resolve the halt or the failed solve"
-        problems.append(Problem(ProblemCode.SCHEDULE_STALE, cause, remedy, status.time_ms - age_ms))
-    if status.lead_ms > CLOCK_TOLERANCE_MS:
-        cause = (
-            f"the ledger's time is {format_duration(status.lead_ms)} ahead of the validators' clocks, "
-            f"so it runs at half speed for about {format_duration(2 * status.lead_ms)}"
-        )
-        remedy = "if their clocks are right, wait; otherwise correct their time server"
-        problems.append(Problem(ProblemCode.LEDGER_TIME_AHEAD, cause, remedy))
-    return problems
+    return [_describe_problem(code, status) for code in list_ledger_codes(status)]
 
 
 def diagnose_district(statuses: Collection[LedgerStatus], committee: Committee) -> list[Problem]:
@@ -49,8 +45,7 @@ def diagnose_district(statuses: Collection[LedgerStatus], committee: Committee) 
     problems = diagnose_ledger(status) if status else []
     if len(statuses) < committee.quorum:
         cause = f"only {len(statuses)} validators answer, and a quorum is {committee.quorum}"
-        remedy = "check that they run, and that this machine reaches the ports on their cards"
-        problems.append(Problem(ProblemCode.NO_QUORUM, cause, remedy))
+        problems.append(Problem(ProblemCode.NO_QUORUM, cause))
     return problems
 
 
@@ -72,21 +67,28 @@ def merge_statuses(statuses: Collection[LedgerStatus], max_faulty: int) -> Ledge
     )
 
 
-def _diagnose_failure(end: SolveEnd) -> list[Problem]:
-    if (failure := end.failure) is None:
-        return []
-    if failure.cause is FailureCause.INFEASIBLE:
-        kind = "shortage" if failure.imbalance_w > 0 else "surplus"
-        cause = (
-            f"a {kind} of {abs(failure.imbalance_w) / 1000:,.0f} kW of {MARKETS[failure.market]} "
-            f"at {format_time(failure.interval * INTERVAL_MS)} cannot be balanced"
-        )
-        remedy = "check the sites' forecasts and limits for that time, and that their agents run"
-    elif failure.cause is FailureCause.TIMEOUT:
-        cause = f"it timed out after {end.round_count} rounds"
-        remedy = "look for slow sites, validators or links in the gateway's /v1/solves and metrics"
-    else:
-        cause, remedy = "the ledger halted during it", "wait for the next solve"
-    return [
-        Problem(ProblemCode.SOLVE_FAILED, f"solve {end.solve} published nothing, because {cause}", remedy)
-    ]
+def _describe_problem(code: ProblemCode, status: LedgerStatus) -> Problem:
+    if code is ProblemCode.HALTED:
+        cause = f"no block has been finalized for {format_duration(status.stall_ms)} although one is due"
+        return Problem(code, cause, status.time_ms - status.stall_ms)
+    if code is ProblemCode.SCHEDULE_STALE:
+        cause = f"no schedule has been published for {format_duration(status.schedule_age_ms)}"
+        return Problem(code, f"{cause}, and one is due every 15 min", status.time_ms - status.schedule_age_ms)
+    if code is ProblemCode.SOLVE_FAILED and (end := status.failed_solve):
+        return Problem(code, f"solve {end.solve} published nothing, because {_describe_failure(end)}")
+    cause = (
+        f"the ledger's time is {format_duration(status.lead_ms)} ahead of the validators' clocks, "
+        f"so it runs at half speed for about {format_duration(2 * status.lead_ms)}"
+    )
+    return Problem(code, cause)
+
+
+def _describe_failure(end: SolveEnd) -> str:
+    if (failure := end.failure) is None or failure.cause is FailureCause.INTERRUPTED:
+        return "the ledger halted during it"
+    if failure.cause is FailureCause.TIMEOUT:
+        return f"it timed out after {end.round_count} rounds"
+    return (
+        f"a {'shortage' if failure.imbalance_w > 0 else 'surplus'} of {abs(failure.imbalance_w) / 1000:,.0f} kW "
+        f"of {MARKETS[failure.market]} at {format_time(failure.interval * INTERVAL_MS)} cannot be balanced"
+    )

@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Iterable
 from enum import StrEnum
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from gridquorum.protocol.units import DAY_MS, HOUR_MS, MINUTE_MS
 
@@ -28,12 +28,70 @@ class ProblemCode(StrEnum):
     DISK_SPACE = "disk_space"
 
 
+_CLOCK_REMEDY: Final = "check the machine's time server with `timedatectl` or `chronyc tracking`"
+
+# By code: the cause without its figures, and the remedy.
+_DESCRIPTIONS: Final = {
+    ProblemCode.HALTED: (
+        "no block is finalized although one is due",
+        "the last schedule stays in force. Run `gridquorum validator status` on each validator, "
+        "and restart or reconnect those that have a problem of their own or do not answer",
+    ),
+    ProblemCode.SOLVE_FAILED: (
+        "the latest solve published nothing",
+        "the last schedule stays in force. For an imbalance, check that all agents run, and their forecasts "
+        "and limits at that time; for a timeout, look for slow sites and links. /v1/solves has the details",
+    ),
+    ProblemCode.SCHEDULE_STALE: (
+        "a schedule is overdue",
+        "sites follow the last one until it ends. Resolve the halt or the failed solve",
+    ),
+    ProblemCode.LEDGER_TIME_AHEAD: (
+        "the ledger's time is ahead of the validators' clocks",
+        "if those clocks are right, wait until they have caught up; otherwise correct their time server",
+    ),
+    ProblemCode.NO_QUORUM: (
+        "too few validators are reachable",
+        "check that they run with the same genesis, and that firewalls pass the ports on their cards",
+    ),
+    ProblemCode.CLOCK_STEP: ("a large step of the wall clock is being ignored", _CLOCK_REMEDY),
+    ProblemCode.CLOCK_SKEW: ("the clock differs from the validators' median", _CLOCK_REMEDY),
+    ProblemCode.PORT_UNREACHABLE: (
+        "the address on its card does not lead to it",
+        "check `listen_host`, the firewall and the forwarding of that port",
+    ),
+    ProblemCode.DUPLICATE_KEY: (
+        "its signing key is in use in two processes",
+        "stop the one that does not listen at the card's address",
+    ),
+    ProblemCode.NO_SEAT: (
+        "its seat is another key's",
+        "a successor votes once it has caught up, and a replaced validator can be stopped",
+    ),
+    ProblemCode.REJOINING: (
+        "its data directory is new, old or damaged, so it must rejoin before it votes",
+        "wait; at the founding, stop it, remove the directory and run `validator init`",
+    ),
+    ProblemCode.NOT_VOTING: ("it votes from the next term on", "wait"),
+    ProblemCode.CATCHING_UP: ("it is fetching blocks that it lacks", "wait"),
+    ProblemCode.DISK_SPACE: ("its disk is almost full", "enlarge it or run `validator move-segments`"),
+}
+
+
 class Problem(NamedTuple):
     code: ProblemCode
     cause: str
-    remedy: str
     # In the ledger's time; None if unknown.
     since_ms: int | None = None
+
+    @classmethod
+    def from_code(cls, code: ProblemCode) -> "Problem":
+        """Its cause is the same for every occurrence, so it can be a metric's label."""
+        return cls(code, _DESCRIPTIONS[code][0])
+
+    @property
+    def remedy(self) -> str:
+        return _DESCRIPTIONS[self.code][1]
 
     @property
     def message(self) -> str:

@@ -18,6 +18,10 @@ class HeightSet:
     def discard(self, start: int, stop: int) -> None:
         self._assign(start, stop, outside_parity=1)
 
+    def get_run(self, height: int) -> range | None:
+        index = bisect_right(self.boundaries, height)
+        return range(*self.boundaries[index - 1 : index + 1]) if index % 2 else None
+
     def get_highest_run(self) -> range | None:
         return range(*self.boundaries[-2:]) if self.boundaries else None
 

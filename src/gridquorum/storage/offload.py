@@ -25,7 +25,8 @@ def move_segments(disk: Disk, destination: Disk, fingerprint: Digest, below_heig
     history, moved = LedgerReader(disk, fingerprint).history, []
     for heights in list_archive_segments(disk):
         name = get_segment_name(heights)
-        if heights.stop <= stop_height and disk.get_size(name) and not _is_needed_for_reads(history, heights):
+        is_movable = heights.stop <= stop_height and disk.get_size(name)
+        if is_movable and not _is_needed_for_reads(history, heights):
             _copy_segment(disk, destination, fingerprint, heights)
             replace_file(disk, name + MOVED_SUFFIX, b"This segment was moved to other storage.\n")
             _remove_durably(disk, name)
@@ -48,12 +49,14 @@ def restore_segments(disk: Disk, source: Disk, fingerprint: Digest) -> list[rang
 
 def _is_needed_for_reads(history: History, heights: range) -> bool:
     """Every answer carries all handovers, and the tip refers to the documents that are in force."""
-    first, last, tip = map(history.read_header, (heights[0], heights[-1], history.height))
-    if first is None or last is None or tip is None:
-        return tip is None  # The copy reports a damaged segment.
+    if (tip := history.read_header(history.height)) is None:
+        return True
     references = (tip.outcome.schedule, tip.outcome.bills, tip.outcome.roster)
-    has_handover = first.context.epoch != last.context.epoch or last.outcome.handover is not None
-    return has_handover or any(reference and reference.height in heights for reference in references)
+    # After a lost disk, a segment may hold little but a handover.
+    first = next(filter(None, map(history.read_header, heights)), None)
+    last = next(filter(None, map(history.read_header, reversed(heights))), None)
+    has_handover = first and last and (first.context.epoch != last.context.epoch or last.outcome.handover)
+    return bool(has_handover) or any(reference and reference.height in heights for reference in references)
 
 
 def _copy_segment(source: Disk, destination: Disk, fingerprint: Digest, heights: range) -> None:

@@ -131,16 +131,16 @@ class Store:
     def read_documents(self, height: int) -> Documents | None:
         return self._history.read_documents(height)
 
-    def get_gap(self) -> range | None:
-        """The highest run of heights that are missing or known to be damaged."""
-        return self._history.gaps.get_highest_run()
+    def get_gap(self, height: int | None = None) -> range | None:
+        """The run of missing or damaged heights that has `height`; by default the highest run."""
+        return self._history.gaps.get_highest_run() if height is None else self._history.gaps.get_run(height)
 
     def fill_gap(self, blocks: Sequence[FinalizedBlock]) -> None:
-        """Store verified consecutive blocks, in ascending order, that end at the top of the gap."""
-        gap = self.get_gap() or range(0)
-        if len(blocks) > len(gap):
-            raise SafetyError(f"{len(blocks)} blocks do not fit a gap of {len(gap)} heights")
-        _check_heights(blocks, gap.stop - len(blocks))
+        """Store verified consecutive blocks, in ascending order, that lie within one gap."""
+        first_height = blocks[0].block.header.context.height
+        if first_height + len(blocks) - 1 not in (self.get_gap(first_height) or ()):
+            raise SafetyError(f"{len(blocks)} blocks from height {first_height} do not fit a gap")
+        _check_heights(blocks, first_height)
         # Downwards, so that a crash leaves one gap whose top is still checkable against its child.
         for finalized in reversed(blocks):
             self._append_commit(finalized)

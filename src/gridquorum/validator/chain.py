@@ -47,6 +47,15 @@ class Chain:
     def block_count(self) -> int:
         return len(self._blocks)
 
+    def find_lacking_height(self) -> int | None:
+        """Return a missing height that clients need: that of a handover, or of a document in force."""
+        if self.height == 0 or self._store.get_gap() is None:
+            return None
+        outcome = self.tip.header.outcome
+        references = (outcome.schedule, outcome.bills)
+        heights = (*self.epochs.handover_heights, *(item.height for item in references if item))
+        return next(filter(self._store.get_gap, heights), None)
+
     def get_unfinalized_block(self, digest: Digest) -> Block | None:
         return self._blocks.get(digest)
 

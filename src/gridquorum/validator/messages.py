@@ -115,7 +115,8 @@ class SyncResponse(Record, frozen=True, tag=18):
 
 class HistoryRequest(Record, frozen=True, tag=19):
     first_height: Counter
-    last_height: Counter
+    # None asks for the blocks up to the first one with a certificate.
+    last_height: Counter | None
 
 
 class HistoryResponse(Record, frozen=True, tag=20):

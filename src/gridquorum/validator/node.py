@@ -162,6 +162,7 @@ class Node:
                 self.recovery.receive_greeting(peer, message)
             case messages.SyncResponse():
                 self._catch_up.receive(peer, message)
+                self._backfill.record_sync_response(peer, message, now_ms)
                 self._follow_roster()
                 self.recovery.check_votes()
             case messages.HistoryResponse():

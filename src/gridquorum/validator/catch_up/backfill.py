@@ -1,4 +1,8 @@
-"""Fetches blocks that a snapshot skipped or the disk damaged, checked against their child's hash."""
+"""Fetches blocks that a snapshot skipped or the disk damaged.
+
+The blocks that clients need come first, with their certificates, since peers may have moved the segments
+above them away. The others follow from the top down, each checked against its child's hash.
+"""
 
 from typing import Final
 
@@ -12,7 +16,7 @@ from gridquorum.validator.catch_up.serving import compute_refill_time_ms
 from gridquorum.validator.catch_up.sync_server import estimate_size
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.limits import Limits
-from gridquorum.validator.messages import HistoryRequest, HistoryResponse, PeerTransport
+from gridquorum.validator.messages import HistoryRequest, HistoryResponse, PeerTransport, SyncResponse
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
 
@@ -53,34 +57,58 @@ class Backfill:
                 return
             self._next_peer, self._request_times_ms[peer] = None, timer.now_ms
             self._deadline_ms = timer.now_ms + HISTORY_TIMEOUT_MS
-            # Damage shows only on reading, and a gap that grew meanwhile would void the response.
-            while self._store.read_block(gap.stop) is None and gap.stop in (self._store.get_gap() or ()):
-                gap = range(gap.start, gap.stop + 1)
-            self._transport.send(peer, HistoryRequest(gap[0], gap[-1]))
+            self._transport.send(peer, self._create_request(gap))
 
     def receive(self, peer: int, response: HistoryResponse) -> None:
-        gap = self._store.get_gap()
-        if peer not in self._request_times_ms or not gap:
+        if peer not in self._request_times_ms:
             return
         request_ms = self._request_times_ms.pop(peer)
+        gap = self._find_gap(response)
         blocks = [item for item in response.finalized_blocks if item.block.header.context.height in gap]
-        if not blocks or blocks[-1].block.header.digest != self._get_expected_digest(gap[-1]):
+        if not blocks:
+            return
+        top = blocks[-1].block.header
+        if blocks[-1].certificate is None and top.digest != self._get_expected_digest(top.context.height):
             return
         # While damage keeps the tip below the gap, the gap's committee may be unknown.
-        if blocks[-1].block.header.context.epoch > self._chain.epochs.committee.epoch:
+        if top.context.epoch > self._chain.epochs.committee.epoch:
             return
         verification.verify_blocks(blocks, self._chain.epochs)
         if not all(finalized.matches_header() for finalized in blocks):
-            raise VerificationError(f"a document up to height {gap[-1]} is invalid")
+            raise VerificationError(f"a document up to height {top.context.height} is invalid")
+        is_at_bottom = blocks[0].block.header.context.height in (gap[0], self._chain.find_lacking_height())
         # Otherwise a peer could strip every certificate, leaving no short proof of these heights.
-        if blocks[0].certificate or blocks[0].block.header.context.height == gap[0]:
+        if blocks[0].certificate or is_at_bottom:
             self._store.fill_gap(blocks)
             size = estimate_size(finalized.block for finalized in blocks)
             self._refill_times_ms[peer] = request_ms + compute_refill_time_ms(size, self._limits)
             # A peer that trickles blocks must not stay the only one that is asked.
-            is_complete = blocks[0].block.header.context.height == gap[0] or verification.is_full_page(blocks)
-            self._rotation.record_answer(peer, is_useful=is_complete)
+            self._rotation.record_answer(peer, is_useful=is_at_bottom or verification.is_full_page(blocks))
             self._deadline_ms = 0.0
+
+    def record_sync_response(self, peer: int, response: SyncResponse, now_ms: float) -> None:
+        """The peer has charged it to the same budget."""
+        size = len(response.snapshot or b"") + estimate_size(item.block for item in response.finalized_blocks)
+        # A peer that pads its response must not stall the backfill for longer than one that is silent.
+        self._refill_times_ms[peer] = now_ms + min(
+            compute_refill_time_ms(size, self._limits), HISTORY_TIMEOUT_MS
+        )
+
+    def _create_request(self, gap: range) -> HistoryRequest:
+        if height := self._chain.find_lacking_height():
+            return HistoryRequest(height, None)
+        # Damage shows only on reading, and a gap that grew meanwhile would void the response.
+        while self._store.read_block(gap.stop) is None and gap.stop in (self._store.get_gap() or ()):
+            gap = range(gap.start, gap.stop + 1)
+        return HistoryRequest(gap[0], gap[-1])
+
+    def _find_gap(self, response: HistoryResponse) -> range:
+        """Return the gap that the response fills from its top or at a lacking height, or an empty range."""
+        heights = [item.block.header.context.height for item in response.finalized_blocks]
+        if (height := self._chain.find_lacking_height()) and heights and heights[0] == height:
+            return self._store.get_gap(height) or range(0)
+        gap = self._store.get_gap()
+        return gap if gap and gap[-1] in heights else range(0)
 
     def _get_expected_digest(self, height: int) -> Digest | None:
         if height == self._chain.height:

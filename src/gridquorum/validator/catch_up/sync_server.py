@@ -58,7 +58,10 @@ def answer_sync_request(
 
 
 def answer_history_request(request: HistoryRequest, store: Store) -> HistoryResponse:
-    heights = range(request.last_height, max(request.first_height, 1) - 1, -1)
+    if (last_height := request.last_height) is None:
+        proof = store.read_proof(request.first_height)
+        last_height = proof.headers[-1].context.height if proof else 0
+    heights = range(last_height, max(request.first_height, 1) - 1, -1)
     return HistoryResponse(tuple(_read_run(store, heights, TARGET_RESPONSE_BYTES)[::-1]))
 
 

@@ -92,15 +92,15 @@ class HealthTracker:
         problems = self._diagnose_connections() + self._diagnose_voting()
         if (lag := self._get_lag()) > MAX_HEALTHY_LAG_BLOCK_COUNT:
             cause = f"this validator is fetching the {lag:,} blocks that it lacks"
-            problems.append(Problem(ProblemCode.CATCHING_UP, cause, "wait"))
+            problems.append(Problem(ProblemCode.CATCHING_UP, cause))
         else:
             problems += diagnose_ledger(self.get_ledger_status())
+        if (height := self._node.chain.find_lacking_height()) and lag <= MAX_HEALTHY_LAG_BLOCK_COUNT:
+            cause = f"this validator cannot serve clients until it has fetched the block at height {height:,}"
+            problems.append(Problem(ProblemCode.CATCHING_UP, cause))
         if free_bytes < MIN_HEALTHY_FREE_BYTES:
-            cause, remedy = (
-                f"the disk has {free_bytes >> 20} MiB free",
-                "enlarge it or run `validator move-segments`",
-            )
-            problems.append(Problem(ProblemCode.DISK_SPACE, cause, remedy))
+            cause = f"the disk has {free_bytes >> 20} MiB free"
+            problems.append(Problem(ProblemCode.DISK_SPACE, cause))
         return problems
 
     def describe_health(self, name: str, problems: list[Problem]) -> Health:
@@ -146,40 +146,30 @@ class HealthTracker:
         witness_count = max(min(node.index, committee.max_faulty + 1), 1)
         if self.is_displaced or sum(report.is_receiver_duplicated for report in reports) >= witness_count:
             cause = "this validator's signing key is in use in two processes, whose votes can conflict"
-            remedy = f"stop the one that does not listen at {card.host}:{card.port}"
+            if self.is_displaced:
+                cause += f", and the other one answers at {card.host}:{card.port}"
             # The two displace each other's connections, so a missing quorum is only a symptom.
-            return [
-                Problem(
-                    ProblemCode.DUPLICATE_KEY, cause, remedy + (", which is this one" * self.is_displaced)
-                )
-            ]
+            return [Problem(ProblemCode.DUPLICATE_KEY, cause)]
         problems = []
         if (peer_count := len(self._get_reports())) + 1 < committee.quorum:
             cause = (
                 f"only {peer_count} other validators are reachable, and a quorum needs {committee.quorum - 1}"
             )
-            remedy = (
-                "check that they run with the same genesis, and that firewalls pass the ports on all cards"
-            )
-            problems.append(Problem(ProblemCode.NO_QUORUM, cause, remedy))
+            problems.append(Problem(ProblemCode.NO_QUORUM, cause))
         if (count := sum(report.is_receiver_port_unreachable for report in reports)) > committee.max_faulty:
             cause = f"{count} validators cannot connect to {card.host}:{card.port}, and so neither can sites"
-            remedy = "check `listen_host`, the firewall and the forwarding of that port"
-            problems.append(Problem(ProblemCode.PORT_UNREACHABLE, cause, remedy))
+            problems.append(Problem(ProblemCode.PORT_UNREACHABLE, cause))
         return problems
 
     def _diagnose_voting(self) -> list[Problem]:
         node = self._node
         if not node.recovery.has_seat:
             cause = f"the seat is another key's in epoch {node.committee.epoch}"
-            remedy = "a successor votes once it has caught up, and a replaced validator can be stopped"
-            return [Problem(ProblemCode.NO_SEAT, cause, remedy)]
+            return [Problem(ProblemCode.NO_SEAT, cause)]
         if node.recovery.has_lost_votes:
-            cause = "the data directory is new, old or damaged, so this validator must rejoin before it votes"
-            remedy = "wait; at the founding, stop it, remove the directory and run `validator init`"
-            return [Problem(ProblemCode.REJOINING, cause, remedy)]
+            return [Problem.from_code(ProblemCode.REJOINING)]
         if not node.simplex.is_voting and len(self._get_reports()) + 1 >= node.committee.quorum:
-            return [Problem(ProblemCode.NOT_VOTING, "this validator votes from the next term on", "wait")]
+            return [Problem.from_code(ProblemCode.NOT_VOTING)]
         return []
 
     def _read_solve_results(self) -> None:

@@ -1,0 +1,66 @@
+"""Clocks that are wrong on some validators or on all of them."""
+
+import pytest
+
+from gridquorum.health.ledger import diagnose_ledger
+from gridquorum.protocol.units import DAY_MS, HOUR_MS, MINUTE_MS
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
+from gridquorum.validator.hosting.health import HealthTracker
+from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_next_solve, check_recovery, wait_until
+from tests.simulator.scripting import run_to_height
+
+
+def start_idle_cluster(create_cluster, **settings):
+    cluster = create_cluster(**settings)
+    run_to_height(cluster, 20)
+    wait_until(cluster, "the solve's end", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
+    return cluster
+
+
+def set_skew(hosts, skew_ms):
+    for host in hosts:
+        host.clock.skew_ms = skew_ms
+        host.queue_step()
+
+
+def get_lead_ms(cluster):
+    return cluster.ledger.headers[cluster.ledger.height].context.time_ms - cluster.scheduler.time_ms
+
+
+@pytest.mark.parametrize("skew_ms", [-DAY_MS, -5000, 10 * MINUTE_MS, DAY_MS])
+def test_minority_of_wrong_clocks_neither_halts_nor_moves_the_ledger(create_cluster, skew_ms):
+    """Three of seven are more than the two that may fail."""
+    cluster = start_idle_cluster(create_cluster, validator_count=7)
+    set_skew(cluster.hosts[:3], skew_ms)
+    check_recovery(cluster)
+    assert abs(get_lead_ms(cluster)) <= MAX_CLOCK_SKEW_MS
+    check_next_solve(cluster)
+    assert abs(get_lead_ms(cluster)) <= MAX_CLOCK_SKEW_MS
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_ledger_that_is_ahead_goes_on_and_says_so(create_cluster, restarts):
+    cluster = start_idle_cluster(create_cluster)
+    set_skew(cluster.hosts, HOUR_MS)
+    cluster.scheduler.run_for(15_000)
+    set_skew(cluster.hosts, 0)
+    assert get_lead_ms(cluster) > HOUR_MS - MINUTE_MS
+    for host in cluster.hosts[:3] if restarts else ():
+        cluster.scheduler.run_for(9000)
+        host.crash(restart_delay_ms=100)
+    check_recovery(cluster)
+    status = HealthTracker(cluster.hosts[0].node).get_ledger_status()
+    assert [problem.code for problem in diagnose_ledger(status)] == ["ledger_time_ahead"]
+
+    schedule_count = len(cluster.ledger.schedules)
+    cluster.advance_clocks(30 * MINUTE_MS, includes_monotonic=True)
+    wait_until(
+        cluster, "a schedule", SOLVE_TIMEOUT_MS, lambda: len(cluster.ledger.schedules) > schedule_count
+    )
+    assert get_lead_ms(cluster) == pytest.approx(45 * MINUTE_MS, abs=MINUTE_MS)
+
+    cluster.advance_clocks(2 * HOUR_MS, includes_monotonic=True)
+    cluster.scheduler.run_for(5000)
+    check_recovery(cluster)
+    assert abs(get_lead_ms(cluster)) <= MAX_CLOCK_SKEW_MS
+    assert not diagnose_ledger(HealthTracker(cluster.hosts[0].node).get_ledger_status())
