@@ -88,7 +88,8 @@ def _describe_failure(end: SolveEnd) -> str:
         return "the ledger halted during it"
     if failure.cause is FailureCause.TIMEOUT:
         return f"it timed out after {end.round_count} rounds"
+    kind = "shortage" if failure.imbalance_w > 0 else "surplus"
     return (
-        f"a {'shortage' if failure.imbalance_w > 0 else 'surplus'} of {abs(failure.imbalance_w) / 1000:,.0f} kW "
+        f"a {kind} of {abs(failure.imbalance_w) / 1000:,.0f} kW "
         f"of {MARKETS[failure.market]} at {format_time(failure.interval * INTERVAL_MS)} cannot be balanced"
     )
