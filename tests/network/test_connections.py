@@ -69,14 +69,14 @@ async def test_corked_frames_leave_in_order_in_one_record():
     await wait_until(lambda: server.frames == [b"ab", b"cd", b"ef", b"gh", b"ij"])
 
 
-@pytest.mark.parametrize("mismatch", ["TLS key", "district", "wire version", "not a member"])
+@pytest.mark.parametrize("mismatch", ["TLS key", "district", "rules version 9", "not a member"])
 @run_in_loop
 async def test_mismatch_is_named_on_the_dialers_side(mismatch, monkeypatch):
     server, client = RecordingHandler(), RecordingHandler()
     _, card = await start_server(server)
     if mismatch == "TLS key":
         card = ValidatorCard("v0", bytes(32), bytes(32), OTHER_KEY.public_key, card.host, card.port)
-    if mismatch == "wire version":
+    if mismatch == "rules version 9":
         monkeypatch.setattr(listener_module, "encode_challenge", lambda *_: b"\x00\x09another encoding")
     key = OTHER_KEY if mismatch == "not a member" else MEMBER_KEY
     with pytest.raises(HandshakeError, match=f"'v0' at 127.0.0.1.*{mismatch}"):

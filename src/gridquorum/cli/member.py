@@ -22,15 +22,15 @@ _APPROVAL_CAUSES: Final = {
     "WRONG_KEY": "an approval needs a validator's owner key",
     "OUT_OF_BOUNDS": "the proposal has expired, or its expiry is too far ahead",
     "RATE_LIMITED": "this owner has approved too many proposals that are still open",
-    "INVALID_CHANGE": "the change has been applied, or no longer fits the members",
+    "INVALID_CHANGE": "the change has been applied, no longer fits the members, or reuses a meter's key",
 }
 _SERVICE_CAUSES: Final = {
     "WRONG_KEY": "--key is not an owner's of the meter or of a validator, or the card's key was used before",
     "REPLAY": "another record for this meter has just taken effect",
-    "OUT_OF_BOUNDS": "the rating exceeds that of the first meter, or --time is in the future",
+    "OUT_OF_BOUNDS": "the rating exceeds the approved one, or --time is in the future",
 }
 
-app = typer.Typer(help="Change a running district's members.", no_args_is_help=True)
+app = typer.Typer(help="Change a running district's members, terms and release.", no_args_is_help=True)
 app.add_typer(proposals.app, name="propose")
 
 
@@ -77,7 +77,7 @@ def run_approve(
     if any(applied.change == proposal.change for applied in members.changes):
         typer.echo("The change has been applied already")
         return
-    if error := find_change_error(members, proposal.change):
+    if error := find_change_error(members, proposal.change, members.exchanged_keys):
         raise InputError(f"{proposal_path}: {error}")
     typer.echo(describe_proposal(members, proposal))
     if not is_confirmed:

@@ -2,10 +2,25 @@
 
 from gridquorum.config.cards import get_card_name, get_card_role, get_meter
 from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.parameter_table import convert_to_file_units
 from gridquorum.config.times import format_time
-from gridquorum.protocol.changes import Change, KeyReplacement, Proposal, SeatReplacement, SiteExit, SiteJoin
+from gridquorum.protocol.changes import (
+    Change,
+    ConnectionIncrease,
+    FeederAddition,
+    FeederLimits,
+    GridReplacement,
+    KeyReplacement,
+    MeterExchange,
+    ParameterChange,
+    Proposal,
+    SeatReplacement,
+    SiteExit,
+    SiteJoin,
+    Upgrade,
+)
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.genesis import Card, FeederCard, SiteCard, ValidatorCard
+from gridquorum.protocol.genesis import Bounds, Card, FeederCard, SiteCard, ValidatorCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
 
@@ -16,8 +31,7 @@ def describe_card(card: Card) -> str:
         parts.append(f"{card.host} port {card.port}")
     if isinstance(card, SiteCard):
         parts.append("grid connection" if card.is_grid_connection else f"feeder {card.feeder or 'none'}")
-        for market, bounds in zip(MARKETS, card.bounds, strict=True):
-            parts.append(f"{market} {-bounds.max_supply_w / 1000:g} to {bounds.max_draw_w / 1000:g} kW")
+        parts.append(_describe_bounds(card.bounds))
     if meter := get_meter(card):
         if isinstance(card, SiteCard | FeederCard):
             parts.append(f"meter {meter.serial} with key {format_fingerprint(meter.key)}")
@@ -44,23 +58,50 @@ def describe_proposal(members: Members, proposal: Proposal) -> str:
 
 
 def describe_change(members: Members, change: Change) -> str:
-    if isinstance(change, SiteJoin):
-        return f"join {describe_card(change.card)}, bidding key {format_fingerprint(change.card.bidding_key)}"
-    if isinstance(change, SeatReplacement):
-        card = change.card
-        # An applied change has no outgoing validator left to name.
-        names = "".join(
-            f" of {old.name}" for old in members.validators if old.signing_key == change.revoked_key
-        )
-        signing_key = format_fingerprint(card.signing_key)
-        return f"seat {change.seat}{names} goes to {describe_card(card)}, signing key {signing_key}"
-    if isinstance(change, SiteExit):
-        return f"site {members.sites[change.site].site_id} leaves"
-    if isinstance(change, KeyReplacement):
-        name = _name_keys(members).get(change.revoked_key, "key")
-        successor = format_fingerprint(change.new_key) if change.new_key else "none"
-        return f"revoke the {name} {format_fingerprint(change.revoked_key)}; new key: {successor}"
-    return f"meter {change.card.serial} with key {format_fingerprint(change.card.key)} is installed"
+    match change:
+        case SiteJoin(card=card) | GridReplacement(card=card):
+            verb = "join" if isinstance(change, SiteJoin) else "replace the grid connection's site by"
+            return f"{verb} {describe_card(card)}, bidding key {format_fingerprint(card.bidding_key)}"
+        case SeatReplacement():
+            # An applied change has no outgoing validator left to name.
+            names = "".join(
+                f" of {old.name}" for old in members.validators if old.signing_key == change.revoked_key
+            )
+            signing_key = format_fingerprint(change.card.signing_key)
+            return (
+                f"seat {change.seat}{names} goes to {describe_card(change.card)}, signing key {signing_key}"
+            )
+        case SiteExit():
+            return f"site {members.sites[change.site].site_id} leaves"
+        case KeyReplacement():
+            name = _name_keys(members).get(change.revoked_key, "key")
+            successor = format_fingerprint(change.new_key) if change.new_key else "none"
+            return f"revoke the {name} {format_fingerprint(change.revoked_key)}; new key: {successor}"
+        case Upgrade():
+            start = f" from {format_time(change.start_ms)}" if change.start_ms else ""
+            return f"upgrade to release {change.release!r}, rules version {change.rules_version}{start}"
+        case ParameterChange():
+            values = convert_to_file_units(change.values).items()
+            return "set " + ", ".join(f"{name} = {value!r}" for name, value in values)
+        case FeederAddition():
+            return f"add {describe_card(change.card)}"
+        case FeederLimits():
+            return (
+                f"limit feeder {members.feeders[change.feeder].feeder} to {_describe_bounds(change.bounds)}"
+            )
+        case ConnectionIncrease():
+            return f"raise the connection limits of {describe_card(change.card)}"
+        case MeterExchange():
+            return f"meter {change.card.serial} with key {format_fingerprint(change.card.key)} is installed"
+
+
+def _describe_bounds(bounds: tuple[Bounds | None, Bounds | None]) -> str:
+    return ", ".join(
+        f"{market} {-item.max_supply_w / 1000:g} to {item.max_draw_w / 1000:g} kW"
+        if item
+        else f"any {market}"
+        for market, item in zip(MARKETS, bounds, strict=True)
+    )
 
 
 def describe_members(members: Members) -> list[str]:

@@ -1,4 +1,4 @@
-"""`gridquorum member propose`: write the proposal file of a change of membership."""
+"""`gridquorum member propose`: write the proposal file of a change."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Final
@@ -6,19 +6,24 @@ from typing import TYPE_CHECKING, Annotated, Final
 import typer
 
 from gridquorum.cli.district import DistrictPath, Fingerprint, KeyPath, find_site, load_members
-from gridquorum.cli.times import get_time_ms
+from gridquorum.cli.times import get_time_ms, parse_time_ms
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
     from gridquorum.protocol.changes import ProposedChange
+    from gridquorum.protocol.genesis import Bounds
     from gridquorum.protocol.members import Members
 
 # Within the market's limit, also if the author's clock is ahead.
 PROPOSAL_DAYS: Final = 14
+MAX_POWER_KW: Final = (2**31 - 1) // 1000
 
 app = typer.Typer(help="Write a proposal file for the validators' owners.", no_args_is_help=True)
 
 OutputPath = Annotated[Path, typer.Option("--output", help="The proposal file to write.")]
+LimitsOption = Annotated[
+    tuple[float, float] | None, typer.Option(metavar="DRAW SUPPLY", help="The most that may flow in and out.")
+]
 
 
 @app.command("join")
@@ -103,6 +108,135 @@ def run_revoke(
     _write_proposal(members, KeyReplacement(keys[0], new_key), output_path)
 
 
+@app.command("upgrade")
+def run_upgrade(
+    district_path: DistrictPath,
+    installation: Annotated[Path, typer.Option("--release", help="The next release's virtual environment.")],
+    output_path: OutputPath,
+    start: Annotated[
+        str | None, typer.Option("--start", help="Not before it: ISO 8601 with an offset.")
+    ] = None,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose to go on with the next release. The ledger pauses until a quorum of validators runs it."""
+    from gridquorum.config.installation import inspect_installation
+    from gridquorum.protocol.changes import Upgrade
+    from gridquorum.protocol.units import DAY_MS
+
+    start_ms = 0 if start is None else parse_time_ms("--start", start)
+    if start_ms > get_time_ms() + (PROPOSAL_DAYS - 1) * DAY_MS:
+        raise InputError(f"--start is more than {PROPOSAL_DAYS - 1} days ahead, so the proposal would expire")
+    release = inspect_installation(installation)
+    upgrade = Upgrade(release.rules_version, release.name, max(start_ms, 0))
+    _write_proposal(load_members(district_path, fingerprint, key_path), upgrade, output_path)
+
+
+@app.command("parameters")
+def run_parameters(
+    district_path: DistrictPath,
+    path: Annotated[Path, typer.Option("--file", help="TOML with a charter's `parameters` table.")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose new values of market parameters. Those that the file omits stay as they are."""
+    from gridquorum.config.parameter_table import read_parameter_file
+    from gridquorum.protocol.changes import ParameterChange
+    from gridquorum.protocol.stored_parameters import flatten_table
+
+    values, members = read_parameter_file(path), load_members(district_path, fingerprint, key_path)
+    current = dict(flatten_table(members.parameters))
+    changed = {name: value for name, value in sorted(values.items()) if value != current.get(name)}
+    _write_proposal(members, ParameterChange(members.parameter_revision, changed), output_path)
+
+
+@app.command("add-feeder")
+def run_add_feeder(
+    district_path: DistrictPath,
+    card_path: Annotated[Path, typer.Option("--card", help="From `gridquorum card feeder`.")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose a new feeder, which sites can then join."""
+    from gridquorum.config.cards import read_card_of_type
+    from gridquorum.protocol.changes import FeederAddition
+    from gridquorum.protocol.genesis import FeederCard
+
+    card = read_card_of_type(card_path, FeederCard)
+    _write_proposal(load_members(district_path, fingerprint, key_path), FeederAddition(card), output_path)
+
+
+@app.command("feeder-limits")
+def run_feeder_limits(
+    district_path: DistrictPath,
+    name: Annotated[str, typer.Option("--feeder")],
+    output_path: OutputPath,
+    electricity_kw: LimitsOption = None,
+    heat_kw: LimitsOption = None,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose to record a feeder's limits. A market without the option has none. Solves do not apply them."""
+    from gridquorum.config.validation import suggest_name
+    from gridquorum.protocol.changes import FeederLimits
+
+    bounds = (_convert_limits("--electricity-kw", electricity_kw), _convert_limits("--heat-kw", heat_kw))
+    members = load_members(district_path, fingerprint, key_path)
+    names = [card.feeder for card in members.feeders]
+    if name not in names:
+        raise InputError(f"the district has no feeder {name!r}{suggest_name(name, names)}")
+    feeder = names.index(name)
+    _write_proposal(
+        members, FeederLimits(feeder, len(members.feeder_limits.get(feeder, ())), bounds), output_path
+    )
+
+
+@app.command("raise-limit")
+def run_raise_limit(
+    district_path: DistrictPath,
+    card_path: Annotated[Path, typer.Option("--card", help="The site's new one, from `card site`.")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose higher connection limits for a site."""
+    from gridquorum.config.cards import read_card_of_type
+    from gridquorum.protocol.changes import ConnectionIncrease
+    from gridquorum.protocol.genesis import SiteCard
+
+    card = read_card_of_type(card_path, SiteCard)
+    _write_proposal(load_members(district_path, fingerprint, key_path), ConnectionIncrease(card), output_path)
+
+
+@app.command("replace-grid")
+def run_replace_grid(
+    district_path: DistrictPath,
+    card_path: Annotated[Path, typer.Option("--card", help="The successor's, from `card site`.")],
+    output_path: OutputPath,
+    key_path: KeyPath = None,
+    fingerprint: Fingerprint = None,
+) -> None:
+    """Propose that a new site takes over the grid connection, and that the present one leaves."""
+    from gridquorum.config.cards import read_card_of_type
+    from gridquorum.protocol.changes import GridReplacement
+    from gridquorum.protocol.genesis import SiteCard
+
+    card = read_card_of_type(card_path, SiteCard)
+    _write_proposal(load_members(district_path, fingerprint, key_path), GridReplacement(card), output_path)
+
+
+def _convert_limits(option: str, limits_kw: tuple[float, float] | None) -> "Bounds | None":
+    from gridquorum.protocol.genesis import Bounds
+
+    if limits_kw is None:
+        return None
+    if not all(0 <= limit_kw <= MAX_POWER_KW for limit_kw in limits_kw):
+        raise InputError(f"{option} needs two numbers from 0 to {MAX_POWER_KW:,}")
+    return Bounds(*(round(1000 * limit_kw) for limit_kw in limits_kw))
+
+
 def _write_proposal(members: "Members", change: "ProposedChange", path: Path) -> None:
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import write_proposal_file
@@ -110,7 +244,7 @@ def _write_proposal(members: "Members", change: "ProposedChange", path: Path) ->
     from gridquorum.protocol.changes import Proposal
     from gridquorum.protocol.units import DAY_MS
 
-    if error := find_change_error(members, change):
+    if error := find_change_error(members, change, members.exchanged_keys):
         raise InputError(error)
     proposal = Proposal(change, get_time_ms() + PROPOSAL_DAYS * DAY_MS)
     write_proposal_file(path, members.genesis.fingerprint, proposal)

@@ -36,6 +36,7 @@ def run_statement(
     from gridquorum.audit.statement.collection import Collector
     from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement, describe_flag
     from gridquorum.protocol.access import find_own_site
+    from gridquorum.protocol.rules import describe_rules
 
     period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
     if not period:
@@ -63,6 +64,12 @@ def run_statement(
     if bill := statement.last_bill:
         held, deposit = map(unit.format_micros, (bill.held_micros, bill.deposit_micros))
         summary += f", {held} held, {deposit} deposited"
+    if statement.partly_recomputed_count:
+        rules = describe_rules(records.earlier_rules_version)
+        summary += (
+            f"\n{statement.partly_recomputed_count:,} intervals have amounts that are proved but not "
+            f"recomputed: heights up to {records.earlier_rules_height} need {rules}"
+        )
     typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:
         raise ServiceError(f"{statement.differing_row_count:,} rows differ from their recomputed values")

@@ -14,7 +14,7 @@ def get_time_ms() -> int:
 def parse_past_time_ms(text: str) -> int:
     from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
 
-    if not 0 <= (time_ms := _parse_time_ms("--time", text)) <= get_time_ms() + MAX_CLOCK_SKEW_MS:
+    if not 0 <= (time_ms := parse_time_ms("--time", text)) <= get_time_ms() + MAX_CLOCK_SKEW_MS:
         raise InputError(f"--time {text!r}: must be between 1970 and now")
     return time_ms
 
@@ -27,10 +27,10 @@ def parse_interval(option: str, text: str | None, default: int) -> int:
         return default
     with contextlib.suppress(ValueError):
         text = f"{datetime.date.fromisoformat(text)}T00:00Z"
-    return -(-_parse_time_ms(option, text) // INTERVAL_MS)
+    return -(-parse_time_ms(option, text) // INTERVAL_MS)
 
 
-def _parse_time_ms(option: str, text: str) -> int:
+def parse_time_ms(option: str, text: str) -> int:
     from gridquorum.config.times import convert_to_ms
 
     try:

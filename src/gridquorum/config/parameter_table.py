@@ -4,12 +4,14 @@ import math
 from collections.abc import Iterator
 from fractions import Fraction
 from itertools import count
+from pathlib import Path
 from typing import Annotated, Any, Final, get_args, get_origin
 
 import msgspec
 import tomli_w
 from msgspec import UNSET, Meta, UnsetType, structs
 
+from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.parameters import RENAMED_PARAMETERS, FixedPoint, MarketParameters
@@ -128,10 +130,23 @@ def _format_fixed_point(value: int, scale: FixedPoint) -> float:
 
 def format_parameters(values: ParameterValues) -> str:
     """Return them as a charter's tables."""
+    return tomli_w.dumps({"parameters": _nest_values(convert_to_file_units(values))})
+
+
+def convert_to_file_units(values: ParameterValues) -> dict[str, Any]:
     table: dict[str, Any] = dict(values)
-    for name, value in values.items():
+    for name, value in table.items():
         if scale := _find_fixed_point(_TYPE_BY_NAME.get(name)):
-            is_tuple = isinstance(value, tuple)
-            items = [_format_fixed_point(item, scale) for item in (value if is_tuple else (value,))]  # type: ignore[arg-type, union-attr]
-            table[name] = items if is_tuple else items[0]
-    return tomli_w.dumps({"parameters": _nest_values(table)})
+            items = [
+                _format_fixed_point(item, scale) for item in (value if isinstance(value, tuple) else [value])
+            ]
+            table[name] = items if isinstance(value, tuple) else items[0]
+    return table
+
+
+def read_parameter_file(path: Path) -> ParameterValues:
+    file_type = msgspec.defstruct(
+        "ParameterFile", [("parameters", define_table_type())], forbid_unknown_fields=True
+    )
+    file: Any = read_toml(path, file_type)
+    return convert_table(str(path), file.parameters)

@@ -9,7 +9,7 @@ from gridquorum.config.cards import check_card
 from gridquorum.config.durable_files import PUBLIC_MODE, replace_file
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.protocol.changes import Proposal, SeatReplacement, SiteJoin
+from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import InputError
 
@@ -31,6 +31,6 @@ def read_proposal_file(path: Path, district: Digest) -> Proposal:
     stored = read_versioned_file(path, _KIND).decode_content(_StoredProposal)
     if stored.district != district:
         raise InputError(f"{path}: the proposal is for district {format_fingerprint(stored.district)}")
-    if isinstance(stored.proposal.change, SiteJoin | SeatReplacement):
-        check_card(str(path), stored.proposal.change.card)
+    if card := getattr(stored.proposal.change, "card", None):
+        check_card(str(path), card)
     return stored.proposal

@@ -2,6 +2,7 @@
 
 from gridquorum.market.block import BlockInput
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.migration import migrate_state
 from gridquorum.market.state import State, create_state, encode_state, restore_state
 from gridquorum.market.transition import (
     OpenRound,
@@ -28,5 +29,6 @@ __all__ = [
     "get_open_round",
     "get_requests",
     "is_pending",
+    "migrate_state",
     "restore_state",
 ]

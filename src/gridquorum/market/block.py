@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from gridquorum.protocol.changes import SeatReplacement
+from gridquorum.protocol.changes import Handover
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Flag, Reason, Rejection, SolveEnd
@@ -30,7 +30,7 @@ class Findings:
     rejections: list[Rejection] = field(default_factory=list)
     flags: list[Flag] = field(default_factory=list)
     solve_end: SolveEnd | None = None
-    handover: SeatReplacement | None = None
+    handover: Handover | None = None
     documents: list[Document] = field(default_factory=list)
 
     def reject(self, entry_index: int, site: int | None, reason: Reason) -> None:

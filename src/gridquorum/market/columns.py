@@ -1,7 +1,7 @@
 """The state's columns: fields with one row per site or per feeder, which grow when one is added.
 
 A column declares itself and its default in its type, as in `Annotated[Int64Array, BY_SITE]`. It may be an
-array, a tuple or packed bytes, at any depth of records, tuples and dictionaries.
+array, a tuple or, by site, packed bytes, at any depth of records, tuples and dictionaries.
 """
 
 from dataclasses import dataclass

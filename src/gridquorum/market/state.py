@@ -46,6 +46,8 @@ class State(Record, frozen=True):
     flagged_validators: tuple[int, ...] = ()
     # The validator and nonce of the latest Rejoin entries.
     rejoins: tuple[tuple[int, bytes], ...] = ()
+    # Whether no block of today's rules has followed the migration yet.
+    is_migrated: bool = False
 
 
 def create_state(genesis: Genesis) -> State:

@@ -10,7 +10,7 @@ from gridquorum.market.credit.conduct import record_deliveries, record_signers
 from gridquorum.market.credit.penalties import charge_violations
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
 from gridquorum.market.exchange.update import get_starting_prices
-from gridquorum.market.members.membership import apply_changes
+from gridquorum.market.members.membership import apply_changes, list_change_times_ms
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import confirm_schedule
 from gridquorum.market.settlement.account_entries import (
@@ -24,11 +24,13 @@ from gridquorum.market.solve.admission import Submission
 from gridquorum.market.solve.lifecycle import advance_solve
 from gridquorum.market.solve.triggers import get_next_solve, start_due_solve
 from gridquorum.market.state import State, compute_checkpoint_root, encode_state
+from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import DocumentKind, Outcome, Reason
 from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.rules import RULES_VERSION
 
 
 class Transition(NamedTuple):
@@ -59,7 +61,9 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     conduct = record_deliveries(state.roster.topology, state.conduct, accounts.history)
     state = structs.replace(state, accounts=accounts, conduct=conduct)
     if state.solve is None and findings.solve_end is None:
-        state = start_due_solve(apply_changes(state, block, findings), block)
+        state = apply_changes(state, block, findings)
+        if not _borders_upgrade(state, findings):
+            state = start_due_solve(state, block)
     return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings, parent_cases)
 
 
@@ -79,9 +83,10 @@ def get_heard_rounds(state: State) -> list[int]:
 
 def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
-    if state.schedule is not None and not state.schedule.is_confirmed:
+    if state.is_migrated or (state.schedule is not None and not state.schedule.is_confirmed):
         return state.time_ms
-    return min(get_next_solve(state, state.time_ms)[0], get_settlement_due_ms(state.accounts))
+    solve_ms, settlement_ms = get_next_solve(state, state.time_ms)[0], get_settlement_due_ms(state.accounts)
+    return min(solve_ms, settlement_ms, *list_change_times_ms(state))
 
 
 def is_pending(state: State, entry: Entry) -> bool:
@@ -96,6 +101,11 @@ def is_pending(state: State, entry: Entry) -> bool:
     if isinstance(payload, ACCOUNT_PAYLOAD_TYPES):
         return is_account_entry_pending(state.roster.topology, state.accounts, entry, state.time_ms)
     return is_declaration_pending(state, entry)
+
+
+def _borders_upgrade(state: State, findings: Findings) -> bool:
+    """The last block of one rules version and the first of the next are checkpoints."""
+    return state.is_migrated or isinstance(findings.handover, Upgrade)
 
 
 def _confirm_schedule(state: State, time_ms: int) -> State:
@@ -155,19 +165,22 @@ def _seal_block(state: State, block: BlockInput, findings: Findings, parent_case
     if outcome.flags or outcome.closed_cases:
         state = structs.replace(state, flag_height=block.height)
     # Not in a solve's last block, where encoding the state would delay the schedule.
-    is_checkpoint = (
+    is_checkpoint = _borders_upgrade(state, findings) or (
         state.solve is None
         and findings.solve_end is None
         and block.height - state.checkpoint_height >= state.roster.parameters.checkpoint_block_count
     )
+    documents = tuple(findings.documents)
     if is_checkpoint:
-        state = structs.replace(state, checkpoint_height=block.height)
-        root = compute_checkpoint_root(state.roster.district, encode_state(state))
+        state = structs.replace(state, checkpoint_height=block.height, is_migrated=False)
+        state_bytes = encode_state(state)
+        root = compute_checkpoint_root(state.roster.district, state_bytes)
+        if DocumentKind.STATE in outcome.document_kinds:
+            documents += (Document([state_bytes]),)
     else:
         context = (block.height, block.term, block.time_ms, block.closes_round, sorted(block.forged_indexes))
         entry_digests = b"".join([entry.digest for entry in block.entries])
         root = hash_record(b"state", (state.root, context, entry_digests, outcome))
-    documents = tuple(findings.documents)
     if DocumentKind.ROSTER in outcome.document_kinds:
         documents += (state.roster.members.document,)
     return Transition(structs.replace(state, root=root), outcome, documents, root, is_checkpoint)
@@ -185,6 +198,8 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
     # A block that ends a solve settles nothing, so `findings` has at most one document.
     document_kind = DocumentKind.BILLS if findings.solve_end is None else DocumentKind.SCHEDULE
     kinds, roster = (document_kind,) * len(findings.documents), state.roster.members.reference
+    if state.is_migrated:
+        kinds += (DocumentKind.STATE,)
     if roster is not None and roster.height == height:
         kinds += (DocumentKind.ROSTER,)
     return Outcome(
@@ -201,4 +216,5 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         roster,
         findings.handover,
         state.flag_height,
+        RULES_VERSION,
     )

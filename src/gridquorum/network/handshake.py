@@ -1,6 +1,6 @@
 """The messages by which a dialer proves its key inside TLS.
 
-1. The listener sends the wire version, its district and a fresh nonce.
+1. The listener sends its rules version, its district and a fresh nonce.
 2. The dialer signs the nonce together with the pinned key of the listener. A dishonest validator therefore
    cannot pass the response on to another validator.
 3. The listener sends its verdict.
@@ -12,8 +12,8 @@ from msgspec import Meta
 
 from gridquorum.protocol.encoding import Digest, PublicKey, Record, Signature, decode, encode
 from gridquorum.protocol.keys import Purpose, SigningKey, is_signature_valid
+from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 
-WIRE_VERSION: Final = 1
 # The version precedes the encoded challenge, so that it stays readable when the encoding changes.
 _VERSION_SIZE: Final = 2
 
@@ -37,12 +37,16 @@ class Verdict(Record, frozen=True):
 
 
 def encode_challenge(district: Digest, nonce: bytes) -> bytes:
-    return WIRE_VERSION.to_bytes(_VERSION_SIZE) + encode(_Challenge(district, nonce))
+    return RULES_VERSION.to_bytes(_VERSION_SIZE) + encode(_Challenge(district, nonce))
 
 
 def answer_challenge(frame: bytes, key: SigningKey, district: Digest, server_key: PublicKey) -> bytes:
-    if (version := int.from_bytes(frame[:_VERSION_SIZE])) != WIRE_VERSION:
-        raise HandshakeError(f"its wire version is {version}, expected {WIRE_VERSION}")
+    if (version := int.from_bytes(frame[:_VERSION_SIZE])) != RULES_VERSION:
+        outdated = "this process" if version > RULES_VERSION else "that validator"
+        raise HandshakeError(
+            f"it runs {describe_rules(version)}, and this process runs {describe_rules(RULES_VERSION)}; "
+            f"once the district upgrades, {outdated} needs the later release"
+        )
     challenge = decode(frame[_VERSION_SIZE:], _Challenge)
     if challenge.district != district:
         raise HandshakeError(f"its district is {challenge.district.hex()}, expected {district.hex()}")

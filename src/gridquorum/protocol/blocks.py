@@ -3,16 +3,19 @@
 from functools import cached_property
 from typing import Annotated, Final
 
-from msgspec import Meta
+from msgspec import Meta, Raw
 
+from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, hash_record
 from gridquorum.protocol.entries import Entry, EntryBytes, parse_entry
 from gridquorum.protocol.merkle import Document, MerkleTree
 from gridquorum.protocol.outcome import Outcome
+from gridquorum.protocol.rules import FIRST_RULES_VERSION, RULES_VERSION
 from gridquorum.protocol.votes import Certificate
 
 MAX_BATCH_ENTRY_COUNT: Final = 256
 MAX_BLOCK_BATCH_COUNT: Final = 1024
+_RULES_VERSION_INDEX: Final = Outcome.__struct_fields__.index("rules_version")
 
 BatchDigests = Annotated[tuple[Digest, ...], Meta(max_length=MAX_BLOCK_BATCH_COUNT)]
 
@@ -59,7 +62,10 @@ class Context(Record, frozen=True):
 
 
 class Header(Record, frozen=True, dict=True):
-    """What validators sign and every reader gets: a block's position, its content and its result."""
+    """What validators sign and every reader gets: a block's position, its content and its result.
+
+    Its layout and that of `Context` are permanent. New results are appended to `Outcome`.
+    """
 
     context: Context
     batches_digest: Digest
@@ -77,6 +83,22 @@ class Header(Record, frozen=True, dict=True):
     @cached_property
     def outcome(self) -> Outcome:
         return decode(self.outcome_bytes, Outcome)
+
+    @cached_property
+    def rules_version(self) -> int:
+        """Also of a later release's header, whose outcome cannot be decoded. The genesis suits any rules."""
+        if self.context.height == 0:
+            return RULES_VERSION
+        fields = decode(self.outcome_bytes, tuple[Raw, ...])[_RULES_VERSION_INDEX:]
+        return decode(memoryview(fields[0]), int) if fields else FIRST_RULES_VERSION
+
+    @property
+    def next_rules_version(self) -> int:
+        """The rules under which this release may build on the block."""
+        if self.rules_version == FIRST_RULES_VERSION:
+            return FIRST_RULES_VERSION + 1
+        handover = self.outcome.handover if self.context.height else None
+        return handover.rules_version if isinstance(handover, Upgrade) else self.rules_version
 
 
 class Block(Record, frozen=True, tag=3, dict=True):

@@ -1,66 +1,181 @@
-"""Whether a proposed change of membership is valid. The market applies only those that are."""
+"""Whether a proposed change is valid. The market applies only those that are."""
 
-from typing import Final
+from collections.abc import Collection
+from typing import Final, assert_never
 
-from gridquorum.protocol.changes import ProposedChange, SeatReplacement, SiteExit, SiteJoin
+from gridquorum.protocol.changes import (
+    ConnectionIncrease,
+    FeederAddition,
+    FeederLimits,
+    GridReplacement,
+    KeyReplacement,
+    ParameterChange,
+    ProposedChange,
+    SeatReplacement,
+    SiteExit,
+    SiteJoin,
+    Upgrade,
+)
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT
-from gridquorum.protocol.genesis import SiteCard, is_card_signed
+from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.genesis import FeederCard, SiteCard, is_card_signed
 from gridquorum.protocol.keys import is_key_valid
-from gridquorum.protocol.members import Members, list_site_keys
+from gridquorum.protocol.members import Members, list_new_keys
+from gridquorum.protocol.rules import RULES_VERSION, describe_rules
+from gridquorum.protocol.stored_parameters import DEFAULT_VALUES, replace_parameters
 
-# A validator's limits on blocks, batches and frames follow from the genesis, and leave room for this many.
-MAX_JOINED_SITE_COUNT: Final = 256
+# Founders and sites that have left count too, since every index has a row in the state.
+MAX_SITE_COUNT: Final = 100_000
+MAX_FEEDER_COUNT: Final = 10_000
+# The remaining handovers are kept for upgrades, one of which could raise the limit.
+MAX_SEAT_HANDOVER_COUNT: Final = 500
+# Every stored price and amount is in this unit.
+PERMANENT_PARAMETERS: Final = ("account_unit_exponent",)
 
-
-def find_change_error(members: Members, change: ProposedChange) -> str | None:
-    """Return None if the change can be applied to `members`."""
-    if isinstance(change, SiteJoin):
-        return _find_join_error(members, change.card)
-    if isinstance(change, SeatReplacement):
-        return _find_seat_error(members, change)
-    if isinstance(change, SiteExit):
-        if change.site >= len(members.sites) or change.site in members.final_intervals:
-            return "the site has left already, or never joined"
-        return "the grid connection cannot leave" if members.sites[change.site].is_grid_connection else None
-    if change.revoked_key not in members.replaceable_keys:
-        return "the revoked key is no current owner, bidding or auditor key"
-    if change.new_key is None and change.revoked_key not in members.auditor_keys:
-        return "only an auditor's key can be revoked without a new key"
-    return _find_key_error(members, [change.new_key] if change.new_key else [])
+_UNSIGNED_CARD: Final = "the card's signature is invalid"
 
 
-def _find_join_error(members: Members, card: SiteCard) -> str | None:
-    if len(members.join_heights) >= MAX_JOINED_SITE_COUNT:
-        return f"at most {MAX_JOINED_SITE_COUNT} sites can join after the founding"
-    if card.is_grid_connection:
-        return "only a founding site can be the grid connection"
-    if any(card.site_id.casefold() == other.site_id.casefold() for other in members.sites):
+def find_change_error(
+    members: Members, change: ProposedChange, unproven_keys: Collection[PublicKey]
+) -> str | None:
+    """Return None if the change can be applied to `members`.
+
+    A meter exchange needs no quorum, so it must not block a change by naming one of its keys. A change may
+    therefore take `unproven_keys`, which no meter has signed with. A client passes `members.exchanged_keys`.
+    """
+    if error := _find_subject_error(members, change):
+        return error
+    keys = list_new_keys(change)
+    if isinstance(change, SeatReplacement) and keys[0] == members.validators[change.seat].owner_key:
+        keys = keys[1:]
+    if len(set(keys)) < len(keys) or any(
+        key in members.used_keys and key not in unproven_keys for key in keys
+    ):
+        return "a new key is or was in use; keys are never reused"
+    return None if all(map(is_key_valid, keys)) else "a new key is not a valid Ed25519 public key"
+
+
+def _find_subject_error(members: Members, change: ProposedChange) -> str | None:
+    match change:
+        case SiteJoin() | GridReplacement():
+            return _find_join_error(members, change.card, isinstance(change, GridReplacement))
+        case SiteExit():
+            return _find_exit_error(members, change.site)
+        case KeyReplacement():
+            return _find_revocation_error(members, change)
+        case SeatReplacement():
+            return _find_seat_error(members, change)
+        case Upgrade():
+            return _find_upgrade_error(members, change)
+        case ParameterChange():
+            return _find_parameter_error(members, change)
+        case FeederAddition():
+            return _find_feeder_error(members, change.card)
+        case FeederLimits():
+            return _find_limits_error(members, change)
+        case ConnectionIncrease():
+            return _find_increase_error(members, change.card)
+    assert_never(change)
+
+
+def _find_join_error(members: Members, card: SiteCard, replaces_grid: bool) -> str | None:
+    if len(members.sites) >= MAX_SITE_COUNT:
+        return f"a district has at most {MAX_SITE_COUNT:,} sites"
+    if card.is_grid_connection and not replaces_grid:
+        return "a district has one grid connection; `member propose replace-grid` replaces it"
+    if replaces_grid and (not card.is_grid_connection or card.feeder is not None):
+        return "the grid connection's site needs a `grid` device, and no feeder"
+    if members.find_site(card.site_id) is not None:
         return f"the id {card.site_id!r} is or was another site's"
     if card.feeder is not None and all(card.feeder != other.feeder for other in members.feeders):
         return f"the district has no feeder {card.feeder!r}"
-    if not is_card_signed(card):
-        return "the card's signature is invalid"
-    return _find_key_error(members, list_site_keys(card))
+    return None if is_card_signed(card) else _UNSIGNED_CARD
+
+
+def _find_exit_error(members: Members, site: int) -> str | None:
+    if site >= len(members.sites) or site in members.final_intervals:
+        return "the site has left already, or never joined"
+    if members.sites[site].is_grid_connection:
+        return "the grid connection cannot leave; `member propose replace-grid` replaces it"
+    return None
+
+
+def _find_revocation_error(members: Members, replacement: KeyReplacement) -> str | None:
+    if replacement.revoked_key not in members.replaceable_keys:
+        return "the revoked key is no current owner, bidding or auditor key"
+    if replacement.new_key is None and replacement.revoked_key not in members.auditor_keys:
+        return "only an auditor's key can be revoked without a new key"
+    return None
 
 
 def _find_seat_error(members: Members, replacement: SeatReplacement) -> str | None:
     seat, card = replacement.seat, replacement.card
     if seat >= len(members.validators) or members.validators[seat].signing_key != replacement.revoked_key:
         return "the validator has been replaced already, or never had the seat"
-    if len(members.epochs.handover_heights) >= MAX_HANDOVER_COUNT:
-        return f"at most {MAX_HANDOVER_COUNT} validators can be replaced"
+    if len(members.epochs.handover_heights) >= MAX_SEAT_HANDOVER_COUNT:
+        return f"at most {MAX_SEAT_HANDOVER_COUNT} validators can be replaced"
     for other in members.validators[:seat] + members.validators[seat + 1 :]:
         is_same_address = (card.host.lower(), card.port) == (other.host.lower(), other.port)
         if is_same_address or card.name.casefold() == other.name.casefold():
             return f"validator {other.name!r} has the same name or address"
-    if not is_card_signed(card):
-        return "the card's signature is invalid"
-    owner_keys = [] if card.owner_key == members.validators[seat].owner_key else [card.owner_key]
-    return _find_key_error(members, [*owner_keys, card.signing_key, card.tls_key])
+    return None if is_card_signed(card) else _UNSIGNED_CARD
 
 
-def _find_key_error(members: Members, keys: list[PublicKey]) -> str | None:
-    if len(set(keys) - members.used_keys) < len(keys):
-        return "a new key is or was in use; keys are never reused"
-    return None if all(map(is_key_valid, keys)) else "a new key is not a valid Ed25519 public key"
+def _find_upgrade_error(members: Members, upgrade: Upgrade) -> str | None:
+    if upgrade.rules_version != RULES_VERSION + 1:
+        return (
+            f"release {upgrade.release} has rules version {upgrade.rules_version}, "
+            f"but an upgrade from {describe_rules(RULES_VERSION)} needs version {RULES_VERSION + 1}"
+        )
+    changes = (applied.change for applied in members.changes)
+    if any(isinstance(change, Upgrade) and change.rules_version > RULES_VERSION for change in changes):
+        return "the upgrade has been applied already"
+    if len(members.epochs.handover_heights) >= MAX_HANDOVER_COUNT:
+        return f"a ledger has at most {MAX_HANDOVER_COUNT} handovers"
+    return None
+
+
+def _find_parameter_error(members: Members, change: ParameterChange) -> str | None:
+    if change.revision != members.parameter_revision:
+        return "the parameters have changed since the proposal was written"
+    for name in change.values:
+        if name not in DEFAULT_VALUES or name in PERMANENT_PARAMETERS:
+            return f"`{name}` is no parameter that can change"
+    try:
+        parameters = replace_parameters(members.parameters, change.values)
+    except DecodeError as error:
+        return str(error)
+    return "the parameters have these values already" if parameters == members.parameters else None
+
+
+def _find_feeder_error(members: Members, card: FeederCard) -> str | None:
+    if len(members.feeders) >= MAX_FEEDER_COUNT:
+        return f"a district has at most {MAX_FEEDER_COUNT:,} feeders"
+    if any(card.feeder.casefold() == other.feeder.casefold() for other in members.feeders):
+        return f"the district has a feeder {card.feeder!r} already"
+    return None if is_card_signed(card) else _UNSIGNED_CARD
+
+
+def _find_limits_error(members: Members, limits: FeederLimits) -> str | None:
+    if limits.feeder >= len(members.feeders):
+        return f"the district has no feeder {limits.feeder}"
+    if limits.revision != len(members.feeder_limits.get(limits.feeder, ())):
+        return "the feeder's limits have changed since the proposal was written"
+    return None
+
+
+def _find_increase_error(members: Members, card: SiteCard) -> str | None:
+    site = members.find_site(card.site_id)
+    if site is None or site in members.final_intervals:
+        return f"the district has no site {card.site_id!r}"
+    current = members.sites[site]
+    for name in ("site_id", "owner_key", "feeder", "is_grid_connection"):
+        if getattr(card, name) != getattr(current, name):
+            return f"the card's `{name}` differs from that of site {current.site_id!r}"
+    if card.bounds == current.bounds or any(
+        new.max_draw_w < old.max_draw_w or new.max_supply_w < old.max_supply_w
+        for new, old in zip(card.bounds, current.bounds, strict=True)
+    ):
+        return "the card must raise a connection limit, and lower none"
+    return None if is_card_signed(card) else _UNSIGNED_CARD

@@ -1,7 +1,11 @@
-"""Changes of membership, and the entry by which a validator's owner approves one."""
+"""Changes of members, terms and rules, and the entry by which a validator's owner approves one.
 
-from gridquorum.protocol.encoding import Counter, Digest, Index, PublicKey, Record, hash_record
-from gridquorum.protocol.genesis import MeterCard, SiteCard, ValidatorCard
+Their layouts are permanent, because the roster document is encoded again from them. Add a type, not a field.
+"""
+
+from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PublicKey, Record, hash_record
+from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard, SiteCard, ValidatorCard
+from gridquorum.protocol.stored_parameters import ParameterValues
 
 
 class SiteJoin(Record, frozen=True, tag=1):
@@ -43,14 +47,67 @@ class SeatReplacement(Record, frozen=True, tag=5):
     card: ValidatorCard
 
 
-ProposedChange = SiteJoin | SiteExit | KeyReplacement | SeatReplacement
+class Upgrade(Record, frozen=True, tag=6):
+    """Ends the epoch, and the rules in force. Only a release with `rules_version` executes later blocks."""
+
+    rules_version: Index
+    # For messages, since earlier releases do not know it.
+    release: Name
+    start_ms: Counter
+
+
+class ParameterChange(Record, frozen=True, tag=7):
+    # The number of earlier ParameterChanges.
+    revision: Counter
+    values: ParameterValues
+
+
+class FeederAddition(Record, frozen=True, tag=8):
+    """The feeder gets the next index. Sites that join later can name it."""
+
+    card: FeederCard
+
+
+class FeederLimits(Record, frozen=True, tag=9):
+    """What may flow into and out of a feeder, by market; None if that is unlimited."""
+
+    feeder: Index
+    # The number of earlier FeederLimits of this feeder.
+    revision: Counter
+    bounds: tuple[Bounds | None, Bounds | None]
+
+
+class ConnectionIncrease(Record, frozen=True, tag=10):
+    """The site gets the card's connection limits, and may install a meter with the card's rating."""
+
+    card: SiteCard
+
+
+class GridReplacement(Record, frozen=True, tag=11):
+    """The card's site joins, and the grid connection's leaves. Its meter counts from the next interval."""
+
+    card: SiteCard
+
+
+Handover = SeatReplacement | Upgrade
+ProposedChange = (
+    SiteJoin
+    | SiteExit
+    | KeyReplacement
+    | Handover
+    | ParameterChange
+    | FeederAddition
+    | FeederLimits
+    | ConnectionIncrease
+    | GridReplacement
+)
 Change = ProposedChange | MeterExchange
 
 
 class Proposal(Record, frozen=True, tag=23):
     """As an entry, its signer's approval. The change applies once a quorum of validator owners has signed.
 
-    Keys are never reused, so a change is valid only once, and a replayed approval changes nothing.
+    A change is valid only once, since keys, names and revisions are never reused, so a replay does nothing.
     """
 
     change: ProposedChange

@@ -1,6 +1,6 @@
 """The committees of all epochs, and the chain of handovers by which anyone follows them from the genesis.
 
-A handover is the block whose outcome replaces a validator seat. It is the last block of its epoch:
+A handover is the block whose outcome replaces a validator seat, or the rules. It ends its epoch:
 
 1. No block of that epoch has it as its parent. If it is notarized but not finalized, later leaders repeat it:
    validators vote for its digest again in the new view. A repetition is a descendant with the same content,
@@ -16,14 +16,14 @@ from typing import Annotated, Final
 from msgspec import Meta
 
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.changes import SeatReplacement
+from gridquorum.protocol.changes import Handover, SeatReplacement
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Committee
 
 # Keeps every view below 2^53, which JSON readers hold exactly.
-MAX_HANDOVER_COUNT: Final = 500
+MAX_HANDOVER_COUNT: Final = 511
 
 # In ascending order. Not verified.
 Handovers = Annotated[tuple[Proof, ...], Meta(max_length=MAX_HANDOVER_COUNT)]
@@ -40,9 +40,10 @@ class Epochs:
     def from_genesis(cls, genesis: Genesis) -> "Epochs":
         return cls((Committee.from_genesis(genesis),))
 
-    def replace_seat(self, height: int, replacement: SeatReplacement) -> "Epochs":
-        last, seat = self.committee, replacement.seat
-        cards = (*last.cards[:seat], replacement.card, *last.cards[seat + 1 :])
+    def hand_over(self, height: int, handover: Handover) -> "Epochs":
+        last, cards = self.committee, self.committee.cards
+        if isinstance(handover, SeatReplacement):
+            cards = (*cards[: handover.seat], handover.card, *cards[handover.seat + 1 :])
         committee = Committee(last.district, last.epoch + 1, cards, last.term_length)
         return Epochs((*self.committees, committee), (*self.handover_heights, height))
 
@@ -52,9 +53,9 @@ class Epochs:
         for proof in handovers:
             context = proof.header.context
             if context.epoch >= epochs.committee.epoch:
-                if (replacement := epochs.verify_proof(proof).outcome.handover) is None:
+                if (handover := epochs.verify_proof(proof).outcome.handover) is None:
                     raise VerificationError(f"the block at height {context.height} is not a handover")
-                epochs = epochs.replace_seat(context.height, replacement)
+                epochs = epochs.hand_over(context.height, handover)
         return epochs
 
     def get_committee(self, header: Header) -> Committee:

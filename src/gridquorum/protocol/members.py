@@ -1,24 +1,36 @@
-"""The district's members: the genesis with the ledger's changes. Validators and clients derive the same."""
+"""The district's members and terms: the genesis with the ledger's changes, as everybody derives it."""
 
 from collections.abc import Iterable
 from functools import cached_property
+from typing import Final
 
 from msgspec.structs import replace
 
 from gridquorum.protocol.changes import (
     AppliedChange,
+    Change,
+    ConnectionIncrease,
+    FeederAddition,
+    FeederLimits,
+    GridReplacement,
     KeyReplacement,
     MeterExchange,
+    ParameterChange,
     RosterReference,
     SeatReplacement,
     SiteExit,
     SiteJoin,
+    Upgrade,
 )
 from gridquorum.protocol.encoding import PublicKey, decode, encode
 from gridquorum.protocol.epochs import Epochs
-from gridquorum.protocol.genesis import Genesis, MeterCard, SiteCard
+from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.stored_parameters import replace_parameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+
+# It has small order, so libsodium accepts no signature under it.
+UNUSABLE_KEY: Final = bytes(32)
 
 
 class Members:
@@ -26,7 +38,8 @@ class Members:
 
     def __init__(self, genesis: Genesis, changes: Iterable[AppliedChange] = ()) -> None:
         self.genesis, self.changes = genesis, tuple(changes)
-        self.validators, self.feeders = list(genesis.validators), list(genesis.feeders)
+        self.validators = list(genesis.validators)
+        self.feeders: list[FeederCard] = []
         self.parameters = genesis.parameters
         self.epochs = Epochs.from_genesis(genesis)
         self.auditor_keys = list(genesis.auditor_keys)
@@ -37,16 +50,26 @@ class Members:
         self.join_heights: dict[int, int] = {}
         # By site that has left: the interval of its final bill, which no plan with its bids covers.
         self.final_intervals: dict[int, int] = {}
+        # By site that has left: the first interval in which its meter no longer counts.
+        self.unmetered_intervals: dict[int, int] = {}
         # By meter number.
         self.service_counts: dict[int, int] = {}
+        # By feeder, oldest first.
+        self.feeder_limits: dict[int, list[FeederLimits]] = {}
+        self.parameter_revision = 0
         # Including the revoked ones.
         self.used_keys = {
             *genesis.auditor_keys,
-            *(key for card in genesis.validators for key in (card.owner_key, card.signing_key, card.tls_key)),
-            *(key for card in genesis.feeders for key in (card.owner_key, card.check_meter.key)),
+            *(key for card in genesis.validators for key in list_keys(card)),
         }
-        for card in genesis.sites:
-            self._add_site(card)
+        # Those of `used_keys` that only a meter exchange has named. Nothing here shows who holds them.
+        self.exchanged_keys: set[PublicKey] = set()
+        # By meter number: whether it is a check meter, and the index of its feeder or site.
+        self._meter_locations: list[tuple[bool, int]] = []
+        for site in genesis.sites:
+            self._add_site(site)
+        for feeder in genesis.feeders:
+            self._add_feeder(feeder)
         for applied in self.changes:
             self._apply_change(applied)
 
@@ -86,13 +109,27 @@ class Members:
         return [*(card.meter for card in self.sites), *(card.check_meter for card in self.feeders)]
 
     def get_meter_index(self, number: int) -> int:
-        """A number never changes: founding sites, feeders, joined sites. Indexes put all sites first."""
-        founding_count, feeder_count = len(self.genesis.sites), len(self.feeders)
-        if number < founding_count:
+        """Numbers count meters in the order of their addition. Indexes put all sites first."""
+        if number >= len(self._meter_locations):
             return number
-        if number < founding_count + feeder_count:
-            return number + len(self.join_heights)
-        return number - feeder_count
+        is_check_meter, index = self._meter_locations[number]
+        return len(self.sites) + index if is_check_meter else index
+
+    def find_site(self, site_id: str) -> int | None:
+        """Ids that differ only in letter case are equal."""
+        folded_id = site_id.casefold()
+        return next(
+            (site for site, card in enumerate(self.sites) if card.site_id.casefold() == folded_id), None
+        )
+
+    def list_grid_sites(self) -> list[int]:
+        """Oldest first. All but the last have been replaced."""
+        return [site for site, card in enumerate(self.sites) if card.is_grid_connection]
+
+    def rewind(self, height: int) -> "Members":
+        """Return the members under which the block at `height` was executed."""
+        changes = [applied for applied in self.changes if applied.height < height]
+        return self if len(changes) == len(self.changes) else Members(self.genesis, changes)
 
     def has_leaf(self, site: int, height: int) -> bool:
         """Whether the schedule or the bills of the block at `height` include the site."""
@@ -102,25 +139,55 @@ class Members:
         return reference is not None and reference.change_count > len(self.changes)
 
     def _apply_change(self, applied: AppliedChange) -> None:
-        match change := applied.change:
-            case SiteJoin():
+        change, next_interval = applied.change, applied.time_ms // INTERVAL_MS + 1
+        for key in self.exchanged_keys.intersection(list_new_keys(change)):
+            self._release_meter_key(key)
+        self.used_keys.update(list_new_keys(change))
+        match change:
+            case SiteJoin() | GridReplacement():
+                for site in self.list_grid_sites()[-1:] if change.card.is_grid_connection else ():
+                    self.final_intervals[site] = next_interval + HORIZON
+                    # The successor's meter measures the same flow.
+                    self.unmetered_intervals[site] = next_interval
                 self.join_heights[len(self.sites)] = applied.height
                 self._add_site(change.card)
-            case SiteExit():
-                self.final_intervals[change.site] = applied.time_ms // INTERVAL_MS + 1 + HORIZON
+            case SiteExit(site=site):
+                self.final_intervals[site] = self.unmetered_intervals[site] = next_interval + HORIZON
             case KeyReplacement():
                 self._replace_key(change.revoked_key, change.new_key)
-            case SeatReplacement(seat=seat, card=card):
-                self.validators[seat] = card
-                self.used_keys.update((card.owner_key, card.signing_key, card.tls_key))
-                self.epochs = self.epochs.replace_seat(applied.height, change)
+            case SeatReplacement():
+                self.validators[change.seat] = change.card
+                self.epochs = self.epochs.hand_over(applied.height, change)
+            case Upgrade():
+                self.epochs = self.epochs.hand_over(applied.height, change)
+            case ParameterChange():
+                self.parameters = replace_parameters(self.parameters, change.values)
+                self.parameter_revision += 1
+            case FeederAddition():
+                self._add_feeder(change.card)
+            case FeederLimits():
+                self.feeder_limits.setdefault(change.feeder, []).append(change)
+            case ConnectionIncrease():
+                self._increase_connection(change.card)
             case MeterExchange():
                 self._exchange_meter(change)
 
     def _add_site(self, card: SiteCard) -> None:
+        self._meter_locations.append((False, len(self.sites)))
         self.sites.append(card)
         self.site_signers.append({card.bidding_key, card.meter.key})
-        self.used_keys.update(list_site_keys(card))
+        self.used_keys.update(list_keys(card))
+
+    def _add_feeder(self, card: FeederCard) -> None:
+        self._meter_locations.append((True, len(self.feeders)))
+        self.feeders.append(card)
+        self.used_keys.update(list_keys(card))
+
+    def _increase_connection(self, card: SiteCard) -> None:
+        site = [other.site_id for other in self.sites].index(card.site_id)
+        meter = self.sites[site].meter
+        meter = replace(meter, rating_w=tuple(map(max, meter.rating_w, card.meter.rating_w)))
+        self.sites[site] = replace(self.sites[site], bounds=card.bounds, meter=meter)
 
     def _replace_key(self, revoked_key: PublicKey, new_key: PublicKey | None) -> None:
         if revoked_key in self.auditor_keys:
@@ -128,7 +195,6 @@ class Members:
             self.auditor_keys += [new_key] if new_key else []
         if new_key is None:
             return
-        self.used_keys.add(new_key)
         for index, validator in enumerate(self.validators):
             if validator.owner_key == revoked_key:
                 self.validators[index] = replace(validator, owner_key=new_key)
@@ -144,16 +210,42 @@ class Members:
 
     def _exchange_meter(self, exchange: MeterExchange) -> None:
         index = self.get_meter_index(exchange.meter)
-        # The first meter's rating stays, since it limits that of every successor.
+        # The approved rating stays, since it limits that of every successor.
         card = replace(exchange.card, rating_w=self.list_meters()[index].rating_w)
         self.service_counts[exchange.meter] = exchange.service_count
-        self.used_keys.add(card.key)
+        if card.key not in self.used_keys:
+            self.used_keys.add(card.key)
+            self.exchanged_keys.add(card.key)
+        self._set_meter(index, card)
+        if index < len(self.sites):
+            self.site_signers[index].add(card.key)
+
+    def _release_meter_key(self, key: PublicKey) -> None:
+        """An approved change takes the key from an exchange that only claimed it."""
+        self.exchanged_keys.remove(key)
+        for signers in self.site_signers:
+            signers.discard(key)
+        for index, card in enumerate(self.list_meters()):
+            if card.key == key:
+                self._set_meter(index, replace(card, key=UNUSABLE_KEY))
+
+    def _set_meter(self, index: int, card: MeterCard) -> None:
         if (feeder := index - len(self.sites)) >= 0:
             self.feeders[feeder] = replace(self.feeders[feeder], check_meter=card)
         else:
             self.sites[index] = replace(self.sites[index], meter=card)
-            self.site_signers[index].add(card.key)
 
 
-def list_site_keys(card: SiteCard) -> list[PublicKey]:
-    return [card.owner_key, card.bidding_key, card.meter.key]
+def list_keys(card: SiteCard | FeederCard | ValidatorCard) -> list[PublicKey]:
+    if isinstance(card, SiteCard):
+        return [card.owner_key, card.bidding_key, card.meter.key]
+    if isinstance(card, FeederCard):
+        return [card.owner_key, card.check_meter.key]
+    return [card.owner_key, card.signing_key, card.tls_key]
+
+
+def list_new_keys(change: Change) -> list[PublicKey]:
+    """Return the keys that an approved change puts into use."""
+    if isinstance(change, SiteJoin | GridReplacement | FeederAddition | SeatReplacement):
+        return list_keys(change.card)
+    return [change.new_key] if isinstance(change, KeyReplacement) and change.new_key else []

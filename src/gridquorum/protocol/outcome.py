@@ -3,10 +3,11 @@
 from enum import IntEnum
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
-from gridquorum.protocol.changes import RosterReference, SeatReplacement
+from gridquorum.protocol.changes import Handover, RosterReference
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.merkle import Salt
+from gridquorum.protocol.rules import FIRST_RULES_VERSION
 from gridquorum.protocol.steps import StepVector
 
 
@@ -92,6 +93,8 @@ class DocumentKind(IntEnum):
     SCHEDULE = 0
     BILLS = 1
     ROSTER = 2
+    # The encoded state after the first block of new rules, from which those rules can be audited.
+    STATE = 3
 
 
 class OpenSolve(Record, frozen=True):
@@ -154,9 +157,11 @@ class Outcome(Record, frozen=True):
     # None while the members are those of the genesis.
     roster: RosterReference | None = None
     # Set in the last block of an epoch.
-    handover: SeatReplacement | None = None
+    handover: Handover | None = None
     # The latest earlier block with flags or closed cases, so that a reader need not scan for them; or 0.
     previous_flag_height: Counter = 0
+    # The rules that produced this block. Its position is permanent, so that any release can read it.
+    rules_version: Index = FIRST_RULES_VERSION
 
 
 class SiteLimits(Record, frozen=True):

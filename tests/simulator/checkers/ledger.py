@@ -53,7 +53,7 @@ class LedgerChecker:
         epochs = self._cluster.epochs
         epochs.get_committee(header)
         if header.outcome.handover and height not in epochs.handover_heights:
-            self._cluster.epochs = epochs.replace_seat(height, header.outcome.handover)
+            self._cluster.epochs = epochs.hand_over(height, header.outcome.handover)
 
     def check_served_message(self, host, message):
         if isinstance(message, Update | ReadResult):

@@ -14,6 +14,7 @@ from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 
 
@@ -32,6 +33,8 @@ class BilledInterval(NamedTuple):
 
 
 class Trade(NamedTuple):
+    # Of the schedule. The next block books it.
+    height: int
     binding_interval: int
     summary: ScheduleSummary
     row: ScheduleRow
@@ -61,6 +64,9 @@ class Records:
     intervals: list[BilledInterval] = field(default_factory=list)
     trades: list[Trade] = field(default_factory=list)
     flags: list[RaisedFlag] = field(default_factory=list)
+    # The last height with an earlier release's rules, and their version; 0 if there is none.
+    earlier_rules_height: int = 0
+    earlier_rules_version: int = 0
 
 
 class Collector:
@@ -85,6 +91,11 @@ class Collector:
         """`period` holds interval numbers. Flags are those from its start until its last bill or the tip."""
         tip = (await self._reader.read_header()).value
         records = Records(tip.context.height)
+        if (await self._reader.read_header(1)).value.rules_version < RULES_VERSION:
+            height = await self._find_height(tip, lambda header: header.rules_version == RULES_VERSION)
+            records.earlier_rules_height = height - (tip.rules_version == RULES_VERSION)
+            earlier = await self._reader.read_header(records.earlier_rules_height)
+            records.earlier_rules_version = earlier.value.rules_version
         last_height = await self._find_height(tip, lambda header: _is_billed(header, period.stop - 1))
         records.intervals = await self._read_bills(last_height, period)
         start_ms = period.start * INTERVAL_MS
@@ -136,7 +147,7 @@ class Collector:
                 break
             # Without a binding interval, the plan has not been traded yet.
             if reference.binding_interval is not None:
-                trades.append(Trade(reference.binding_interval, summary, row))
+                trades.append(Trade(reference.height, reference.binding_interval, summary, row))
             height = reference.height - 1
         return trades[::-1]
 

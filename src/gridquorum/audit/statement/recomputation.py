@@ -1,5 +1,6 @@
 """Runs the market's own trading, metering and settlement rules on a district of one site."""
 
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterator
 from typing import Final
@@ -25,6 +26,8 @@ from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.stored_parameters import store_parameters
+from gridquorum.protocol.units import HORIZON
 
 # The other kinds follow from a flag or a case, so only an audit recomputes them.
 RECOMPUTED_KINDS: Final = frozenset(LineKind) - {LineKind.HELD, LineKind.RESTITUTION, LineKind.PENALTY}
@@ -32,13 +35,15 @@ RECOMPUTED_KINDS: Final = frozenset(LineKind) - {LineKind.HELD, LineKind.RESTITU
 
 def recompute_bills(members: Members, site: int, records: Records) -> Iterator[Bill]:
     """Yield one bill for each of `records.intervals`. One that precedes the period may lack its readings."""
-    single_site = structs.replace(members.genesis, sites=(members.sites[site],), feeders=())
-    topology = Topology(Members(single_site), quorum=1)
+    change_heights = [applied.height for applied in members.changes]
+    topology, change_count = _isolate_site(members, site), len(change_heights)
     funds, trades = create_funds(topology), deque(records.trades)
     feeder = Topology(members, quorum=1).site_feeders[site]
     positions: dict[int, Position] = {}
     usage, base, base_service_count = Usage(), None, 0
-    for index, (_, summary, bill, readings) in enumerate(records.intervals):
+    for index, (height, summary, bill, readings) in enumerate(records.intervals):
+        if change_count != (change_count := bisect_left(change_heights, height)):
+            topology = _isolate_site(members.rewind(height), site)
         while trades and trades[0].summary.first_interval <= bill.interval:
             trade = trades.popleft()
             positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval)
@@ -53,7 +58,8 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         position = planned or create_empty_position(topology, summary.prices_micros_per_kwh)
         scheduled_w = position.power_w[0].tolist()
         usage, delivery = settle_usage(usage, bill.interval, scheduled_w, position.prices_micros_per_kwh)
-        if has_left := bill.interval >= members.final_intervals.get(site, bill.interval + 1):
+        has_left = bill.interval >= members.final_intervals.get(site, bill.interval + 1)
+        if bill.interval >= members.unmetered_intervals.get(site, bill.interval + 1):
             usage, delivery = Usage(), NO_DELIVERY
         elif index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             usage = Usage(usage.spans)  # This bill is exact, although its first reading was not read.
@@ -77,6 +83,31 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         yield structs.replace(
             recomputed, site=site, lines=tuple(line for line in lines if line.amount_micros)
         )
+
+
+def list_recomputed_kinds(records: Records) -> Iterator[frozenset[LineKind]]:
+    """Yield for each of `records.intervals` the kinds that depend on this release's rules alone."""
+    earlier_trades = (trade for trade in records.trades if trade.height < records.earlier_rules_height)
+    traded_end = max((trade.summary.first_interval + HORIZON for trade in earlier_trades), default=0)
+    has_earlier_estimate = False
+    for interval in records.intervals:
+        if interval.height <= records.earlier_rules_height or has_earlier_estimate:
+            has_earlier_estimate = interval.bill.is_estimated
+            yield frozenset()
+        else:
+            yield (
+                RECOMPUTED_KINDS - {LineKind.TRADE}
+                if interval.bill.interval < traded_end
+                else RECOMPUTED_KINDS
+            )
+
+
+def _isolate_site(members: Members, site: int) -> Topology:
+    stored = store_parameters(members.parameters)
+    genesis = structs.replace(
+        members.genesis, sites=(members.sites[site],), feeders=(), stored_parameters=stored
+    )
+    return Topology(Members(genesis), quorum=1)
 
 
 def _compute_shares(summary: BillsSummary, feeder: int | None, delivery: Delivery) -> tuple[Line, ...]:

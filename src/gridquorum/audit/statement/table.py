@@ -6,11 +6,13 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Final
 
+from msgspec import structs
+
 from gridquorum.audit.formatting import escape_cell, format_decimal
 from gridquorum.audit.statement.collection import BilledInterval, RaisedFlag, Records
-from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, recompute_bills
+from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, list_recomputed_kinds, recompute_bills
 from gridquorum.config.times import format_offset_time
-from gridquorum.protocol.bills import Bill, LineKind
+from gridquorum.protocol.bills import Bill, Line, LineKind
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import INTERVAL_MS, MARKETS
@@ -40,18 +42,26 @@ class Statement:
     total_micros: int = 0
     differing_row_count: int = 0
     last_bill: Bill | None = None
+    # The intervals with amounts that only an earlier release can recompute.
+    partly_recomputed_count: int = 0
 
 
 def create_statement(members: Members, site: int, records: Records, period: range) -> Statement:
     statement, site_id = Statement(), escape_cell(members.sites[site].site_id)
-    for interval, recomputed in zip(records.intervals, recompute_bills(members, site, records), strict=True):
+    recomputations = zip(recompute_bills(members, site, records), list_recomputed_kinds(records), strict=True)
+    for index, (recomputed, kinds) in enumerate(recomputations):
+        interval = records.intervals[index]
         if interval.bill.interval in period:
+            statement.partly_recomputed_count += kinds != RECOMPUTED_KINDS
+            if not kinds:
+                previous = records.intervals[index - 1].bill if index else None
+                recomputed, kinds = _derive_escrow_lines(previous, interval.bill)
             statement.interval_count += 1
             statement.total_micros += interval.bill.total_micros
             statement.last_bill = interval.bill
-            for row in _create_rows(interval, recomputed, members.genesis.parameters.account_unit):
+            for row in _create_rows(interval, recomputed, kinds, members.genesis.parameters.account_unit):
                 statement.rows.append({"site_id": site_id, **row})
-                is_energy_equal = row.get("metered_kwh") == row.get("recomputed_metered_kwh")
+                is_energy_equal = row.get("recomputed_metered_kwh") in (None, row.get("metered_kwh"))
                 statement.differing_row_count += Decimal(row.get("difference", 0)) != 0 or not is_energy_equal
     return statement
 
@@ -73,7 +83,21 @@ def describe_flag(raised: RaisedFlag) -> str:
     return "; ".join([*parts, f"case {flag.case}, {status}" if flag.case else status])
 
 
-def _create_rows(interval: BilledInterval, recomputed: Bill, unit: AccountUnit) -> Iterator[dict[str, str]]:
+def _derive_escrow_lines(previous: Bill | None, bill: Bill) -> tuple[Bill, frozenset[LineKind]]:
+    """Under any rules, the stored balances must follow from the lines."""
+    if previous is None:
+        return bill, frozenset()
+    lines = (
+        Line(LineKind.HELD, None, bill.held_micros - previous.held_micros),
+        Line(LineKind.DEPOSIT, None, bill.deposit_micros - previous.deposit_micros),
+    )
+    changed_lines = tuple(line for line in lines if line.amount_micros)
+    return structs.replace(bill, lines=changed_lines), frozenset(line.kind for line in lines)
+
+
+def _create_rows(
+    interval: BilledInterval, recomputed: Bill, kinds: frozenset[LineKind], unit: AccountUnit
+) -> Iterator[dict[str, str]]:
     bill = interval.bill
     amounts, expected_amounts = _sum_lines(bill), _sum_lines(recomputed)
     # The deviation's row shows the energy, so a market with any has that row even if its amount is 0.
@@ -88,13 +112,14 @@ def _create_rows(interval: BilledInterval, recomputed: Bill, unit: AccountUnit) 
             "market": "" if market is None else MARKETS[market],
             "amount": unit.format_micros(amount),
         }
-        if kind in RECOMPUTED_KINDS:
+        if kind in kinds:
             row["recomputed_amount"] = unit.format_micros(expected_amount)
             row["difference"] = unit.format_micros(amount - expected_amount)
         if kind == LineKind.DEVIATION and market is not None:
             row["scheduled_kwh"] = format_decimal(25 * bill.scheduled_w[market], 5)
             row["metered_kwh"] = format_decimal(bill.metered_wh[market], 3)
-            row["recomputed_metered_kwh"] = format_decimal(recomputed.metered_wh[market], 3)
+            if kind in kinds:
+                row["recomputed_metered_kwh"] = format_decimal(recomputed.metered_wh[market], 3)
             row["is_estimated"] = str(bill.is_estimated).lower()
             row["price_per_kwh"] = unit.format_micros(interval.summary.prices_micros_per_kwh[market])
         yield row

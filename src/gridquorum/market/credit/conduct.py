@@ -147,7 +147,7 @@ def _judge_promises(topology: Topology, history: MeterHistory, record: IntervalR
     is_tested = (
         record.is_measured[:, None, None]
         & (100 * promised_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w)
-        & (promised_w > topology.genesis.parameters.balance_tolerance_w)
+        & (promised_w > topology.members.parameters.balance_tolerance_w)
     )
     # A factory may stop unforeseen, and a cap on its usual draw would misplan its restart.
     is_tested[..., DRAW] &= (promised_w > add_margin(topology, get_metered_range(history)))[..., DRAW]

@@ -1,42 +1,51 @@
-"""Adds a site to the state. A column grows by itself; only rows that depend on the card are built here."""
+"""Adds a site or a feeder to the state. Columns grow by themselves, but some rows need the card."""
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import pack_array, unpack_array
 from gridquorum.market.columns import Axis, append_rows
-from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.metering import Meter
 from gridquorum.market.metering.reconciliation import Monitor
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.standing import Standing
 from gridquorum.market.state import State
-from gridquorum.protocol.genesis import SiteCard
+from gridquorum.protocol.genesis import FeederCard, SiteCard
 
 
-def add_site(state: State, card: SiteCard, time_ms: int) -> State:
-    """`state.roster` has the site already, as its last."""
+def add_site(state: State, card: SiteCard, metering_start_ms: int) -> State:
+    """`state.roster` has the site already. Only readings after `metering_start_ms` count."""
     topology = state.roster.topology
-    state = append_rows(state, Axis.SITE, topology.site_count - 1)
-    # Readings from before `time_ms` are not the district's.
-    accounts = _add_site_meter(topology, state.accounts, Meter(card.meter, last_time_ms=time_ms))
-    return replace(state, standings=(*state.standings, Standing(card.bounds)), accounts=accounts)
-
-
-def _add_site_meter(topology: Topology, accounts: Accounts, meter: Meter) -> Accounts:
     site = topology.site_count - 1
-    meters, feeder = (*accounts.meters[:site], meter, *accounts.meters[site:]), topology.site_feeders[site]
-    return replace(
-        accounts,
-        meters=meters,
-        meter_by_key={installed.card.key: index for index, installed in enumerate(meters)},
-        monitors=tuple(
-            tuple(_extend_monitor(monitor, len(topology.feeder_sites[index])) for monitor in pair)
-            if index == feeder
-            else pair
-            for index, pair in enumerate(accounts.monitors)
-        ),
+    state = append_rows(state, Axis.SITE, site)
+    monitors = tuple(
+        tuple(_extend_monitor(monitor, len(topology.feeder_sites[feeder])) for monitor in pair)
+        if feeder == topology.site_feeders[site]
+        else pair
+        for feeder, pair in enumerate(state.accounts.monitors)
     )
+    accounts = _insert_meter(state.accounts, site, Meter(card.meter, last_time_ms=metering_start_ms))
+    if card.is_grid_connection:
+        accounts = replace(accounts, district_monitor=Monitor())
+    standings = (*state.standings, Standing(card.bounds))
+    return replace(state, standings=standings, accounts=replace(accounts, monitors=monitors))
+
+
+def add_feeder(state: State, card: FeederCard, metering_start_ms: int) -> State:
+    """`state.roster` has the feeder already."""
+    state = append_rows(state, Axis.FEEDER, len(state.roster.members.feeders) - 1)
+    meter = Meter(card.check_meter, last_time_ms=metering_start_ms)
+    return replace(state, accounts=_insert_meter(state.accounts, len(state.accounts.meters), meter))
+
+
+def replace_meters(accounts: Accounts, meters: tuple[Meter, ...]) -> Accounts:
+    return replace(
+        accounts, meters=meters, meter_by_key={meter.card.key: index for index, meter in enumerate(meters)}
+    )
+
+
+def _insert_meter(accounts: Accounts, index: int, meter: Meter) -> Accounts:
+    return replace_meters(accounts, (*accounts.meters[:index], meter, *accounts.meters[index:]))
 
 
 def _extend_monitor(monitor: Monitor, column_count: int) -> Monitor:

@@ -1,26 +1,36 @@
-"""Applies approved changes of membership. A solve's arrays are by site, so this runs between solves."""
+"""Applies approved changes. A solve's arrays are by site, so this runs between solves."""
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit.cases import is_quorum
-from gridquorum.market.members.growth import add_site
+from gridquorum.market.members.growth import add_feeder, add_site, replace_meters
+from gridquorum.market.members.proposals import OpenProposal
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.standing import Standing
 from gridquorum.market.state import State
 from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import (
     AppliedChange,
     Change,
+    ConnectionIncrease,
+    FeederAddition,
+    GridReplacement,
+    Handover,
     KeyReplacement,
     MeterExchange,
     ProposedChange,
     SeatReplacement,
     SiteExit,
     SiteJoin,
+    Upgrade,
 )
+from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.members import UNUSABLE_KEY, list_new_keys
+from gridquorum.protocol.units import INTERVAL_MS
 
 
 def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
@@ -32,50 +42,101 @@ def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
     for digest, item in state.accounts.proposals.items():
         change = item.proposal.change
         # A block ends one epoch at most.
-        if findings.handover or not is_quorum(state.roster.topology, item.supporters):
+        if findings.handover or not _is_approved(state, item) or block.time_ms < _get_start_ms(change):
             if block.time_ms < item.proposal.expiry_ms:
                 remaining[digest] = item
-        elif find_change_error(state.roster.members, change) is None:
+        elif _is_valid(state, change):
             state = _apply_change(state, change, block)
-            findings.handover = change if isinstance(change, SeatReplacement) else None
+            findings.handover = change if isinstance(change, Handover) else None
     members = state.roster.members
     if members.changes and members.changes[-1].height == block.height:
         remaining = {
-            digest: item
-            for digest, item in remaining.items()
-            if find_change_error(members, item.proposal.change) is None
+            digest: item for digest, item in remaining.items() if _is_valid(state, item.proposal.change)
         }
     return replace(state, accounts=replace(state.accounts, proposals=remaining))
 
 
+def list_change_times_ms(state: State) -> list[int]:
+    """Return the times at which the approved changes are due."""
+    proposals = state.accounts.proposals.values()
+    return [_get_start_ms(item.proposal.change) for item in proposals if _is_approved(state, item)]
+
+
+def _is_approved(state: State, item: OpenProposal) -> bool:
+    return is_quorum(state.roster.topology, item.supporters)
+
+
+def _is_valid(state: State, change: ProposedChange) -> bool:
+    return find_change_error(state.roster.members, change, state.accounts.unproven_keys) is None
+
+
+def _get_start_ms(change: ProposedChange) -> int:
+    return change.start_ms if isinstance(change, Upgrade) else 0
+
+
 def _record_meter_exchanges(state: State, block: BlockInput) -> State:
-    members, meters = state.roster.members, state.accounts.meters
-    if sum([meter.service_count for meter in meters]) == sum(members.service_counts.values()):
-        return state
-    for number in range(len(meters)):
-        meter = meters[members.get_meter_index(number)]
-        if meter.service_count != members.service_counts.get(number, 0):
-            exchange = MeterExchange(number, meter.card, meter.service_count, meter.service_height)
-            state = _extend_roster(state, exchange, block)
-    return state
+    members, accounts = state.roster.members, state.accounts
+    keys = accounts.unproven_keys
+    if sum([meter.service_count for meter in accounts.meters]) != sum(members.service_counts.values()):
+        for number in range(len(accounts.meters)):
+            meter = accounts.meters[members.get_meter_index(number)]
+            if meter.service_count != members.service_counts.get(number, 0):
+                keys += () if meter.card.key in members.used_keys else (meter.card.key,)
+                exchange = MeterExchange(number, meter.card, meter.service_count, meter.service_height)
+                state = _extend_roster(state, exchange, block)
+    keys = tuple(key for key in keys if not _has_signed_reading(accounts, key))
+    return (
+        state
+        if keys == accounts.unproven_keys
+        else replace(state, accounts=replace(accounts, unproven_keys=keys))
+    )
+
+
+def _has_signed_reading(accounts: Accounts, key: PublicKey) -> bool:
+    return key in accounts.meter_by_key and bool(accounts.meters[accounts.meter_by_key[key]].links)
 
 
 def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> State:
-    site = state.roster.get_site(change.revoked_key) if isinstance(change, KeyReplacement) else None
-    state = _extend_roster(state, change, block)
-    if isinstance(change, SiteJoin):
-        return add_site(state, change.card, block.time_ms)
-    if isinstance(change, SeatReplacement):
-        flagged = tuple(validator for validator in state.flagged_validators if validator != change.seat)
-        return replace(state, flagged_validators=flagged)
-    if isinstance(change, SiteExit):
-        # The next solve holds the site at 0, and so sells its positions.
-        state = _reset_standing(state, change.site, (Bounds(0, 0), Bounds(0, 0)))
-        return replace(state, is_solve_requested=True)
-    if site is not None and state.roster.bidding_keys[site] == change.new_key:
-        # The revoked key may have signed any bounds, fallback and sequence numbers.
-        return _reset_standing(state, site, state.roster.sites[site].bounds)
+    previous = state.roster
+    state = _extend_roster(_release_meter_keys(state, list_new_keys(change)), change, block)
+    match change:
+        case SiteJoin():
+            state = add_site(state, change.card, block.time_ms)
+        case GridReplacement():
+            for site in previous.topology.grid_sites[-1:]:
+                state = _stop_trading(state, site)
+            state = add_site(state, change.card, (block.time_ms // INTERVAL_MS + 1) * INTERVAL_MS - 1)
+        case FeederAddition():
+            state = add_feeder(state, change.card, block.time_ms)
+        case SiteExit():
+            state = _stop_trading(state, change.site)
+        case SeatReplacement():
+            flagged = tuple(validator for validator in state.flagged_validators if validator != change.seat)
+            state = replace(state, flagged_validators=flagged)
+        case ConnectionIncrease() if (index := previous.members.find_site(change.card.site_id)) is not None:
+            state = _replace_standing(
+                state, index, replace(state.standings[index], bounds=change.card.bounds)
+            )
+        case KeyReplacement() if change.revoked_key in previous.bidding_keys:
+            # The revoked key may have signed any bounds, fallback and sequence numbers.
+            site = previous.bidding_keys.index(change.revoked_key)
+            state = _reset_standing(state, site, state.roster.sites[site].bounds)
     return state
+
+
+def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:
+    """A meter that only claimed one of `keys` stays silent until its next exchange."""
+    accounts = state.accounts
+    if not (released_keys := set(keys).intersection(accounts.unproven_keys)):
+        return state
+    meters = tuple(
+        replace(meter, card=replace(meter.card, key=UNUSABLE_KEY))
+        if meter.card.key in released_keys
+        else meter
+        for meter in accounts.meters
+    )
+    unproven_keys = tuple(key for key in accounts.unproven_keys if key not in released_keys)
+    return replace(state, accounts=replace(replace_meters(accounts, meters), unproven_keys=unproven_keys))
 
 
 def _extend_roster(state: State, change: Change, block: BlockInput) -> State:
@@ -83,7 +144,15 @@ def _extend_roster(state: State, change: Change, block: BlockInput) -> State:
     return replace(state, roster=Roster(state.roster.genesis, changes))
 
 
+def _stop_trading(state: State, site: int) -> State:
+    """The next solve holds the site at 0, and so sells its positions."""
+    return replace(_reset_standing(state, site, (Bounds(0, 0), Bounds(0, 0))), is_solve_requested=True)
+
+
 def _reset_standing(state: State, site: int, bounds: tuple[Bounds, Bounds]) -> State:
-    standings = (*state.standings[:site], Standing(bounds), *state.standings[site + 1 :])
-    is_expected = state.is_site_expected & (np.arange(len(standings)) != site)
-    return replace(state, standings=standings, is_site_expected=is_expected)
+    is_expected = state.is_site_expected & (np.arange(len(state.standings)) != site)
+    return replace(_replace_standing(state, site, Standing(bounds)), is_site_expected=is_expected)
+
+
+def _replace_standing(state: State, site: int, standing: Standing) -> State:
+    return replace(state, standings=(*state.standings[:site], standing, *state.standings[site + 1 :]))

@@ -1,5 +1,6 @@
 """Collects validator owners' approvals of membership proposals."""
 
+from collections.abc import Collection
 from typing import Final
 
 from gridquorum.market.members.topology import Topology
@@ -23,7 +24,12 @@ OpenProposals = dict[Digest, OpenProposal]
 
 
 def approve_proposal(
-    topology: Topology, proposals: OpenProposals, signer: PublicKey, proposal: Proposal, time_ms: int
+    topology: Topology,
+    proposals: OpenProposals,
+    unproven_keys: Collection[PublicKey],
+    signer: PublicKey,
+    proposal: Proposal,
+    time_ms: int,
 ) -> OpenProposals | Reason:
     if signer not in topology.validator_owner_keys:
         return Reason.WRONG_KEY
@@ -34,6 +40,6 @@ def approve_proposal(
         return Reason.DUPLICATE
     if sum(signer in item.supporters for item in proposals.values()) >= MAX_OPEN_APPROVALS_PER_OWNER:
         return Reason.RATE_LIMITED
-    if find_change_error(topology.members, proposal.change) is not None:
+    if find_change_error(topology.members, proposal.change, unproven_keys) is not None:
         return Reason.INVALID_CHANGE
     return {**proposals, proposal.digest: OpenProposal(proposal, (*supporters, signer))}

@@ -13,18 +13,19 @@ class Topology:
         self.parameters = members.parameters.metering
         self.site_count = len(sites)
         self.meter_cards = members.list_meters()
-        feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(genesis.feeders)}
+        feeder_indexes: dict[str | None, int] = {card.feeder: i for i, card in enumerate(members.feeders)}
         self.site_feeders = tuple(feeder_indexes.get(site.feeder) for site in sites)
-        self.feeder_sites: tuple[list[int], ...] = tuple([] for _ in genesis.feeders)
+        self.feeder_sites: tuple[list[int], ...] = tuple([] for _ in members.feeders)
         for site, feeder in enumerate(self.site_feeders):
             if feeder is not None:
                 self.feeder_sites[feeder].append(site)
-        self.grid_sites = [index for index, site in enumerate(sites) if site.is_grid_connection]
+        # One that has been replaced stays listed, and delivers nothing.
+        self.grid_sites = members.list_grid_sites()
         # The sites whose deviations are their own; the grid connection only absorbs them.
         self.member_sites = [index for index, site in enumerate(sites) if not site.is_grid_connection]
         # The meters that the grid connection's is compared with.
         self.district_meters = [
-            *range(self.site_count, self.site_count + len(genesis.feeders)),
+            *range(self.site_count, self.site_count + len(members.feeders)),
             *(site for site in self.member_sites if self.site_feeders[site] is None),
         ]
         self.site_by_key = {
@@ -51,7 +52,7 @@ class Topology:
 
     def get_departed_sites(self, interval: int) -> set[int]:
         """Return the sites that have left, and whose meters no longer count in `interval`."""
-        return {site for site, final in self.members.final_intervals.items() if final <= interval}
+        return {site for site, first in self.members.unmetered_intervals.items() if first <= interval}
 
     def is_member_meter(self, meter: int) -> bool:
         return meter < self.site_count and not self.members.sites[meter].is_grid_connection

@@ -46,7 +46,7 @@ class Detector(Record, frozen=True):
 
 
 def get_min_drift_qwh(topology: Topology) -> int:
-    return max(MIN_DRIFT_TOLERANCE_MULTIPLE * topology.genesis.parameters.balance_tolerance_w, 1)
+    return max(MIN_DRIFT_TOLERANCE_MULTIPLE * topology.members.parameters.balance_tolerance_w, 1)
 
 
 def record_drift(
@@ -104,7 +104,7 @@ def get_trigger_ms(topology: Topology, detector: Detector, time_ms: int) -> int 
         if min(abs(power_w), abs(power_w - detector.planned_power_w[market])) >= threshold_qwh:
             times_ms.append(early_ms)
         if early_ms > interval_start_ms and fresh_qwh >= threshold_qwh * FOLLOW_UP_THRESHOLD_PPM // PPM:
-            deadline_ms = interval_start_ms + INTERVAL_MS - topology.genesis.parameters.solve_timeout_ms
+            deadline_ms = interval_start_ms + INTERVAL_MS - topology.members.parameters.solve_timeout_ms
             times_ms.append(max(early_ms, deadline_ms - FOLLOW_UP_MARGIN_MS))
     return min(times_ms, default=None)
 

@@ -19,4 +19,6 @@ def migrate_state(genesis: Genesis, rules_version: int, data: bytes, state_root:
     """The caller vouches that `data` is the state of the block with `state_root`."""
     state = _MIGRATION_BY_RULES_VERSION[rules_version](genesis, data)
     # Decoding checks every type, and gives the state that a restart from its snapshot would have.
-    return structs.replace(decode_snapshot(genesis, encode_state(state), State), root=state_root)
+    return structs.replace(
+        decode_snapshot(genesis, encode_state(state), State), root=state_root, is_migrated=True
+    )

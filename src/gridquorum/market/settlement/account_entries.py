@@ -41,7 +41,9 @@ def apply_account_entries(
         elif isinstance(payload, Dispute | Ruling):
             result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
         elif isinstance(payload, Proposal):
-            proposals = approve_proposal(topology, accounts.proposals, signer, payload, time_ms)
+            proposals = approve_proposal(
+                topology, accounts.proposals, accounts.unproven_keys, signer, payload, time_ms
+            )
             result = proposals if isinstance(proposals, Reason) else replace(accounts, proposals=proposals)
         if isinstance(result, Reason):
             rejections.append(Rejection(index, topology.site_by_key.get(signer), result))

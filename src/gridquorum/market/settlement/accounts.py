@@ -3,9 +3,12 @@
 Its dictionaries are never modified in place, and their order is the same on every replica.
 """
 
+from typing import Annotated
+
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR
+from gridquorum.market.columns import Axis, Column
 from gridquorum.market.credit.cases import Approvals, Cases
 from gridquorum.market.credit.history import MeterHistory, create_history
 from gridquorum.market.members.proposals import OpenProposals
@@ -34,7 +37,7 @@ class Accounts(Record, frozen=True):
     positions: dict[int, Position]
     drift: Drift
     # By feeder and market.
-    monitors: tuple[tuple[Monitor, ...], ...]
+    monitors: Annotated[tuple[tuple[Monitor, ...], ...], Column(Axis.FEEDER, (Monitor(),) * MARKET_COUNT)]
     cases: Cases
     funds: Funds
     history: MeterHistory
@@ -49,6 +52,8 @@ class Accounts(Record, frozen=True):
     # Of the district's electricity, and the number of meters that it compares with the grid connection's.
     district_monitor: Monitor = Monitor()
     district_meter_count: int = 0
+    # The keys that a meter exchange has named, and that have signed no reading since.
+    unproven_keys: tuple[PublicKey, ...] = ()
 
 
 def create_accounts(topology: Topology) -> Accounts:

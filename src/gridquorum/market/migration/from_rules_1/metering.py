@@ -10,5 +10,7 @@ from gridquorum.market.migration.from_rules_1 import layout
 def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
     return {
         "meters": tuple(copy_record(meter, Meter) for meter in old.accounts.meters),
+        # Meters get the whole timeout after the pause, to deliver what they have queued.
+        "settlement_deadline_ms": None,
         "drift": copy_record(old.accounts.drift, Drift),
     }

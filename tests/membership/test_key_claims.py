@@ -1,0 +1,71 @@
+"""A meter exchange needs no quorum, and must not block a change by naming one of its keys."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.access import get_own_keys
+from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.changes import FeederAddition, GridReplacement, KeyReplacement, SiteJoin
+from gridquorum.protocol.members import list_new_keys
+from gridquorum.protocol.outcome import Reason
+from tests.membership.changing_district import (
+    FOUNDER_COUNT,
+    create_meter_card,
+    create_site_card,
+    start_district,
+)
+from tests.membership.test_changes import JOIN, create_replacement, get_key
+from tests.membership.test_terms import NEW_GRID_CARD, create_feeder_card
+
+CHECK_METER = FOUNDER_COUNT
+CHANGES = [
+    KeyReplacement(get_key("bid", 1), get_key("bid", "new")),
+    KeyReplacement(get_key("feeder", 0), get_key("feeder", "new")),
+    JOIN,
+    create_replacement(1, owner="new"),
+    FeederAddition(create_feeder_card("north")),
+    GridReplacement(NEW_GRID_CARD),
+]
+
+
+def exchange_meter(district, number, key):
+    service_count = district.members.service_counts.get(number, 0)
+    card = replace(create_meter_card("claimant"), key=key)
+    service = MeterService(district.height, number, service_count, card, district.time_ms)
+    signers = [("feeder", 0)] if number == CHECK_METER else [("feeder", 0), ("owner", number)]
+    assert district.list_reasons([district.sign_with(service, *signer) for signer in signers]) == []
+    assert district.members.list_meters()[number].key == key
+
+
+@pytest.mark.parametrize(
+    ("change", "key"), [(change, key) for change in CHANGES for key in list_new_keys(change)]
+)
+@pytest.mark.parametrize("earlier_approval_count", [0, 1])
+def test_feeder_owner_cannot_veto_a_change(change, key, earlier_approval_count):
+    district = start_district()
+    approvals = district.sign_approvals(change)
+    assert district.list_reasons(approvals[:earlier_approval_count]) == []
+    exchange_meter(district, CHECK_METER, key)
+    assert district.list_reasons(approvals[earlier_approval_count:]) == []
+    assert district.members.changes[-1].change == change
+    assert district.members.feeders[0].check_meter.key != key
+    assert [meter.card.key for meter in district.state.accounts.meters] == [
+        card.key for card in district.members.list_meters()
+    ]
+
+
+def test_claim_that_was_exchanged_again_gives_no_veto_and_no_access():
+    district, key = start_district(), get_key("bid", "new")
+    exchange_meter(district, 2, key)
+    exchange_meter(district, 2, get_key("meter", "other"))
+    assert district.list_reasons(district.sign_approvals(KeyReplacement(get_key("bid", 1), key))) == []
+    assert district.members.sites[1].bidding_key == key
+    assert key not in get_own_keys(get_key("owner", 2), district.members)
+
+
+def test_change_cannot_take_the_key_of_a_meter_that_has_signed_with_it():
+    district = start_district()
+    exchange_meter(district, 2, get_key("meter", "new"))
+    district.install_meter("new")
+    join = SiteJoin(create_site_card(3, meter=create_meter_card("new")))
+    assert district.list_reasons(district.sign_approvals(join)) == [Reason.INVALID_CHANGE] * 3
