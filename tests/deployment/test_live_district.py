@@ -16,8 +16,7 @@ from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command
 from tests.deployment.processes import TIMEOUT_S, Broker, Equipment, Service, requires_mosquitto, wait_until
 
-# Re-solves come quickly, and are suspended only in an interval's last 20 s.
-PARAMETERS = "min_solve_spacing_ms = 500\nsolve_timeout_ms = 20000\n"
+PARAMETERS = "solve_timeout_ms = 20000\n"
 
 
 async def read_ledger(root, schedule_height):

@@ -19,7 +19,7 @@ from tests.deployment import founders
 from tests.deployment.founders import format_time, run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
 
-PARAMETERS = "min_solve_spacing_ms = 500\nsolve_timeout_ms = 20000\ngrace_ms = 500\n"
+PARAMETERS = "solve_timeout_ms = 20000\ngrace_ms = 500\n"
 BAKERY_DEVICES = """
 id = "bakery"
 feeder = "feeder-1"

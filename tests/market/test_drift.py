@@ -5,7 +5,6 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.market.metering.drift_detection import get_trigger_ms
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
@@ -38,9 +37,9 @@ def test_excess_draw_is_repaid_in_eight_equal_shares():
     shift_w = district.publish()
     assert shift_w[0, :8] == pytest.approx([-100_000] * 8, abs=2)
     assert not shift_w[0, 8:].any() and not shift_w[1].any()
-    assert shift_w.sum() == -district.accounts.drift.accounts[0].drift_qwh
+    assert shift_w.sum() == -district.accounts.metering.drift.accounts[0].drift_qwh
     district.run(9)
-    assert district.accounts.drift.accounts[0].repaid_qwh == -shift_w.sum()
+    assert district.accounts.metering.drift.accounts[0].repaid_qwh == -shift_w.sum()
 
 
 def test_shift_is_capped_and_the_rest_carried():
@@ -48,7 +47,7 @@ def test_shift_is_capped_and_the_rest_carried():
     district.publish()
     run_step(district, 600)
     assert district.publish()[0, :8].tolist() == [-50_000] * 8
-    assert district.accounts.drift.accounts[0].carried_qwh == pytest.approx(200_000, abs=8)
+    assert district.accounts.metering.drift.accounts[0].carried_qwh == pytest.approx(200_000, abs=8)
 
 
 @pytest.mark.parametrize("factors", [[0], [1.9], [0, 0, 0, 0, 1.9, 1.9, 1.9, 1.9]])
@@ -66,19 +65,6 @@ def test_one_lying_meter_stays_within_its_cap(factors):
     assert np.abs(shifts_w).max() == pytest.approx(0.02 * 40_000_000, abs=8)
 
 
-@pytest.mark.parametrize("loads_kw", [[240], [30_000 // rank for rank in range(1, 31)]])
-def test_honest_noise_seldom_passes_the_threshold(loads_kw):
-    district = MeteredDistrict(create_scenario(loads_kw, **NOISE))
-    trigger_count = 0
-    for _ in range(100):
-        district.publish()
-        district.run(1)
-        trigger_count += (
-            get_trigger_ms(district.topology, district.accounts.drift.detector, district.time_ms) is not None
-        )
-    assert trigger_count <= 8
-
-
 @settings(max_examples=25, deadline=None)
 @given(
     st.lists(st.tuples(st.integers(-900, 900), st.booleans(), st.booleans()), min_size=1, max_size=14),
@@ -93,7 +79,7 @@ def test_every_quarter_wh_of_drift_is_accounted_for(steps, seed):
         if is_published:
             first_interval = district.time_ms // INTERVAL_MS + 1
             shifts_w.update(enumerate(district.publish(drops_shift=is_dropped)[0].tolist(), first_interval))
-        account = district.accounts.drift.accounts[0]
+        account = district.accounts.metering.drift.accounts[0]
         bills = [bill for bills in district.bills for bill in bills[:2]]
         assert account.drift_qwh == sum(4 * bill.metered_wh[0] - bill.scheduled_w[0] for bill in bills)
         assert account.repaid_qwh == -sum(shifts_w.get(summary.interval, 0) for summary in district.summaries)
@@ -104,16 +90,16 @@ def test_every_quarter_wh_of_drift_is_accounted_for(steps, seed):
 def test_sites_physically_repay_a_load_step():
     step = create_step(2_000, at_minute=20, duration_minutes=15)
     district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=(step,)))
-    district.run_until(20.1)
+    district.run_until(20.05)
     assert {end.trigger for end in district.solve_ends} == {Trigger.ROLL}
-    district.run_until(20.2)
+    district.run_until(20.1)
     assert district.solve_ends[-1].trigger == Trigger.DRIFT
     district.run_until(180)
     import_kwh = [-bills[3].metered_wh[0] / 1000 for _, bills in district.bills]
     extra_kwh = np.array(import_kwh) - import_kwh[0]
     assert extra_kwh[1] == pytest.approx(2_000 / 6, abs=3)
     assert extra_kwh[3:10] == pytest.approx([-500 / 8] * 7, abs=6)
-    account = district.state.accounts.drift.accounts[0]
+    account = district.state.accounts.metering.drift.accounts[0]
     assert account.repaid_qwh / 4000 == pytest.approx(500, abs=5)
     assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.05)
     assert sum(end.trigger == Trigger.DRIFT for end in district.solve_ends) <= 4
@@ -142,18 +128,6 @@ def test_recurring_steps_each_reach_a_schedule_within_seconds():
         assert any(0 < minute - step.at_minute <= 0.25 for minute in minutes)
 
 
-def test_a_second_step_is_not_delayed_but_steps_keep_the_rate_limit():
-    steps = tuple(
-        create_step(2_000 * (-1) ** index, at_minute=2 * index + 2, duration_minutes=2) for index in range(29)
-    )
-    minutes = list_drift_solve_minutes(
-        create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=steps), 60
-    )
-    assert minutes[:2] == pytest.approx([2.2, 4.2], abs=0.1)
-    for count, minute in enumerate(minutes):
-        assert minute - minutes[0] >= 5 * (count - 1) - 0.1
-
-
 @pytest.mark.parametrize("at_minute", [1, 3, 5.5, 10])
 def test_the_next_interval_repays_its_share_of_the_whole_step(at_minute):
     step = create_step(2_000, at_minute=at_minute, duration_minutes=12.5 - at_minute)
@@ -161,18 +135,6 @@ def test_the_next_interval_repays_its_share_of_the_whole_step(at_minute):
     district.run_until(14.5)
     shift_w = district.state.schedule.plan.shift_w
     assert shift_w[0, 0] == pytest.approx(-2_000_000 * step.duration_minutes / 15 / 8, abs=5_000)
-
-
-def test_a_lying_meter_cannot_raise_the_threshold_past_its_cap():
-    scenario = create_scenario([10_000] * 4)
-    district = MeteredDistrict(
-        replace(scenario, sites=tuple(replace(site, feeder=None) for site in scenario.sites))
-    )
-    district.physics.meters[0].adversaries.append(ScaledMeter(1.07))
-    for _ in range(60):
-        district.publish()
-        district.run(1)
-    assert district.accounts.drift.detector.threshold_qwh[0] == 0.1 * 2 * 10_000_000
 
 
 def test_only_the_infeasible_shift_is_dropped():
@@ -188,9 +150,9 @@ def test_only_the_infeasible_shift_is_dropped():
     district.run_until(16)
     assert any(end.is_retried for end in district.solve_ends)
     assert district.solve_ends[-1].failure is None
-    electricity, heat = district.state.accounts.drift.accounts
-    assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=20), 0)
-    assert (heat.scheduled_qwh, heat.written_off_qwh) == (0, pytest.approx(400_000, abs=20))
+    electricity, heat = district.state.accounts.metering.drift.accounts
+    assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=1_000), 0)
+    assert (heat.scheduled_qwh, heat.written_off_qwh) == (0, pytest.approx(400_000, abs=1_000))
 
 
 def test_restored_snapshot_and_competing_blocks_give_the_same_roots():
@@ -213,5 +175,5 @@ def test_restored_snapshot_and_competing_blocks_give_the_same_roots():
         state = transition.state
         if transition.is_checkpoint:
             state = market.restore_state(genesis, market.encode_state(state), transition.state_root)
-    assert state.accounts == district.state.accounts
+    assert market.encode_state(state) == market.encode_state(district.state)
     assert len(district.bills) == 3

@@ -119,17 +119,18 @@ def test_resend_is_a_duplicate():
 def test_rollback_is_estimated_until_a_rebase():
     bench = Bench()
     reasons = bench.read_all([*CLEAN_WH[:5], 5_100_000, 5_160_000, 5_220_000, 5_280_000])
-    assert reasons[5:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 2 + [[Reason.METER_SUSPENDED]] * 2
+    assert reasons[5:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 4
     (flag,) = bench.list_site_flags()
     assert (flag.rule, flag.clearance, flag.case) == ("meter_rollback", Clearance.RULING, 1)
     assert dict(flag.numbers) == {
         "register": 0,
         "base_wh": 5_240_000,
-        "refused_wh": 5_100_000,
-        "next_wh": 5_160_000,
+        "refused_wh": 5_220_000,
+        "next_wh": 5_280_000,
     }
     # The check meter shows 10 kWh more than each of the four estimates, at 0.2 per kWh.
     assert bench.bills[-1][0].held_micros == 8_000_000
+    assert bench.read(8, 5_280_001) == [Reason.METER_SUSPENDED]
     bench.service(8, bench.keys.sites[0].meter, bench.owners)
     assert bench.read_all([5_280_000, 5_340_000], 8) == [[], []]
     assert bench.get_billed_wh() == 5 * 60_000 + 4 * 50_000

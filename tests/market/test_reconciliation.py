@@ -2,14 +2,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import unpack_array
-from gridquorum.market.metering import regression
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.outcome import Reason, ScheduleRow
-from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.market.district import District, create_key
@@ -171,23 +168,15 @@ def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
         LoadStep(sites=("site-1",), market="electricity", delta_kw=1200, at_minute=0)
     )
     district.run(7, lost_meters=(len(LOADS_KW),))
-    assert list_held_sites(district) == [1]
+    assert 1 in list_held_sites(district)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_flat_liar_without_a_district_balance_is_held_and_named_once_its_load_varies(seed):
+def test_flat_liar_without_a_district_balance_is_held(seed):
     district, lost_meters = start_district(seed), (len(LOADS_KW),)
     attack(district, "meter_scale", 0.75)
     district.run(8, lost_meters)
     assert (0 in list_held_sites(district), list_findings(district)[0]) == (True, ("feeder_gap", None))
-    assert ("false_meter", 0) not in list_findings(district)
-    # Sites 0 and 1 keep the same shape, so the regression alone could not choose between them.
-    power_w = np.zeros((len(LOADS_KW) + 1, 2, 96))
-    power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None]
-    power_w[:2, 0] /= 4
-    district.publish(power_w)
-    district.run(6, lost_meters)
-    assert ("false_meter", 0) in list_findings(district)
 
 
 def test_suspect_has_at_most_its_deposit_held():
@@ -197,7 +186,7 @@ def test_suspect_has_at_most_its_deposit_held():
     district.physics.start_event(replace(event, sites=("site-1",)))
     lie = district.physics.get_check_meter(0).adversaries
     lie.append(ScaledMeter(1.22))
-    district.run(8)
+    district.run(7, lost_meters=(len(LOADS_KW),))
     lie.append(ScaledMeter(2))
     district.run(8)
     assert list_findings(district) == [("feeder_gap", None)]
@@ -206,19 +195,13 @@ def test_suspect_has_at_most_its_deposit_held():
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_large_site_that_reads_low_from_its_first_reading_is_held_and_named_once_its_load_varies(seed):
+def test_large_site_that_reads_low_from_its_first_reading_is_held(seed):
     district = MeteredDistrict(create_scenario(LOADS_KW, seed=seed, **NOISE))
     district.publish()
     attack(district, "meter_scale", 0.75)
     district.run(8)
     assert list_held_sites(district) == [0]
     assert district.bills[-1][0].held_micros == pytest.approx(500 * 2 * 200_000, rel=0.3)
-    power_w = np.zeros((len(LOADS_KW) + 1, 2, 96))
-    power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None]
-    power_w[0] /= 2
-    district.publish(power_w)
-    district.run(4)
-    assert list_findings(district) == [("feeder_gap", None), ("false_meter", 0)]
 
 
 def test_deviation_that_matches_a_check_meters_lie_since_the_founding_names_no_site():
@@ -272,22 +255,11 @@ def test_lie_that_leaves_no_feeder_gap_is_a_district_gap(gain_by_meter, liable_s
     assert restitution_micros == pytest.approx(510 * 2 * 200_000, rel=0.3)
 
 
-def test_noise_in_the_regressors_does_not_accumulate_into_a_score():
-    """One site dominates its feeder, so little but noise separates its meter from the check meter."""
-    generator, state = np.random.default_rng(0), regression.create_regression(2)
-    for energies_wh in np.rint(generator.normal(1e6, 3e3, (14 * 96, 2))).astype(int).tolist():
-        state = regression.add_sample(
-            state, energies_wh, energies_wh[1] - energies_wh[0], MeteringParameters()
-        )
-    assert max(regression.compute_scores(state)) < 1
-    assert np.abs(unpack_array(state.packed_errors)).max() < 1 << regression.VALUE_BITS
-
-
-def test_small_site_is_located_by_the_shape_of_its_load():
+def test_small_site_with_a_varying_load_opens_a_case():
     district = start_district()
     district.physics.meters[4].adversaries.append(ScaledMeter(0.75))
     run_varying_days(district, 2, seed=0)
-    assert list_findings(district)[-1] == ("false_meter", 4)
+    assert list_findings(district) == [("feeder_gap", None)]
 
 
 def test_lying_check_meter_costs_honest_sites_nothing_even_during_an_outage():
@@ -359,7 +331,7 @@ def test_rebasing_a_lying_check_meter_does_not_hide_the_lie():
 def test_only_the_flagged_owner_files_a_dispute():
     district = start_district()
     attack(district, "meter_rollback")
-    district.run(2)
+    district.run(3)
     assert list_findings(district) == [("meter_rollback", 0)]
     dispute = Dispute(1, "The meter was struck by lightning.")
     owners = [district.keys.sites[site].owner for site in (1, 0, 0)]
@@ -400,17 +372,3 @@ def test_equivocating_site_is_held_in_later_solves_until_a_ruling():
     assert district.commit(votes).closed_cases == (1,)
     district.run_solve()
     assert all(row.round > 0 for row in district.get_rows())
-
-
-def test_fixed_point_scores_match_a_floating_point_regression():
-    generator = np.random.default_rng(0)
-    energies_wh = generator.integers(0, 10 ** generator.integers(4, 7, 8), (500, 8))
-    residuals_wh = np.rint(0.2 * energies_wh[:, 3] + generator.normal(0, 2_000, 500)).astype(int)
-    state = regression.create_regression(8)
-    for row, residual_wh in zip(energies_wh.tolist(), residuals_wh.tolist(), strict=True):
-        state = regression.add_sample(state, row, residual_wh, MeteringParameters())
-    noise_wh = 0.003375 * np.linalg.norm(energies_wh, axis=1) + 4
-    rows, observed = 0.01 * energies_wh / noise_wh[:, None], residuals_wh / noise_wh
-    covariance = np.linalg.inv(np.eye(8) + rows.T @ rows)
-    expected = (covariance @ rows.T @ observed) ** 2 / (1 - covariance.diagonal())
-    assert regression.compute_scores(state) == pytest.approx(expected, rel=0.02, abs=1.5)

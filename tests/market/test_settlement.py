@@ -2,11 +2,13 @@ import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from gridquorum.market.settlement.account_entries import is_account_entry_pending
+from gridquorum.market.state import State, create_state, decode_snapshot, encode_state
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
-from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
+from gridquorum.protocol.encoding import ZERO_DIGEST, encode
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.payloads import Reading
@@ -165,5 +167,6 @@ def test_no_signed_entry_makes_execution_raise(blocks):
         for entry in entries:
             is_account_entry_pending(district.topology, district.accounts, entry, district.time_ms)
         district.commit(entries, district.time_ms + INTERVAL_MS)
-    assert decode(encode(district.accounts), type(district.accounts)) == district.accounts
+    data = encode_state(replace(create_state(district.genesis), accounts=district.accounts))
+    assert encode_state(decode_snapshot(district.genesis, data, State)) == data
     check_money_is_conserved(district)

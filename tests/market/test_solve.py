@@ -226,15 +226,13 @@ def test_solve_that_a_halt_interrupts_is_retried(halt_ms):
     assert district.run_solve().failure is None
 
 
-def test_solve_request_starts_a_drift_solve_except_in_the_last_minute():
+@pytest.mark.parametrize("offset_ms", [5_000, 450_000, 899_000])
+def test_solve_request_starts_a_solve_in_its_own_block(offset_ms):
     district = District()
     district.run_solve()
-    district.commit([district.sign(SolveRequest(1, 1), 1)])
-    solve = district.open_solve()
-    assert (solve.trigger, solve.first_interval) == (Trigger.DRIFT, FIRST_INTERVAL)
-    assert district.time_ms % INTERVAL_MS == 63_000
-    district.run_solve()
-    remaining_ms = FIRST_INTERVAL * INTERVAL_MS - district.time_ms
-    district.commit([district.sign(SolveRequest(1, 2), 1)], elapsed_ms=remaining_ms - 59_000)
+    elapsed_ms = offset_ms - district.time_ms % INTERVAL_MS
+    solve = district.commit([district.sign(SolveRequest(1, 1), 1)], elapsed_ms=elapsed_ms).open_solve
+    assert (solve.trigger, solve.first_interval) == (Trigger.REQUEST, FIRST_INTERVAL)
+    assert district.run_solve().failure is None
     solve = district.open_solve()
     assert (solve.trigger, solve.first_interval) == (Trigger.ROLL, FIRST_INTERVAL + 1)

@@ -8,7 +8,7 @@ from gridquorum.gateway import models
 from gridquorum.gateway.flag_history import Violations
 from gridquorum.gateway.timeline import Timeline
 from gridquorum.gateway.views import convert_time
-from gridquorum.market.metering.metering import RULE_EQUIVOCATION, RULE_ROLLBACK
+from gridquorum.market.metering.readings import RULE_EQUIVOCATION, RULE_ROLLBACK
 from gridquorum.protocol.changes import MeterExchange
 from gridquorum.protocol.members import Members
 

@@ -210,7 +210,7 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         tuple(sorted(findings.rejections, key=lambda rejection: rejection.entry_index)),
         (*findings.flags, *case_flags),
         closed_cases,
-        state.accounts.drift.accounts,
+        state.accounts.metering.drift.published_accounts,
         state.accounts.bills,
         kinds,
         roster,

@@ -14,6 +14,8 @@ from gridquorum.protocol.steps import StepVector
 class Trigger(IntEnum):
     ROLL = 0
     DRIFT = 1
+    # A site's inputs have changed, or a site has left.
+    REQUEST = 2
 
 
 class Reason(IntEnum):
@@ -50,6 +52,8 @@ class Reason(IntEnum):
     RATE_LIMITED = 19
     # The proposed change does not apply to the current members, or has been applied already.
     INVALID_CHANGE = 20
+    # A meter's first reading is dated before the intervals that are not settled yet.
+    STALE_READING = 21
 
 
 class FailureCause(IntEnum):

@@ -36,9 +36,8 @@ class MeteringParameters(Record, frozen=True):
     meter_noise_ppm: PartsPerMillion = 3_000
     # The surveyed losses of a feeder, per energy through its sites' meters.
     feeder_loss_ppm: PartsPerMillion = 0
-    # The least drift that triggers a solve, per scheduled draw in one interval. Honest noise raises it.
+    # The least drift that triggers a solve, per scheduled draw in one interval.
     drift_threshold_ppm: PartsPerMillion = 5_000
-    drift_solve_spacing_ms: Counter = 300_000
     # The largest shift of the balance target, per scheduled draw.
     shift_cap_ppm: PartsPerMillion = 50_000
     # The largest shift that one meter can cause: a share of the scheduled draw, but at least a fixed power.
@@ -75,8 +74,6 @@ class MarketParameters(Record, frozen=True):
     solve_timeout_ms: Counter = 60_000
     # How long a solve waits for an unheard site: longer than it takes to change relay or remove a censor.
     grace_ms: Counter = 2_000
-    # The shortest time between the starts of a solve and of a drift solve after it.
-    min_solve_spacing_ms: Counter = 60_000
     # Electricity and heat, in 1 / PRICE_SCALE units of account per kWh.
     starting_prices: tuple[Price, Price] = (15 * PRICE_SCALE // 100, 5 * PRICE_SCALE // 100)
     # The first round's step in 2^-16 widths of a site's bounds per unit of account per kWh.

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from gridquorum.client import VerifyingReader
-from gridquorum.market.credit.cases import RULE_DISTRICT_GAP
+from gridquorum.market.metering.gap_checks import RULE_DISTRICT_GAP
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.changes import MeterExchange

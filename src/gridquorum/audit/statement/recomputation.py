@@ -11,15 +11,17 @@ from msgspec import structs
 from gridquorum.audit.statement.collection import Records, Trade
 from gridquorum.market.credit.cases import Cases
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.delivery import NO_DELIVERY, Delivery, Span, Usage, add_span, settle_usage
+from gridquorum.market.metering.usage import add_spans, create_usage, settle_usage
 from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.positions import Position, trade_plan
 from gridquorum.market.settlement.settlement import (
     LOSS_RATE_MARKETS,
+    Delivery,
     SettlementInput,
     compute_share_micros,
     create_empty_position,
     create_funds,
+    list_deliveries,
     settle_interval,
 )
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
@@ -27,7 +29,7 @@ from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
 from gridquorum.protocol.stored_parameters import store_parameters
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, Int64Array
 
 # The other kinds follow from a flag or a case, so only an audit recomputes them.
 RECOMPUTED_KINDS: Final = frozenset(LineKind) - {LineKind.HELD, LineKind.RESTITUTION, LineKind.PENALTY}
@@ -40,10 +42,12 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     funds, trades = create_funds(topology), deque(records.trades)
     feeder = Topology(members, quorum=1).site_feeders[site]
     positions: dict[int, Position] = {}
-    usage, base, base_service_count = Usage(), None, 0
+    usage, base, base_service_count = create_usage(1, 0), None, 0
     for index, (height, summary, bill, readings) in enumerate(records.intervals):
         if change_count != (change_count := bisect_left(change_heights, height)):
             topology = _isolate_site(members.rewind(height), site)
+        if index == 0:
+            usage = create_usage(1, bill.interval)
         while trades and trades[0].summary.first_interval <= bill.interval:
             trade = trades.popleft()
             positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval)
@@ -51,18 +55,20 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             if service_count != base_service_count:
                 base, base_service_count = None, service_count
             if base is not None and reading.time_ms > base.time_ms:
-                usage = add_span(usage, _create_span(base, reading))
+                usage = add_spans(usage, _create_span(base, reading))
             if base is None or reading.time_ms > base.time_ms:
                 base = reading
         planned = positions.pop(bill.interval, None)
         position = planned or create_empty_position(topology, summary.prices_micros_per_kwh)
-        scheduled_w = position.power_w[0].tolist()
-        usage, delivery = settle_usage(usage, bill.interval, scheduled_w, position.prices_micros_per_kwh)
         has_left = bill.interval >= members.final_intervals.get(site, bill.interval + 1)
-        if bill.interval >= members.unmetered_intervals.get(site, bill.interval + 1):
-            usage, delivery = Usage(), NO_DELIVERY
-        elif index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
-            usage = Usage(usage.spans)  # This bill is exact, although its first reading was not read.
+        is_present = bill.interval < members.unmetered_intervals.get(site, bill.interval + 1)
+        usage, deliveries = settle_usage(
+            usage, bill.interval, position.power_w, position.prices_micros_per_kwh, np.array([is_present])
+        )
+        (delivery,) = list_deliveries(deliveries)
+        if index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
+            # This bill is exact, although its first reading was not read.
+            usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
         inputs = SettlementInput(
             interval=bill.interval,
             position=position,
@@ -134,6 +140,6 @@ def _create_plan(trade: Trade) -> Plan:
     )
 
 
-def _create_span(base: Reading, reading: Reading) -> Span:
-    pairs = zip(base.registers_wh, reading.registers_wh, strict=True)
-    return Span(base.time_ms, reading.time_ms, tuple((new - old) % REGISTER_MODULUS for old, new in pairs))
+def _create_span(base: Reading, reading: Reading) -> Int64Array:
+    steps_wh = np.subtract(reading.registers_wh, base.registers_wh) % REGISTER_MODULUS
+    return np.array([[0, base.time_ms, reading.time_ms, *steps_wh]], np.int64)

@@ -11,7 +11,6 @@ from gridquorum.protocol.encoding import PublicKey, Record, hash_record
 from gridquorum.protocol.outcome import Clearance, Flag, Reason
 
 RULE_QUARANTINE: Final = "quarantine"
-RULE_DISTRICT_GAP: Final = "district_gap"
 
 Approvals = dict[PublicKey, Approval]
 

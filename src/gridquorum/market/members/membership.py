@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit.cases import is_quorum
-from gridquorum.market.members.growth import add_feeder, add_site, replace_meters
+from gridquorum.market.members.growth import add_feeder, add_site
 from gridquorum.market.members.proposals import OpenProposal
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.metering.metering import replace_meters
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.standing import Standing
 from gridquorum.market.state import State
@@ -77,9 +78,9 @@ def _get_start_ms(change: ProposedChange) -> int:
 def _record_meter_exchanges(state: State, block: BlockInput) -> State:
     members, accounts = state.roster.members, state.accounts
     keys = accounts.unproven_keys
-    if sum([meter.service_count for meter in accounts.meters]) != sum(members.service_counts.values()):
-        for number in range(len(accounts.meters)):
-            meter = accounts.meters[members.get_meter_index(number)]
+    if accounts.metering.service_count != sum(members.service_counts.values()):
+        for number in range(len(accounts.metering.meters)):
+            meter = accounts.metering.meters[members.get_meter_index(number)]
             if meter.service_count != members.service_counts.get(number, 0):
                 keys += () if meter.card.key in members.used_keys else (meter.card.key,)
                 exchange = MeterExchange(number, meter.card, meter.service_count, meter.service_height)
@@ -93,7 +94,9 @@ def _record_meter_exchanges(state: State, block: BlockInput) -> State:
 
 
 def _has_signed_reading(accounts: Accounts, key: PublicKey) -> bool:
-    return key in accounts.meter_by_key and bool(accounts.meters[accounts.meter_by_key[key]].links)
+    return key in accounts.metering.meter_by_key and bool(
+        accounts.metering.meters[accounts.metering.meter_by_key[key]].links
+    )
 
 
 def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> State:
@@ -107,7 +110,7 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
                 state = _stop_trading(state, site)
             state = add_site(state, change.card, (block.time_ms // INTERVAL_MS + 1) * INTERVAL_MS - 1)
         case FeederAddition():
-            state = add_feeder(state, change.card, block.time_ms)
+            state = add_feeder(state, block.time_ms)
         case SiteExit():
             state = _stop_trading(state, change.site)
         case SeatReplacement():
@@ -133,10 +136,15 @@ def _release_meter_keys(state: State, keys: list[PublicKey]) -> State:
         replace(meter, card=replace(meter.card, key=UNUSABLE_KEY))
         if meter.card.key in released_keys
         else meter
-        for meter in accounts.meters
+        for meter in accounts.metering.meters
     )
     unproven_keys = tuple(key for key in accounts.unproven_keys if key not in released_keys)
-    return replace(state, accounts=replace(replace_meters(accounts, meters), unproven_keys=unproven_keys))
+    return replace(
+        state,
+        accounts=replace(
+            accounts, metering=replace_meters(accounts.metering, meters), unproven_keys=unproven_keys
+        ),
+    )
 
 
 def _extend_roster(state: State, change: Change, block: BlockInput) -> State:

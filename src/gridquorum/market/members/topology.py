@@ -19,6 +19,14 @@ class Topology:
         for site, feeder in enumerate(self.site_feeders):
             if feeder is not None:
                 self.feeder_sites[feeder].append(site)
+        # By meter; -1 for a site without a feeder.
+        self.meter_feeders = np.array(
+            [
+                *(-1 if feeder is None else feeder for feeder in self.site_feeders),
+                *range(len(self.feeder_sites)),
+            ],
+            np.int64,
+        )
         # One that has been replaced stays listed, and delivers nothing.
         self.grid_sites = members.list_grid_sites()
         # The sites whose deviations are their own; the grid connection only absorbs them.
@@ -62,7 +70,3 @@ class Topology:
         if site is not None:
             return self.members.sites[site].owner_key
         return None if feeder is None else self.members.feeders[feeder].owner_key
-
-    def list_feeder_meters(self, feeder: int) -> list[int]:
-        """Return the meters of the feeder's sites, and then its check meter."""
-        return [*self.feeder_sites[feeder], self.site_count + feeder]

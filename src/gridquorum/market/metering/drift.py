@@ -3,32 +3,22 @@
 Drift is metered minus scheduled energy over all sites but the grid connection. Excess draw is positive and
 gives a negative shift: all rows sum to the shift and the grid connection pays for leaving its row, so the
 other sites draw less. Every function moves energy between the account's fields and keeps their sum.
+
+No solve can change the interval in progress, so a solve also plans the drift that the sites' latest power
+causes until its end. The carried drift has the opposite sign until the readings catch up.
 """
 
-from collections.abc import Collection, Mapping, Sequence
-from typing import Final
+from collections.abc import Collection, Mapping
+from typing import Final, Protocol
 
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import (
-    PPM,
-    clip_magnitude,
-    divide_evenly,
-    pack_array,
-    pack_zeros,
-    unpack_array,
-)
-from gridquorum.market.columns import PackedBySite
+from gridquorum.market.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.delivery import Span, get_net_wh
-from gridquorum.market.metering.drift_detection import (
-    Detector,
-    get_min_drift_qwh,
-    record_drift,
-    update_threshold,
-)
-from gridquorum.market.settlement.positions import Position
+from gridquorum.market.metering import drift_trigger
+from gridquorum.market.metering.drift_trigger import DriftTrigger, SiteArray
+from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh, sum_rows
 from gridquorum.protocol.bills import DriftAccount
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import (
@@ -41,8 +31,6 @@ from gridquorum.protocol.units import (
 )
 
 REPAYMENT_INTERVAL_COUNT: Final = 8
-# Drift that is counted in an interval is planned in it or in the next, so nine intervals feed one shift.
-CAP_WINDOW_INTERVAL_COUNT: Final = REPAYMENT_INTERVAL_COUNT + 1
 # Drift beyond what this many intervals can repay at the cap is written off.
 MAX_CARRY_INTERVAL_COUNT: Final = 32
 MAX_SHIFT_W: Final = (1 << 31) - 1
@@ -50,132 +38,153 @@ MAX_SHIFT_W: Final = (1 << 31) - 1
 MIN_POWER_SPAN_MS: Final = 1000
 
 
+class ScheduledInterval(Protocol):
+    """What the plans in force say of one interval. Tuples are by market."""
+
+    @property
+    def power_w(self) -> Int64Array: ...
+    @property
+    def prices_micros_per_kwh(self) -> tuple[int, ...]: ...
+    @property
+    def shift_w(self) -> tuple[int, ...]: ...
+    @property
+    def draw_w(self) -> tuple[int, ...]: ...
+    @property
+    def unshifted_grid_w(self) -> int: ...
+
+
+# By interval: those that a plan has covered and that are not settled.
+Positions = Mapping[int, ScheduledInterval]
+
+
 class Drift(Record, frozen=True):
-    """Tuples are by market, packed arrays by site and market."""
+    """Tuples are by market, and arrays by site and market."""
 
     accounts: tuple[DriftAccount, ...]
-    # The interval in which drift is being counted, and each meter's drift that counts in it.
+    # The interval in which drift is being counted, and each site's drift that counts in it.
     interval: int
-    packed_counted_qwh: PackedBySite
-    # The magnitudes of that in the cap's earlier intervals, and their sum.
-    packed_earlier_qwh: tuple[PackedBySite, ...]
-    packed_used_qwh: PackedBySite
-    detector: Detector
+    counted_qwh: SiteArray
+    # What the site's latest power adds until the interval's end.
+    projected_qwh: SiteArray
+    # The sum of both, as the last solve planned it.
+    planned_qwh: SiteArray
+    # How much of its cap the site used in each earlier interval that feeds the same shifts, and in all.
+    earlier_used_qwh: tuple[SiteArray, ...]
+    used_qwh: SiteArray
+    trigger: DriftTrigger
+    # As of the latest plan or settled interval. Two consecutive headers would otherwise reveal one reading.
+    published_accounts: tuple[DriftAccount, ...] = (DriftAccount(),) * MARKET_COUNT
     # Whether the last solve began with a shift.
     is_shift_requested: tuple[bool, ...] = (False,) * MARKET_COUNT
     # What all site meters and the grid's summed to in the last settled interval: losses and meter errors.
     grid_residual_qwh: int = 0
 
 
-def create_drift(topology: Topology) -> Drift:
-    zeros = pack_zeros(topology.site_count * MARKET_COUNT)
-    accounts = (DriftAccount(),) * MARKET_COUNT
-    return Drift(accounts, topology.genesis.first_interval - 1, zeros, (), zeros, Detector({}))
+def create_drift(site_count: int, interval: int) -> Drift:
+    zeros, accounts = np.zeros((site_count, MARKET_COUNT), np.int64), (DriftAccount(),) * MARKET_COUNT
+    return Drift(accounts, interval, zeros, zeros, zeros, (), zeros, drift_trigger.create_trigger(site_count))
 
 
-def _compute_deviation_qwh(site: int, span: Span, positions: Mapping[int, Position]) -> list[int]:
-    """Return metered minus scheduled energy in those parts of `span` that are scheduled and unsettled."""
-    deviation_qwh = [0] * MARKET_COUNT
-    intervals = range(span.start_ms // INTERVAL_MS, (span.end_ms - 1) // INTERVAL_MS + 1)
-    for interval in intervals if len(intervals) <= len(positions) else positions:
-        if interval in intervals and (position := positions.get(interval)):
-            start_ms = interval * INTERVAL_MS
-            scheduled = Span(start_ms, start_ms + INTERVAL_MS, tuple(position.power_w[site].tolist()))
-            scheduled_qwh = scheduled.cut(span.start_ms, span.end_ms)
-            for market, metered_wh in enumerate(get_net_wh(span.cut(start_ms, scheduled.end_ms))):
-                deviation_qwh[market] += QWH_PER_WH * metered_wh - scheduled_qwh[market]
-    return deviation_qwh
+def begin_interval(topology: Topology, drift: Drift, interval: int, positions: Positions) -> Drift:
+    """Move the caps' window on, set the threshold, and write off what cannot be carried."""
+    counted_qwh, planned_qwh, draw_w = drift.counted_qwh, drift.planned_qwh, _get_draw_w(positions, interval)
+    # The interval's last solve spread `planned_qwh`, and the next roll spreads the rest one interval later.
+    used_qwh = np.abs((counted_qwh, planned_qwh, counted_qwh - planned_qwh)).max(axis=0)
+    earlier = (*drift.earlier_used_qwh, used_qwh)[-REPAYMENT_INTERVAL_COUNT:]
+    accounts = []
+    for account, power_w in zip(drift.accounts, draw_w, strict=True):
+        kept_qwh = clip_magnitude(
+            account.carried_qwh, MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(topology, power_w)
+        )
+        accounts.append(_write_off(account, account.carried_qwh - kept_qwh))
+    share_ppm, zeros = topology.parameters.drift_threshold_ppm, np.zeros_like(used_qwh)
+    thresholds_qwh = tuple(
+        max(power_w * share_ppm // PPM, _get_min_drift_qwh(topology)) for power_w in draw_w
+    )
+    return replace(
+        drift,
+        accounts=tuple(accounts),
+        interval=interval,
+        counted_qwh=zeros,
+        projected_qwh=zeros,
+        planned_qwh=zeros,
+        earlier_used_qwh=earlier,
+        used_qwh=np.sum(earlier, axis=0),
+        trigger=drift_trigger.reset_trigger(drift.trigger, thresholds_qwh),
+    )
 
 
 def count_drift(
     topology: Topology,
     drift: Drift,
-    spans: Sequence[tuple[int, Span]],
-    positions: Mapping[int, Position],
+    spans: Int64Array,
+    positions: Positions,
     flagged_sites: Collection[int],
-    draw_w: Sequence[int],
+    time_ms: int,
 ) -> Drift:
-    """Add the deviation of each site's spans, which are in order of time.
+    """Add member sites' spans, in order of time. Drift of a flagged site or past a cap is written off."""
+    start_ms, end_ms = drift.interval * INTERVAL_MS, (drift.interval + 1) * INTERVAL_MS
+    sites, reversed_indexes, rows = np.unique(spans[::-1, METER], return_index=True, return_inverse=True)
+    last_indexes, rows = len(spans) - 1 - reversed_indexes, rows[::-1]
+    deviations_qwh, last_spans = _compute_deviations_qwh(spans, positions), spans[last_indexes]
+    is_believed = ~np.isin(sites, list(flagged_sites))[:, None]
+    believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
 
-    What exceeds a site's cap, or comes from a flagged site, is written off.
-    """
-    parameters = topology.parameters
-    last_spans = {site: index for index, (site, _) in enumerate(spans)}
-    sites, last_indexes = list(last_spans), list(last_spans.values())
-    deviations_qwh = np.array([_compute_deviation_qwh(*pair, positions) for pair in spans], np.int64)
-    reported_qwh = np.zeros((topology.site_count, MARKET_COUNT), np.int64)
-    np.add.at(reported_qwh, [site for site, _ in spans], deviations_qwh)
-    reported_qwh = reported_qwh[sites]
-    caps_w = [
-        max(power_w * parameters.meter_shift_cap_ppm // PPM, parameters.min_meter_shift_cap_w)
-        for power_w in draw_w
-    ]
-    used_qwh = unpack_array(drift.packed_used_qwh, MARKET_COUNT)[sites]
-    counted_qwh = unpack_array(drift.packed_counted_qwh, MARKET_COUNT).copy()
-    previous_qwh = counted_qwh[sites]
-    limits_qwh = np.maximum(REPAYMENT_INTERVAL_COUNT * np.array(caps_w) - used_qwh, np.abs(previous_qwh))
-    is_believed = np.array([[site not in flagged_sites] for site in sites])
-    counted_qwh[sites] = np.clip(previous_qwh + reported_qwh * is_believed, -limits_qwh, limits_qwh)
-    added = (counted_qwh[sites] - previous_qwh).sum(axis=0).tolist()
-    lengths_ms = np.array([[max(span.end_ms - span.start_ms, MIN_POWER_SPAN_MS)] for _, span in spans])
-    power_w = (deviations_qwh * INTERVAL_MS // lengths_ms)[last_indexes] * (
-        counted_qwh[sites] != previous_qwh
+    limits_qwh, previous_qwh = (
+        _compute_limits_qwh(topology, drift, positions, sites),
+        drift.counted_qwh[sites],
     )
+    lowest_qwh = np.minimum(drift.planned_qwh[sites].clip(0) - limits_qwh, previous_qwh)
+    highest_qwh = np.maximum(drift.planned_qwh[sites].clip(max=0) + limits_qwh, previous_qwh)
+    counted_qwh, projected_qwh = drift.counted_qwh.copy(), drift.projected_qwh.copy()
+    counted_qwh[sites] = (previous_qwh + believed_qwh).clip(lowest_qwh, highest_qwh)
+    totals_qwh, added_qwh = deviations_qwh.sum(axis=0), (counted_qwh[sites] - previous_qwh).sum(axis=0)
     accounts = tuple(
-        replace(
-            account,
-            drift_qwh=account.drift_qwh + total_qwh,
-            carried_qwh=account.carried_qwh + added_qwh,
-            written_off_qwh=account.written_off_qwh + total_qwh - added_qwh,
+        _write_off(
+            replace(account, drift_qwh=account.drift_qwh + total, carried_qwh=account.carried_qwh + total),
+            total - added,
         )
-        for account, total_qwh, added_qwh in zip(
-            drift.accounts, reported_qwh.sum(axis=0).tolist(), added, strict=True
-        )
+        for account, total, added in zip(drift.accounts, totals_qwh.tolist(), added_qwh.tolist(), strict=True)
     )
-    detector = record_drift(
-        drift.detector, added, dict(zip(sites, map(tuple, power_w.tolist()), strict=True))
+
+    lengths_ms = (last_spans[:, END_MS] - last_spans[:, START_MS]).clip(MIN_POWER_SPAN_MS)
+    is_current = is_believed & (last_spans[:, END_MS] > start_ms)[:, None]
+    power_w = deviations_qwh[last_indexes] * INTERVAL_MS // lengths_ms[:, None] * is_current
+    projected_qwh[sites] = (
+        power_w * (end_ms - last_spans[:, END_MS]).clip(0, INTERVAL_MS)[:, None] // INTERVAL_MS
     )
-    return replace(drift, accounts=accounts, packed_counted_qwh=pack_array(counted_qwh), detector=detector)
-
-
-def begin_interval(topology: Topology, drift: Drift, interval: int, position: Position | None) -> Drift:
-    """Move the cap's window on, set the threshold, and write off what cannot be carried."""
-    counted_qwh = unpack_array(drift.packed_counted_qwh, MARKET_COUNT)
-    earlier = (*drift.packed_earlier_qwh, pack_array(np.abs(counted_qwh)))[1 - CAP_WINDOW_INTERVAL_COUNT :]
-    accounts = []
-    for market, account in enumerate(drift.accounts):
-        max_carry_qwh = MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(
-            topology, position.draw_w[market] if position else 0
-        )
-        accounts.append(
-            _write_off(account, account.carried_qwh - clip_magnitude(account.carried_qwh, max_carry_qwh))
-        )
+    overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
+    durations_ms = sum_rows(overlaps_ms, rows, len(sites)) * is_believed[:, 0]
+    trigger = drift_trigger.record_drift(drift.trigger, sites, believed_qwh, durations_ms, power_w, time_ms)
     return replace(
-        drift,
-        accounts=tuple(accounts),
-        interval=interval,
-        packed_counted_qwh=pack_zeros(counted_qwh.size),
-        packed_earlier_qwh=earlier,
-        packed_used_qwh=pack_array(unpack_array(b"".join(earlier), counted_qwh.size).sum(axis=0)),
-        detector=update_threshold(topology, drift.detector, counted_qwh.sum(axis=0).tolist(), position),
+        drift, accounts=accounts, counted_qwh=counted_qwh, projected_qwh=projected_qwh, trigger=trigger
     )
 
 
 def plan_shift(
-    topology: Topology, drift: Drift, positions: Mapping[int, Position], first_interval: int
-) -> Int64Array:
-    """Return a solve's target: the shifts in force less equal shares of the carried drift, capped."""
+    topology: Topology, drift: Drift, positions: Positions, time_ms: int
+) -> tuple[Drift, Int64Array]:
+    """Return the target of a solve that starts now: the shifts in force less equal shares of new drift."""
+    limits_qwh = np.maximum(_compute_limits_qwh(topology, drift, positions), np.abs(drift.counted_qwh))
+    planned_qwh = (drift.counted_qwh + drift.projected_qwh).clip(-limits_qwh, limits_qwh)
+    projected_qwh = (planned_qwh - drift.counted_qwh).sum(axis=0).tolist()
     shift_w = np.zeros(VECTOR_SHAPE, np.int64)
     for market, account in enumerate(drift.accounts):
-        carried_qwh = account.carried_qwh if abs(account.carried_qwh) >= get_min_drift_qwh(topology) else 0
-        for column, share_qwh in enumerate(divide_evenly(carried_qwh, REPAYMENT_INTERVAL_COUNT)):
-            if position := positions.get(first_interval + column):
+        new_qwh = account.carried_qwh + projected_qwh[market]
+        new_qwh *= abs(new_qwh) >= _get_min_drift_qwh(topology)
+        for column, share_qwh in enumerate(divide_evenly(new_qwh, REPAYMENT_INTERVAL_COUNT)):
+            if position := positions.get(time_ms // INTERVAL_MS + 1 + column):
                 cap_w = _get_shift_cap_w(topology, position.draw_w[market])
                 shift_w[market, column] = clip_magnitude(position.shift_w[market] - share_qwh, cap_w)
-    return shift_w
+    return replace(
+        drift,
+        planned_qwh=planned_qwh,
+        trigger=drift_trigger.record_solve(drift.trigger, time_ms),
+        is_shift_requested=tuple(bool(row.any()) for row in shift_w),
+    ), shift_w
 
 
-def record_shifts(drift: Drift, positions: Mapping[int, Position], shift_w: Int64Array) -> Drift:
+def record_shifts(drift: Drift, positions: Positions, shift_w: Int64Array) -> Drift:
     """Account for a newly published plan. A market whose shift was infeasible writes its drift off."""
     accounts = []
     for market, account in enumerate(drift.accounts):
@@ -184,10 +193,12 @@ def record_shifts(drift: Drift, positions: Mapping[int, Position], shift_w: Int6
         account = replace(account, scheduled_qwh=scheduled_qwh, carried_qwh=carried_qwh)
         is_dropped = drift.is_shift_requested[market] and not shift_w[market].any()
         accounts.append(_write_off(account, carried_qwh if is_dropped else 0))
-    return replace(drift, accounts=tuple(accounts))
+    return replace(drift, accounts=tuple(accounts), published_accounts=tuple(accounts))
 
 
-def record_repayment(topology: Topology, drift: Drift, position: Position, metered_wh: Int64Array) -> Drift:
+def record_repayment(
+    topology: Topology, drift: Drift, position: ScheduledInterval, metered_wh: Int64Array
+) -> Drift:
     """Account for a settled interval; `metered_wh` is by site and market.
 
     The grid's meter shows a repayment as less import than the last unshifted plan had. The interval's own
@@ -206,7 +217,12 @@ def record_repayment(topology: Topology, drift: Drift, position: Position, meter
         account = accounts[ELECTRICITY]
         shown_qwh = saved_import_qwh + new_drift_qwh - drift.grid_residual_qwh
         accounts[ELECTRICITY] = replace(account, grid_repaid_qwh=account.grid_repaid_qwh + shown_qwh)
-    return replace(drift, accounts=tuple(accounts), grid_residual_qwh=int(metered_qwh.sum()))
+    return replace(
+        drift,
+        accounts=tuple(accounts),
+        published_accounts=tuple(accounts),
+        grid_residual_qwh=int(metered_qwh.sum()),
+    )
 
 
 def _get_shift_cap_w(topology: Topology, draw_w: int) -> int:
@@ -219,3 +235,39 @@ def _write_off(account: DriftAccount, energy_qwh: int) -> DriftAccount:
         carried_qwh=account.carried_qwh - energy_qwh,
         written_off_qwh=account.written_off_qwh + energy_qwh,
     )
+
+
+def _get_draw_w(positions: Positions, interval: int) -> tuple[int, ...]:
+    return positions[interval].draw_w if interval in positions else ZERO_PAIR
+
+
+def _get_min_drift_qwh(topology: Topology) -> int:
+    """Less than the balance tolerance for one interval would vanish in that tolerance."""
+    return max(topology.members.parameters.balance_tolerance_w, 1)
+
+
+def _compute_limits_qwh(
+    topology: Topology, drift: Drift, positions: Positions, sites: Int64Array | slice = slice(None)
+) -> Int64Array:
+    """Return what is left of each site's cap."""
+    parameters = topology.parameters
+    caps_w = [
+        max(power_w * parameters.meter_shift_cap_ppm // PPM, parameters.min_meter_shift_cap_w)
+        for power_w in _get_draw_w(positions, drift.interval)
+    ]
+    return (REPAYMENT_INTERVAL_COUNT * np.array(caps_w, np.int64) - drift.used_qwh[sites]).clip(0)
+
+
+def _compute_deviations_qwh(spans: Int64Array, positions: Positions) -> Int64Array:
+    """Return metered minus scheduled energy in those parts of each span that are scheduled and unsettled."""
+    deviations_qwh = np.zeros((len(spans), MARKET_COUNT), np.int64)
+    first_ms, last_ms = int(spans[:, START_MS].min()), int(spans[:, END_MS].max())
+    for interval, position in positions.items():
+        if first_ms - INTERVAL_MS < (start_ms := interval * INTERVAL_MS) < last_ms:
+            power_w = position.power_w[spans[:, METER]].astype(np.int64)
+            from_ms, to_ms = (
+                (spans[:, [column]] - start_ms).clip(0, INTERVAL_MS) for column in (START_MS, END_MS)
+            )
+            deviations_qwh += QWH_PER_WH * get_net_wh(cut_spans(spans, start_ms, start_ms + INTERVAL_MS))
+            deviations_qwh -= power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
+    return deviations_qwh

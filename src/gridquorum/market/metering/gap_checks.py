@@ -1,142 +1,191 @@
-"""Reconciles each feeder and the whole district in a settled interval, and opens cases for the findings.
+"""Checks each feeder's balance and the district's in a settled interval, and reports the gaps.
 
-The district is checked like a feeder without losses. Its check meter is the grid connection's, and its
-members are the feeders' check meters and the sites without a feeder. Heat has no such meter.
+A feeder's check meter is compared with its sites' meters. The grid connection's meter is compared with the
+check meters and the sites without a feeder; heat has no such meter.
 """
 
-from collections.abc import Sequence
-from typing import Final
+from collections.abc import Iterator
+from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from gridquorum.market.credit import cases as case_rules
-from gridquorum.market.credit.cases import RULE_DISTRICT_GAP, Cases
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.delivery import Delivery
-from gridquorum.market.metering.reconciliation import (
-    NET,
-    SCHEDULED,
-    Finding,
-    Monitor,
-    describe_balance,
-    has_unconfirmed_gap,
-    reconcile,
-)
-from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.metering import gaps, suspects
+from gridquorum.market.metering.gaps import SIGNS, Balances, Monitor, Result, Sample
+from gridquorum.market.metering.suspects import Evidence
+from gridquorum.market.metering.usage import Deliveries, sum_rows
+from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Clearance, Flag
-from gridquorum.protocol.units import ELECTRICITY, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 RULE_FEEDER_GAP: Final = "feeder_gap"
+RULE_DISTRICT_GAP: Final = "district_gap"
 RULE_FALSE_METER: Final = "false_meter"
+_REPORTED_FIELDS: Final = ("residual_wh", "band_wh", "step_wh", "step_bound_wh")
+
+
+class GapChecks(Record, frozen=True):
+    """Balance 0 of the feeders holds the meters that are on none, and is not tested."""
+
+    feeders: Monitor
+    district: Monitor
+    feeder_evidence: Evidence
+    district_evidence: Evidence
+
+
+class Finding(NamedTuple):
+    flag: Flag
+    # The sites that may have caused a gap whose flag names none.
+    suspects: tuple[int, ...] = ()
+
+
+def create_gap_checks(topology: Topology) -> GapChecks:
+    shapes = [(len(topology.meter_cards), count) for count in (1 + len(topology.feeder_sites), 1)]
+    feeders, district = (gaps.create_monitor(*shape) for shape in shapes)
+    return GapChecks(feeders, district, *(suspects.create_evidence(*shape) for shape in shapes))
 
 
 def check_gaps(
     topology: Topology,
-    accounts: Accounts,
-    deliveries: Sequence[Delivery],
+    checks: GapChecks,
+    deliveries: Deliveries,
     scheduled_w: Int64Array,
+    is_incomplete: Mask,
+    is_suspended: Mask,
     height: int,
-) -> Accounts:
-    """`deliveries` and `scheduled_w` are by meter."""
-    net_wh, gross_wh, corrections_wh = np.array(
-        [(delivery.net_wh, delivery.gross_wh, delivery.correction_wh) for delivery in deliveries], np.int64
-    ).transpose(1, 0, 2)
-    # A correction belongs to an estimate in a pending sample, and its sign against the flow is unknown.
-    samples = np.stack(
-        (net_wh + corrections_wh, gross_wh + np.abs(corrections_wh), scheduled_w // QWH_PER_WH)
+) -> tuple[GapChecks, list[Finding], set[int | None]]:
+    """Also return the feeders whose gap may yet be corrected or lead to a finding; None is the district."""
+    feeders, district = _create_feeder_balances(topology), _create_district_balance(topology)
+    scheduled_wh, slack_wh = scheduled_w // QWH_PER_WH, _compute_slack_wh(topology, feeders, deliveries)
+    sample, parameters = (
+        Sample(deliveries, scheduled_wh, slack_wh, is_incomplete, is_suspended),
+        topology.parameters,
     )
-    # A site that has joined adds a column.
-    if accounts.district_meter_count != (meter_count := len(topology.district_meters)):
-        accounts = replace(accounts, district_monitor=Monitor(), district_meter_count=meter_count)
-    district_inputs = (
-        accounts.district_monitor,
-        _select_district_sample(topology, samples[..., ELECTRICITY]),
-        *_get_coverage(accounts, deliveries, topology.district_meters + topology.grid_sites),
+    feeder_monitor, result = gaps.check_balances(checks.feeders, feeders, sample, parameters)
+    # The sites' meters bound the energy of an absent check meter more tightly than their connections do.
+    site_slack_wh = feeders.sum_meters(slack_wh * (feeders.signs < 0))
+    implied_wh = (site_slack_wh + result.band_wh - SIGNS * result.residual_wh)[:, 1:].clip(0)
+    site_slack_wh, check_slack_wh = np.split(slack_wh, [topology.site_count], axis=1)
+    sample = sample._replace(slack_wh=np.hstack((site_slack_wh, np.minimum(check_slack_wh, implied_wh))))
+    # A feeder's gap may be its check meter's error, which has the opposite sign in the district's balance.
+    has_witness, steps_wh = district.signs.sum(axis=0) < 0, -SIGNS * result.step_wh
+    doubts_wh = (result.step_bound_wh + steps_wh) * (result.has_excess & (steps_wh > 0))
+    doubt_wh = doubts_wh.sum(axis=1, keepdims=True)
+    district_monitor, witness = gaps.check_balances(checks.district, district, sample, parameters, doubt_wh)
+
+    checks = GapChecks(
+        feeder_monitor,
+        district_monitor,
+        suspects.add_evidence(checks.feeder_evidence, feeders, result, witness, has_witness, height),
+        suspects.add_evidence(checks.district_evidence, district, witness, None, has_witness, height),
     )
-    balances = {ELECTRICITY: describe_balance(*district_inputs)}
-    cases, monitors = accounts.cases, []
-    for feeder, pair in enumerate(accounts.monitors):
-        meters = topology.list_feeder_meters(feeder)
-        coverage, updated = _get_coverage(accounts, deliveries, meters), []
-        for market, monitor in enumerate(pair):
-            monitor, finding = reconcile(
-                monitor,
-                samples[:, meters, market],
-                *coverage,
-                height,
-                topology.parameters,
-                balances.get(market),
-            )
-            updated.append(monitor)
-            if finding:
-                cases = _record_finding(topology, cases, feeder, market, finding, height)
-        monitors.append(tuple(updated))
-    accounts = replace(accounts, cases=cases, monitors=tuple(monitors))
-    if not topology.grid_sites:
-        return accounts
-    monitor, finding = reconcile(*district_inputs, height, replace(topology.parameters, feeder_loss_ppm=0))
-    if finding and _is_district_gap_explained(accounts):
-        monitor = Monitor()
-    elif finding:
-        cases = _record_finding(topology, cases, None, ELECTRICITY, finding, height)
-    return replace(accounts, cases=cases, district_monitor=monitor)
-
-
-def _get_coverage(accounts: Accounts, deliveries: Sequence[Delivery], meters: list[int]) -> tuple[bool, bool]:
-    """Return whether all `meters` have a reading at the interval's end, and whether any has a gap."""
-    return (
-        not any(accounts.meters[meter].usage.incomplete_count for meter in meters),
-        any(deliveries[meter].has_gap for meter in meters),
-    )
-
-
-def _select_district_sample(topology: Topology, samples: Int64Array) -> Int64Array:
-    grid = samples[:, topology.grid_sites].sum(1)
-    grid[[NET, SCHEDULED]] *= -1
-    return np.column_stack((samples[:, topology.district_meters], grid))
-
-
-def _is_district_gap_explained(accounts: Accounts) -> bool:
-    """Whether a check meter is in doubt. A site that reads low behind a true one leaves no district gap."""
-    flags = [flag for flag in case_rules.list_flags(accounts.cases) if flag.feeder is not None]
-    flagged_feeders = {flag.feeder for flag in flags}
-    return any(flag.site is None for flag in flags) or any(
-        has_unconfirmed_gap(pair[ELECTRICITY]) and feeder not in flagged_feeders
-        for feeder, pair in enumerate(accounts.monitors)
-    )
-
-
-def _record_finding(
-    topology: Topology, cases: Cases, feeder: int | None, market: int, finding: Finding, height: int
-) -> Cases:
-    """A feeder, or the district if that is None, has one such case. It names a site once a finding does."""
-    meters = topology.district_meters if feeder is None else topology.feeder_sites[feeder]
-    sites = {position: meter for position, meter in enumerate(meters) if meter < topology.site_count}
-    named, suspects = finding.location.named, finding.location.suspects
-    site = None if named is None else sites.get(named)
-    gap_rule = RULE_DISTRICT_GAP if feeder is None else RULE_FEEDER_GAP
-    rule, numbers = gap_rule if site is None else RULE_FALSE_METER, (("market", market), *finding.numbers)
-    flag = Flag(site, rule, None, feeder, numbers, (finding.first_height, height), Clearance.RULING)
-    others = [
-        other
-        for other in case_rules.list_flags(cases)
-        if other.feeder == feeder
-        and other.clearance == Clearance.RULING
-        and case_rules.has_gap_account(other)
+    energies_wh = (deliveries.gross_wh, scheduled_wh - deliveries.net_wh - deliveries.correction_wh)
+    findings = [
+        *_list_findings(topology, checks.feeder_evidence, result, energies_wh, height),
+        *_list_findings(topology, checks.district_evidence, witness, energies_wh, height),
     ]
-    known = next((other for other in others if other.rule in (gap_rule, RULE_FALSE_METER)), None)
-    if known is None and site is None and others:
-        return cases
-    if known is None:
-        cases = case_rules.open_case(cases, flag)
-        known = cases.open_cases[cases.case_count].flag
-    if known.site is not None:
-        return cases
-    if site is not None:
-        heights = (min(finding.first_height, *(known.heights or (height,))), height)
-        return case_rules.amend_case(
-            cases, known.case, flag=replace(flag, heights=heights, case=known.case), suspects=()
+    undecided: set[int | None] = {index - 1 for index in _list_undecided(feeders, result, is_incomplete)}
+    if _list_undecided(district, witness, is_incomplete):
+        undecided.add(None)
+    return checks, findings, undecided
+
+
+def record_ruling(checks: GapChecks, feeder: int | None, includes_district: bool) -> GapChecks:
+    if feeder is not None:
+        checks = replace(checks, feeders=gaps.reset_balance(checks.feeders, 1 + feeder))
+    return replace(checks, district=gaps.reset_balance(checks.district, 0)) if includes_district else checks
+
+
+def record_service(topology: Topology, checks: GapChecks, meter: int) -> GapChecks:
+    balance, parameters = 1 + int(topology.meter_feeders[meter]), topology.parameters
+    return replace(
+        checks,
+        feeders=gaps.allow_gain_change(checks.feeders, balance, meter, parameters),
+        district=gaps.allow_gain_change(checks.district, 0, meter, parameters),
+    )
+
+
+def insert_meter(topology: Topology, checks: GapChecks, index: int) -> GapChecks:
+    """A new meter has an empty baseline. A check meter, which is the last, also adds a balance."""
+
+    def extend_array(old: Int64Array, new: Int64Array, is_by_meter: bool) -> Int64Array:
+        if is_by_meter:
+            return np.insert(old, index, 0, axis=-2)
+        return np.concatenate((old, new[..., old.shape[-2] :, :]), axis=-2)
+
+    parts = []
+    for old, new in zip(astuple(checks), astuple(create_gap_checks(topology)), strict=True):
+        fields = {
+            name: extend_array(getattr(old, name), getattr(new, name), name in old.METER_FIELDS)
+            for name in old.__struct_fields__
+        }
+        parts.append(replace(old, **fields))
+    return GapChecks(*parts)
+
+
+def _create_feeder_balances(topology: Topology) -> Balances:
+    indexes = 1 + topology.meter_feeders
+    signs = np.where(np.arange(len(indexes)) < topology.site_count, -1, 1) * (indexes > 0)
+    losses_ppm = topology.parameters.feeder_loss_ppm * (signs < 0)
+    return Balances(1 + len(topology.feeder_sites), indexes, signs[:, None], losses_ppm[:, None])
+
+
+def compute_feeder_flows(topology: Topology, site_values: Int64Array) -> Int64Array:
+    """Extend powers or energies by site with those through the check meters, with the expected losses."""
+    through = site_values + np.abs(site_values) * topology.parameters.feeder_loss_ppm // PPM
+    feeders = sum_rows(through, 1 + topology.meter_feeders[: len(through)], 1 + len(topology.feeder_sites))
+    return np.vstack((site_values, feeders[1:]))
+
+
+def _create_district_balance(topology: Topology) -> Balances:
+    signs = np.zeros((len(topology.meter_cards), MARKET_COUNT), np.int64)
+    if topology.grid_sites:
+        signs[topology.district_meters + topology.grid_sites, ELECTRICITY] = -1
+    return Balances(1, np.zeros(len(signs), np.int64), signs, np.zeros_like(signs))
+
+
+def _compute_slack_wh(topology: Topology, feeders: Balances, deliveries: Deliveries) -> Int64Array:
+    """Return how far above and how far below its estimate each meter's energy can be, by its connection."""
+    limits_w = np.stack(
+        [compute_feeder_flows(topology, topology.connections_w[..., side]) for side in (1, 0)]
+    )
+    limits_wh = limits_w // QWH_PER_WH * deliveries.uncertain_ms[:, None] // INTERVAL_MS
+    slack_wh: Int64Array = (limits_wh - SIGNS * deliveries.uncertain_wh).clip(0) * deliveries.is_estimated[
+        :, None
+    ]
+    # The other meters see that energy with their gain errors, and with its losses.
+    return slack_wh + slack_wh * (feeders.losses_ppm + 2 * topology.parameters.meter_tolerance_ppm) // PPM
+
+
+def _list_undecided(balances: Balances, result: Result, is_incomplete: Mask) -> list[int]:
+    incomplete_counts = balances.sum_meters(
+        np.abs(balances.signs) * is_incomplete[:, None].repeat(MARKET_COUNT, 1)
+    )
+    return np.flatnonzero((result.has_excess | (incomplete_counts > 0)).any(axis=1)).tolist()
+
+
+def _list_findings(
+    topology: Topology,
+    evidence: Evidence,
+    result: Result,
+    energies_wh: tuple[Int64Array, Int64Array],
+    height: int,
+) -> Iterator[Finding]:
+    for balance, market in np.argwhere(result.score >= gaps.ALARM_NOISE_MULTIPLE).tolist():
+        feeder = balance - 1 if balance else None
+        meters = np.array(
+            topology.district_meters if feeder is None else topology.feeder_sites[feeder], np.int64
         )
-    suspect_sites = tuple(sorted(sites[position] for position in suspects if position in sites))
-    return case_rules.amend_case(cases, known.case, suspects=suspect_sites) if suspect_sites else cases
+        sites = meters[meters < topology.site_count]
+        held_sites, site = suspects.attribute_gap(evidence, result, balance, market, sites, *energies_wh)
+        rule = RULE_FALSE_METER if site is not None else RULE_FEEDER_GAP if balance else RULE_DISTRICT_GAP
+        numbers = (
+            ("market", market),
+            *((name, int(getattr(result, name)[balance, market])) for name in _REPORTED_FIELDS),
+            ("interval_count", int(evidence.sample_counts[balance, market])),
+        )
+        heights = (int(evidence.first_heights[balance, market]), height)
+        yield Finding(Flag(site, rule, None, feeder, numbers, heights, Clearance.RULING), held_sites)

@@ -1,158 +1,213 @@
-"""Which readings are believed.
+"""The meters' part of the market's state, and how a block's readings and an interval's end change it."""
 
-A reading is compared with the meter's base, its last believed reading. Every register must have advanced,
-modulo 2^32, by no more than the meter's rating allows. Otherwise the reading is refused and the base kept:
-
-- A register that reads 0 is a known fault of meters, and has no further consequence.
-- One other refused value is a glitch if the next reading continues the base and not that value.
-- Anything else is a rollback. The meter is suspended until a signed service record, because its registers
-  will later pass the base again without having counted the energy between.
-
-Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
-"""
-
+from collections.abc import Collection, Sequence
 from typing import Final, NamedTuple
 
-from msgspec.structs import replace
+import numpy as np
+from msgspec.structs import astuple, replace
 
-from gridquorum.market.metering.delivery import Span, Usage, add_span
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering import drift as drift_rules
+from gridquorum.market.metering import gap_checks, readings
+from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
+from gridquorum.market.metering.gap_checks import Finding, GapChecks
+from gridquorum.market.metering.readings import Meter, Violation
+from gridquorum.market.metering.usage import METER, Deliveries, Usage, add_spans, create_usage, settle_usage
 from gridquorum.protocol.cases import MeterService
-from gridquorum.protocol.encoding import Digest, Record
-from gridquorum.protocol.genesis import MeterCard
-from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REGISTER_MODULUS, Reading
-from gridquorum.protocol.units import HOUR_MS
+from gridquorum.protocol.encoding import PublicKey, Record
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.merkle import derive_salt
+from gridquorum.protocol.outcome import Clearance, Flag, Rejection
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
-ROUNDING_ALLOWANCE_WH: Final = 2
-RECENT_READING_COUNT: Final = 4
-RULE_ROLLBACK: Final = "meter_rollback"
-RULE_EQUIVOCATION: Final = "meter_equivocation"
-
-
-class Sample(Record, frozen=True):
-    time_ms: int
-    registers_wh: tuple[int, ...]
-    height: int
+RULE_SILENT_METER: Final = "meter_silent"
+MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
+# The reported time of a suspended meter, for which no interval waits.
+NEVER_MS: Final = (1 << 63) - 1
 
 
-class ChainLink(Record, frozen=True):
-    sequence: int
-    digest: Digest
-    height: int
-
-
-class Meter(Record, frozen=True):
-    card: MeterCard
-    # The latest correctly signed readings, believed or not, and the time of the last.
-    links: tuple[ChainLink, ...] = ()
-    last_time_ms: int = 0
-    base: Sample | None = None
-    # A refused reading that may be the first of a rollback.
-    suspect: Sample | None = None
-    is_suspended: bool = False
+class Metering(Record, frozen=True):
+    meters: tuple[Meter, ...]
+    meter_by_key: dict[PublicKey, int]
+    # By meter: the time of its latest reading.
+    reported_until_ms: Int64Array
+    usage: Usage
+    drift: Drift
+    gap_checks: GapChecks
+    # The sum of the meters' service counts.
     service_count: int = 0
-    service_height: int = 0
-    usage: Usage = Usage()
-    # From its first accepted reading, whose signature other members cannot read. It salts the bills.
-    secret: bytes = b""
 
 
-class Violation(NamedTuple):
-    rule: str
-    first_height: int
-    numbers: tuple[tuple[str, int], ...]
+class MeasuredInterval(NamedTuple):
+    deliveries: Deliveries
+    findings: list[Finding]
+    # Their unexplained energy may still be corrected, or lead to a finding. None stands for the district.
+    undecided_feeders: set[int | None]
 
 
-class ReadingResult(NamedTuple):
-    meter: Meter
-    reason: Reason | None = None
-    # The energy since the previous base.
-    span: Span | None = None
-    violation: Violation | None = None
-
-
-def apply_reading(meter: Meter, reading: Reading, digest: Digest, time_ms: int, height: int) -> ReadingResult:
-    """Judge a reading that the meter's key signed, in the block with `time_ms` and `height`."""
-    if any(link.digest == digest for link in meter.links):
-        return ReadingResult(meter, Reason.DUPLICATE)
-    if reading.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
-        return ReadingResult(meter, Reason.FUTURE_READING)
-    if link := _find_conflicting_link(meter, reading):
-        if meter.is_suspended:
-            return ReadingResult(meter, Reason.EQUIVOCATION)
-        violation = Violation(RULE_EQUIVOCATION, link.height, (("sequence", link.sequence),))
-        return ReadingResult(replace(meter, is_suspended=True), Reason.EQUIVOCATION, violation=violation)
-    if reading.time_ms < meter.last_time_ms or (meter.links and reading.sequence < meter.links[-1].sequence):
-        return ReadingResult(meter, Reason.REPLAY)
-    links = (*meter.links[1 - RECENT_READING_COUNT :], ChainLink(reading.sequence, digest, height))
-    meter = replace(meter, links=links, last_time_ms=reading.time_ms)
-    if meter.is_suspended:
-        return ReadingResult(meter, Reason.METER_SUSPENDED)
-    return _judge_registers(meter, Sample(reading.time_ms, reading.registers_wh, height))
-
-
-def apply_service(meter: Meter, service: MeterService, height: int) -> Meter:
-    """Forget the base and the chain. The time from the old base to the new one stays estimated."""
-    return Meter(
-        service.card,
-        last_time_ms=max(service.time_ms, meter.last_time_ms),
-        service_count=meter.service_count + 1,
-        service_height=height,
-        usage=meter.usage,
-        secret=meter.secret,
+def create_metering(topology: Topology) -> Metering:
+    cards, interval = topology.meter_cards, topology.genesis.first_interval
+    return Metering(
+        tuple(map(Meter, cards)),
+        {card.key: index for index, card in enumerate(cards)},
+        np.zeros(len(cards), np.int64),
+        create_usage(len(cards), interval),
+        drift_rules.create_drift(topology.site_count, interval - 1),
+        gap_checks.create_gap_checks(topology),
     )
 
 
-def _find_conflicting_link(meter: Meter, reading: Reading) -> ChainLink | None:
-    # A reading from before the last one's predecessors may be a replay from before a service record.
-    if reading.time_ms < meter.last_time_ms and meter.service_count:
-        return None
-    for link in meter.links:
-        is_predecessor = link.sequence + 1 == reading.sequence
-        if link.sequence == reading.sequence or (is_predecessor and link.digest != reading.previous_digest):
-            return link
-    return None
-
-
-def _judge_registers(meter: Meter, sample: Sample) -> ReadingResult:
-    base, suspect = meter.base, meter.suspect
-    if base is None:
-        return ReadingResult(replace(meter, base=sample))
-    implausible = _list_implausible_registers(meter.card, base, sample)
-    if implausible and not any(sample.registers_wh[register] for register in implausible):
-        return ReadingResult(meter, Reason.IMPLAUSIBLE_REGISTER)
-    if suspect and (implausible or not _list_implausible_registers(meter.card, suspect, sample)):
-        register = _list_implausible_registers(meter.card, base, suspect)[0]
-        numbers = (
-            ("register", register),
-            ("base_wh", base.registers_wh[register]),
-            ("refused_wh", suspect.registers_wh[register]),
-            ("next_wh", sample.registers_wh[register]),
+def apply_readings(
+    topology: Topology,
+    metering: Metering,
+    entries: Sequence[tuple[int, Entry, Reading]],
+    positions: Positions,
+    flagged_sites: Collection[int],
+    unsettled_interval: int,
+    time_ms: int,
+    height: int,
+) -> tuple[Metering, list[Rejection], list[Flag]]:
+    """Apply readings that installed meters have signed, each given with its index in the block."""
+    meters, reported_until_ms = list(metering.meters), metering.reported_until_ms.copy()
+    rejections, flags, rows = [], [], []
+    # Sorted, so that the leader's order of batches cannot make a reading stale.
+    for entry_index, entry, reading in sorted(entries, key=lambda item: item[2].sequence):
+        index = metering.meter_by_key[entry.public_key]
+        meter, reason, span, violation = readings.apply_reading(
+            meters[index], reading, entry.digest, unsettled_interval, time_ms, height
         )
-        violation = Violation(RULE_ROLLBACK, base.height, numbers)
-        suspended = replace(meter, is_suspended=True)
-        return ReadingResult(suspended, Reason.IMPLAUSIBLE_REGISTER, violation=violation)
-    if implausible:
-        return ReadingResult(replace(meter, suspect=sample), Reason.IMPLAUSIBLE_REGISTER)
-    if sample.time_ms == base.time_ms:  # The next span will include this step.
-        return ReadingResult(meter)
-    span = Span(base.time_ms, sample.time_ms, _compute_steps_wh(base, sample))
-    return ReadingResult(
-        replace(meter, base=sample, suspect=None, usage=add_span(meter.usage, span)), span=span
+        if reason is not None:
+            rejections.append(Rejection(entry_index, topology.get_meter_site(index), reason))
+        elif not meter.secret:
+            meter = replace(meter, secret=derive_salt(entry.data))
+        if violation:
+            flags.append(create_meter_flag(topology, index, violation, height))
+        if span:
+            rows.append((index, *span))
+        meters[index], reported_until_ms[index] = meter, get_reported_until_ms(meter)
+    metering = replace(metering, meters=tuple(meters), reported_until_ms=reported_until_ms)
+    if rows:
+        spans, drift = np.array(rows, np.int64), metering.drift
+        member_spans = spans[
+            (spans[:, METER] < topology.site_count) & ~np.isin(spans[:, METER], topology.grid_sites)
+        ]
+        if len(member_spans):
+            drift = drift_rules.count_drift(topology, drift, member_spans, positions, flagged_sites, time_ms)
+        metering = replace(metering, usage=add_spans(metering.usage, spans), drift=drift)
+    return metering, rejections, flags
+
+
+def apply_service(
+    topology: Topology, metering: Metering, index: int, service: MeterService, height: int
+) -> Metering:
+    meters, reported_until_ms = list(metering.meters), metering.reported_until_ms.copy()
+    meters[index] = readings.apply_service(meters[index], service, height)
+    reported_until_ms[index] = meters[index].last_time_ms
+    return replace(
+        replace_meters(metering, tuple(meters)),
+        reported_until_ms=reported_until_ms,
+        gap_checks=gap_checks.record_service(topology, metering.gap_checks, index),
+        service_count=metering.service_count + 1,
     )
 
 
-def _compute_steps_wh(earlier: Sample, later: Sample) -> tuple[int, ...]:
-    pairs = zip(earlier.registers_wh, later.registers_wh, strict=True)
-    return tuple([(new_wh - old_wh) % REGISTER_MODULUS for old_wh, new_wh in pairs])
+def insert_meter(topology: Topology, metering: Metering, index: int, interval: int, time_ms: int) -> Metering:
+    """Add a meter that `topology` has already. `interval` is the oldest unsettled one."""
+    # Readings from before `time_ms` are not the district's.
+    meter = Meter(topology.meter_cards[index], last_time_ms=time_ms)
+    meters = (*metering.meters[:index], meter, *metering.meters[index:])
+    (batches, *columns), (_, *new_rows) = astuple(metering.usage), astuple(create_usage(1, interval))
+    batches = tuple(spans.copy() for spans in batches)
+    for spans in batches:
+        spans[:, METER] += spans[:, METER] >= index
+    return replace(
+        replace_meters(metering, meters),
+        reported_until_ms=np.insert(metering.reported_until_ms, index, time_ms),
+        usage=Usage(
+            batches, *(np.insert(old, index, new, 0) for old, new in zip(columns, new_rows, strict=True))
+        ),
+        gap_checks=gap_checks.insert_meter(topology, metering.gap_checks, index),
+    )
 
 
-def _list_implausible_registers(card: MeterCard, earlier: Sample, later: Sample) -> list[int]:
-    elapsed_ms = later.time_ms - earlier.time_ms
-    return [
-        register
-        for register, step_wh in enumerate(_compute_steps_wh(earlier, later))
-        # However long the silence, a step of over half the modulus is a fall and not a wrap.
-        if step_wh >= REGISTER_MODULUS // 2
-        or step_wh > card.rating_w[register // 2] * elapsed_ms // HOUR_MS + ROUNDING_ALLOWANCE_WH
-    ]
+def replace_meters(metering: Metering, meters: tuple[Meter, ...]) -> Metering:
+    """Install meters whose keys may have changed."""
+    return replace(
+        metering, meters=meters, meter_by_key={meter.card.key: index for index, meter in enumerate(meters)}
+    )
+
+
+def has_all_readings(topology: Topology, metering: Metering, interval: int) -> bool:
+    awaited = np.flatnonzero(metering.reported_until_ms < (interval + 1) * INTERVAL_MS)
+    departed_sites = topology.get_departed_sites(interval)
+    return len(awaited) <= len(departed_sites) and departed_sites.issuperset(awaited.tolist())
+
+
+def measure_interval(
+    topology: Topology, metering: Metering, interval: int, position: ScheduledInterval, height: int
+) -> tuple[Metering, MeasuredInterval]:
+    """Take the oldest unsettled interval's energy from the meters, and check it."""
+    meters, reported_until_ms = list(metering.meters), metering.reported_until_ms.copy()
+    is_present = np.ones(len(meters), np.bool_)
+    for site in topology.get_departed_sites(interval):
+        meters[site], reported_until_ms[site], is_present[site] = (
+            replace(meters[site], is_suspended=True),
+            NEVER_MS,
+            False,
+        )
+    scheduled_w = gap_checks.compute_feeder_flows(topology, position.power_w.astype(np.int64))
+    usage, deliveries = settle_usage(
+        metering.usage, interval, scheduled_w, position.prices_micros_per_kwh, is_present
+    )
+    is_incomplete, is_suspended = usage.incomplete_counts > 0, reported_until_ms == NEVER_MS
+    checks, gap_findings, undecided_feeders = gap_checks.check_gaps(
+        topology, metering.gap_checks, deliveries, scheduled_w, is_incomplete, is_suspended, height
+    )
+    metering = replace(
+        metering,
+        meters=tuple(meters),
+        reported_until_ms=reported_until_ms,
+        usage=usage,
+        drift=drift_rules.record_repayment(
+            topology, metering.drift, position, deliveries.net_wh[: topology.site_count]
+        ),
+        gap_checks=checks,
+    )
+    findings = [*_list_silent_meters(topology, metering, height), *gap_findings]
+    return metering, MeasuredInterval(deliveries, findings, undecided_feeders)
+
+
+def is_flagged_meter_complete(topology: Topology, metering: Metering, flag: Flag) -> bool:
+    """Whether the meter of `flag` had a reading at the end of the last settled interval."""
+    index = topology.site_count + (flag.feeder or 0) if flag.site is None else flag.site
+    return not metering.usage.incomplete_counts[index]
+
+
+def get_reported_until_ms(meter: Meter) -> int:
+    return NEVER_MS if meter.is_suspended else meter.last_time_ms
+
+
+def create_meter_flag(
+    topology: Topology, meter: int, violation: Violation, height: int, clearance: Clearance = Clearance.RULING
+) -> Flag:
+    site, feeder = topology.get_meter_site(meter), topology.get_meter_feeder(meter)
+    return Flag(
+        site, violation.rule, None, feeder, violation.numbers, (violation.first_height, height), clearance
+    )
+
+
+def _list_silent_meters(topology: Topology, metering: Metering, height: int) -> list[Finding]:
+    counts, findings = metering.usage.incomplete_counts, []
+    # If most meters are missing, the ledger or its network failed and not a site.
+    if 2 * np.count_nonzero(counts) <= len(counts):
+        for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
+            numbers, base = (
+                (("meter", index), ("incomplete_interval_count", int(counts[index]))),
+                metering.meters[index].base,
+            )
+            violation = Violation(RULE_SILENT_METER, base.height if base else 0, numbers)
+            findings.append(
+                Finding(create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS))
+            )
+    return findings

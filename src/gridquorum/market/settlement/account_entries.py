@@ -1,6 +1,6 @@
 """Applies a block's readings, service records, disputes, rulings and approvals of proposals."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Final
 
 from msgspec.structs import replace
@@ -8,16 +8,15 @@ from msgspec.structs import replace
 from gridquorum.market.credit import cases as case_rules
 from gridquorum.market.members.proposals import approve_proposal
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.drift import count_drift
-from gridquorum.market.metering.metering import Violation, apply_reading, apply_service
-from gridquorum.market.metering.reconciliation import Monitor
-from gridquorum.market.settlement.accounts import Accounts, get_draw_w
+from gridquorum.market.metering.gap_checks import record_ruling
+from gridquorum.market.metering.metering import apply_readings, apply_service, create_meter_flag
+from gridquorum.market.metering.readings import Violation, apply_reading
+from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.merkle import derive_salt
-from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
+from gridquorum.protocol.outcome import Reason, Rejection
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 
 ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling, Proposal)
@@ -59,9 +58,15 @@ def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entr
     payload = entry.payload
     if isinstance(payload, Reading | MeterService):
         time_ms = max(time_ms, payload.time_ms)
-    if isinstance(payload, Reading) and (index := accounts.meter_by_key.get(entry.public_key)) is not None:
-        meter = accounts.meters[index]
-        return apply_reading(meter, payload, entry.digest, time_ms, 0).meter is not meter
+    if (
+        isinstance(payload, Reading)
+        and (index := accounts.metering.meter_by_key.get(entry.public_key)) is not None
+    ):
+        meter = accounts.metering.meters[index]
+        return (
+            apply_reading(meter, payload, entry.digest, accounts.unsettled_interval, time_ms, 0).meter
+            is not meter
+        )
     changed, rejections = apply_account_entries(topology, accounts, [(0, entry)], time_ms, 0)
     return not rejections or changed.cases is not accounts.cases
 
@@ -74,43 +79,28 @@ def _apply_readings(
     height: int,
     rejections: list[Rejection],
 ) -> Accounts:
-    meters, cases, drift = list(accounts.meters), accounts.cases, accounts.drift
-    spans = []
-    # Sorted, so that the leader's order of batches cannot make a reading stale.
-    for index, entry, reading in sorted(readings, key=lambda item: item[2].sequence):
-        meter = accounts.meter_by_key.get(entry.public_key)
-        if meter is None:
-            site = topology.site_by_key.get(entry.public_key)
-            rejections.append(Rejection(index, site, Reason.WRONG_KEY))
-            # The time limits make it fresh: anyone can replay an old forgery.
-            if (
-                site is not None
-                and cases.cleared_ms.get(site, 0) < reading.time_ms <= time_ms + MAX_CLOCK_SKEW_MS
-            ):
-                forgery = Violation(RULE_FORGERY, height, (("entry_index", index),))
-                cases = case_rules.open_case(cases, _create_flag(topology, site, forgery, height))
+    cases, installed = accounts.cases, []
+    for index, entry, reading in readings:
+        if entry.public_key in accounts.metering.meter_by_key:
+            installed.append((index, entry, reading))
             continue
-        meters[meter], reason, span, violation = apply_reading(
-            meters[meter], reading, entry.digest, time_ms, height
-        )
-        if reason is not None:
-            rejections.append(Rejection(index, topology.get_meter_site(meter), reason))
-        elif not meters[meter].secret:
-            meters[meter] = replace(meters[meter], secret=derive_salt(entry.data))
-        if violation:
-            cases = case_rules.open_case(cases, _create_flag(topology, meter, violation, height))
-        if span and topology.is_member_meter(meter):
-            spans.append((meter, span))
-    if spans:
-        flagged_sites, draw_w = case_rules.get_flagged_sites(cases), get_draw_w(accounts, time_ms)
-        drift = count_drift(topology, drift, spans, accounts.positions, flagged_sites, draw_w)
-    return replace(accounts, meters=tuple(meters), cases=cases, drift=drift)
-
-
-def _create_flag(topology: Topology, meter: int, violation: Violation, height: int) -> Flag:
-    site, feeder = topology.get_meter_site(meter), topology.get_meter_feeder(meter)
-    heights = (violation.first_height, height)
-    return Flag(site, violation.rule, None, feeder, violation.numbers, heights, Clearance.RULING)
+        site = topology.site_by_key.get(entry.public_key)
+        rejections.append(Rejection(index, site, Reason.WRONG_KEY))
+        # The time limits make it fresh: anyone can replay an old forgery.
+        if (
+            site is not None
+            and cases.cleared_ms.get(site, 0) < reading.time_ms <= time_ms + MAX_CLOCK_SKEW_MS
+        ):
+            forgery = Violation(RULE_FORGERY, height, (("entry_index", index),))
+            cases = case_rules.open_case(cases, create_meter_flag(topology, site, forgery, height))
+    flagged_sites, interval = case_rules.get_flagged_sites(cases), accounts.unsettled_interval
+    metering, refusals, flags = apply_readings(
+        topology, accounts.metering, installed, accounts.positions, flagged_sites, interval, time_ms, height
+    )
+    rejections += refusals
+    for flag in flags:
+        cases = case_rules.open_case(cases, flag)
+    return replace(accounts, metering=metering, cases=cases)
 
 
 def _apply_service(
@@ -122,9 +112,11 @@ def _apply_service(
     height: int,
 ) -> Accounts | Reason:
     number, index = service.meter, topology.members.get_meter_index(service.meter)
-    if number >= len(accounts.meters) or index in topology.get_departed_sites(accounts.unsettled_interval):
+    if number >= len(accounts.metering.meters) or index in topology.get_departed_sites(
+        accounts.unsettled_interval
+    ):
         return Reason.WRONG_KEY
-    meter, feeder = accounts.meters[index], topology.get_meter_feeder(index)
+    meter, feeder = accounts.metering.meters[index], topology.get_meter_feeder(index)
     # The feeder's owner is the independent party. A site without one needs the validators' owners.
     owners = {
         topology.get_owner_key(topology.get_meter_site(index), feeder),
@@ -136,7 +128,7 @@ def _apply_service(
         return Reason.REPLAY
     key = service.card.key
     ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)
-    if key != meter.card.key and (key in accounts.meter_by_key or key in topology.members.used_keys):
+    if key != meter.card.key and (key in accounts.metering.meter_by_key or key in topology.members.used_keys):
         return Reason.WRONG_KEY
     if (
         any(new_w > founding_w for new_w, founding_w in ratings_w)
@@ -150,18 +142,9 @@ def _apply_service(
     is_agreed = owners <= supporters and meter.service_count < MAX_OWNER_SERVICE_COUNT
     if not (is_agreed or case_rules.is_quorum(topology, supporters)):
         return replace(accounts, services={**accounts.services, number: approvals})
-    meters = (*accounts.meters[:index], apply_service(meter, service, height), *accounts.meters[index + 1 :])
-    # Another meter has another gain error.
-    accounts = _change_monitors(
-        accounts,
-        feeder,
-        feeder is None or index >= topology.site_count,
-        lambda monitor: replace(monitor, regression=None, step=None),
-    )
     return replace(
         accounts,
-        meters=meters,
-        meter_by_key={installed.card.key: position for position, installed in enumerate(meters)},
+        metering=apply_service(topology, accounts.metering, index, service, height),
         services={other: pending for other, pending in accounts.services.items() if other != number},
     )
 
@@ -180,16 +163,5 @@ def _apply_case_entry(
     # The ruling has judged the feeder's evidence so far, including the interval in progress.
     flag = cases.resolutions[-1].flag
     includes_district = case_rules.has_gap_account(flag) and None in (flag.site, flag.feeder)
-    return _change_monitors(
-        replace(accounts, cases=cases), flag.feeder, includes_district, lambda _: Monitor(is_ruled=True)
-    )
-
-
-def _change_monitors(
-    accounts: Accounts, feeder: int | None, includes_district: bool, change: Callable[[Monitor], Monitor]
-) -> Accounts:
-    monitors = tuple(
-        tuple(map(change, pair)) if index == feeder else pair for index, pair in enumerate(accounts.monitors)
-    )
-    district_monitor = change(accounts.district_monitor) if includes_district else accounts.district_monitor
-    return replace(accounts, monitors=monitors, district_monitor=district_monitor)
+    checks = record_ruling(accounts.metering.gap_checks, flag.feeder, includes_district)
+    return replace(accounts, cases=cases, metering=replace(accounts.metering, gap_checks=checks))

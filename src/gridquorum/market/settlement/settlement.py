@@ -8,12 +8,11 @@ are billed at published rates, so that a site can recompute its share; the round
 from collections.abc import Collection, Mapping, Sequence
 from typing import Annotated, Final, NamedTuple
 
-from gridquorum.market.arithmetic import clip_magnitude, pack_zeros
+from gridquorum.market.arithmetic import PPM, clip_magnitude, pack_zeros
 from gridquorum.market.columns import BY_FEEDER, BY_SITE
 from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.delivery import Delivery
-from gridquorum.market.metering.reconciliation import compute_expected_loss_wh
+from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement.positions import Position
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.cases import Verdict
@@ -27,6 +26,20 @@ MIN_PENALTIES_PER_DEPOSIT: Final = 128
 MAX_RATE_MICROS_PER_KWH: Final = 1 << 60
 # The markets of a feeder's rates. None stands for both.
 LOSS_RATE_MARKETS: Final = (*range(MARKET_COUNT), None)
+
+
+class Delivery(NamedTuple):
+    """One meter's row of Deliveries."""
+
+    net_wh: Sequence[int]
+    gross_wh: Sequence[int]
+    correction_wh: Sequence[int]
+    correction_prices_micros_per_kwh: Sequence[int]
+    is_estimated: bool
+
+
+def list_deliveries(deliveries: Deliveries) -> list[Delivery]:
+    return list(map(Delivery, *(column.tolist() for column in deliveries[: len(Delivery._fields)])))
 
 
 class Funds(Record, frozen=True):
@@ -194,7 +207,7 @@ class _Draft:
         for market, price in enumerate(self._prices):
             gap = self._value_energy([check_meter], market) - self._value_energy(sites, market)
             throughput_wh = sum([deliveries[site].gross_wh[market] for site in sites])
-            expected_qwh = QWH_PER_WH * compute_expected_loss_wh(throughput_wh, topology.parameters)
+            expected_qwh = QWH_PER_WH * (throughput_wh * topology.parameters.feeder_loss_ppm // PPM)
             charges.append(compute_value_micros(expected_qwh, price) if is_in_doubt else gap)
             self.unexplained[feeder] += gap - charges[-1]
         charges.append(0 if is_in_doubt else self.unexplained[feeder])

@@ -1,7 +1,6 @@
-"""When the next solve starts."""
+"""When the next solve starts: at once for drift or a site's request, and otherwise at the next roll."""
 
 from gridquorum.market.block import BlockInput
-from gridquorum.market.metering.drift_detection import get_trigger_ms
 from gridquorum.market.solve.lifecycle import start_shifted_solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import Trigger
@@ -10,20 +9,14 @@ from gridquorum.protocol.units import INTERVAL_MS
 
 def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     """Return the start time and trigger of the next solve, as of time_ms. That time may have passed."""
-    parameters = state.roster.parameters
     boundary_ms = state.rolled_interval * INTERVAL_MS
-    drift_time_ms = max(time_ms, state.solve_start_ms + parameters.min_solve_spacing_ms)
-    trigger_ms = get_trigger_ms(state.roster.topology, state.accounts.drift.detector, time_ms)
-    if trigger_ms is not None and not state.is_solve_requested:
-        drift_time_ms = max(drift_time_ms, trigger_ms)
-    # A drift solve must end before its first interval begins.
-    if (
-        (state.is_solve_requested or trigger_ms is not None)
-        and state.solve_count
-        and drift_time_ms + parameters.solve_timeout_ms < boundary_ms
-    ):
-        return drift_time_ms, Trigger.DRIFT
-    return boundary_ms + parameters.roll_delay_ms, Trigger.ROLL
+    due_ms, trigger = state.accounts.metering.drift.trigger.due_ms, Trigger.DRIFT
+    if state.is_solve_requested and (due_ms is None or due_ms > time_ms):
+        due_ms, trigger = time_ms, Trigger.REQUEST
+    # After the boundary, the roll is at most `roll_delay_ms` away and serves the same purpose.
+    if due_ms is not None and state.solve_count and max(due_ms, time_ms) < boundary_ms:
+        return max(due_ms, time_ms), trigger
+    return boundary_ms + state.roster.parameters.roll_delay_ms, Trigger.ROLL
 
 
 def start_due_solve(state: State, block: BlockInput) -> State:

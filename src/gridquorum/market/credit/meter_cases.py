@@ -1,0 +1,59 @@
+"""Turns the findings of a measured interval into cases."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from gridquorum.market.credit import cases as case_rules
+from gridquorum.market.credit.cases import Cases
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.gap_checks import (
+    RULE_DISTRICT_GAP,
+    RULE_FALSE_METER,
+    RULE_FEEDER_GAP,
+    Finding,
+)
+from gridquorum.market.metering.metering import RULE_SILENT_METER, Metering, is_flagged_meter_complete
+from gridquorum.protocol.outcome import Clearance
+
+
+def record_findings(
+    topology: Topology, cases: Cases, metering: Metering, findings: Sequence[Finding]
+) -> Cases:
+    for flag in case_rules.list_flags(cases):
+        if flag.rule == RULE_SILENT_METER and is_flagged_meter_complete(topology, metering, flag):
+            cases = case_rules.close_case(cases, flag.case)
+    flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
+    for finding in findings:
+        if finding.flag.rule != RULE_SILENT_METER:
+            cases = _record_gap(cases, finding)
+        elif finding.flag.site not in flagged_sites:
+            cases = case_rules.open_case(cases, finding.flag)
+    return cases
+
+
+def _record_gap(cases: Cases, finding: Finding) -> Cases:
+    """A feeder, or the district, has one gap case. It names a site once a finding does."""
+    flag = finding.flag
+    others = [
+        other
+        for other in case_rules.list_flags(cases)
+        if other.feeder == flag.feeder
+        and other.clearance == Clearance.RULING
+        and case_rules.has_gap_account(other)
+    ]
+    gap_rules = (RULE_FEEDER_GAP, RULE_DISTRICT_GAP, RULE_FALSE_METER)
+    known = next((other for other in others if other.rule in gap_rules), None)
+    if known is None:
+        # Another site's case does not hold the money of this gap's suspects.
+        if others and {other.site for other in others}.issuperset(finding.suspects):
+            return cases
+        cases = case_rules.open_case(cases, flag)
+        known = cases.open_cases[cases.case_count].flag
+    if known.site is not None:
+        return cases
+    if flag.site is not None:
+        heights = (*(known.heights or ()), *(flag.heights or ()))
+        named = replace(flag, heights=(min(heights), max(heights)), case=known.case)
+        return case_rules.amend_case(cases, known.case, flag=named, suspects=())
+    return case_rules.amend_case(cases, known.case, suspects=finding.suspects) if finding.suspects else cases

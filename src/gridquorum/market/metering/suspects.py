@@ -1,0 +1,109 @@
+"""Selects the sites whose money is held for a balance's gap.
+
+A meter that reads low also falls short of its schedule by the gap or, if the site bids as it meters, below
+its own recent energy. An honest site can leave its schedule just when another meter begins to lie, so a match
+only makes a suspect. Naming needs a close match, no rival, and evidence that the check meter is true: a false
+one makes the opposite step in the district's balance. `audit` attributes other gaps from the shapes of the
+loads.
+"""
+
+from typing import ClassVar, Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.metering.gaps import NET, SHORTFALL, Balances, Result
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
+
+# Rows of a balance's sums: the step; what is left of it if the check meter is false; the witness's bound.
+GAP, CHECK_METER_MISFIT, WITNESS_BOUND = range(3)
+MEMORY_SAMPLE_COUNT: Final = 16
+# Given more samples, some honest deviation matches by chance, and the district's baseline can absorb a lie.
+NAMING_SAMPLE_COUNTS: Final = range(6, 13)
+# An explanation that leaves this many times less than the gap makes a suspect, or is a close match.
+SUSPECT_MARGIN: Final = 2
+CLOSE_MARGIN: Final = 4
+
+
+class Evidence(Record, frozen=True):
+    """Decaying sums of magnitudes over the intervals since the balance last had no excess."""
+
+    METER_FIELDS: ClassVar = ("misfits_wh",)
+
+    # By meter: what its change of shortfall, and what the fall of its energy, leaves of the step.
+    misfits_wh: Int64Array
+    # The rest is by balance.
+    sums_wh: Int64Array
+    sample_counts: Int64Array
+    first_heights: Int64Array
+
+
+class Attribution(NamedTuple):
+    suspects: tuple[int, ...]
+    named_site: int | None
+
+
+def create_evidence(meter_count: int, balance_count: int) -> Evidence:
+    zeros = np.zeros((balance_count, MARKET_COUNT), np.int64)
+    return Evidence(np.zeros((2, meter_count, MARKET_COUNT), np.int64), np.stack([zeros] * 3), zeros, zeros)
+
+
+def add_evidence(
+    evidence: Evidence,
+    balances: Balances,
+    result: Result,
+    witness: Result | None,
+    has_witness: Mask,
+    height: int,
+) -> Evidence:
+    """`witness` is the district's result, in the markets of `has_witness`."""
+    step_wh, rows = result.step_wh, balances.indexes
+    misfits_wh = np.abs(step_wh[rows] + np.stack((-result.changes_wh[SHORTFALL], result.changes_wh[NET])))
+    sums_wh = np.abs(np.stack([step_wh] * 3))
+    if witness is not None:
+        sums_wh[CHECK_METER_MISFIT] = np.abs(step_wh + witness.step_wh * has_witness)
+        sums_wh[WITNESS_BOUND] = np.where(has_witness, witness.step_bound_wh, sums_wh[GAP])
+    return Evidence(
+        (_decay(evidence.misfits_wh) + misfits_wh) * result.has_excess[rows],
+        (_decay(evidence.sums_wh) + sums_wh) * result.has_excess,
+        (evidence.sample_counts + 1) * result.has_excess,
+        np.where(evidence.sample_counts > 0, evidence.first_heights, height),
+    )
+
+
+def attribute_gap(
+    evidence: Evidence,
+    result: Result,
+    balance: int,
+    market: int,
+    sites: Int64Array,
+    gross_wh: Int64Array,
+    shortfalls_wh: Int64Array,
+) -> Attribution:
+    """`sites` are those of the balance. `gross_wh` and `shortfalls_wh` are by meter, in this interval."""
+    gap_wh, check_misfit_wh, witness_bound_wh = evidence.sums_wh[:, balance, market].tolist()
+    if CLOSE_MARGIN * check_misfit_wh < gap_wh:
+        return Attribution((), None)
+    shortfall_misfits_wh, fall_misfits_wh = evidence.misfits_wh[:, sites, market]
+    is_match = SUSPECT_MARGIN * np.minimum(shortfall_misfits_wh, fall_misfits_wh) < gap_wh
+    is_close = CLOSE_MARGIN * shortfall_misfits_wh < gap_wh
+    if not is_close.any():
+        # A liar's own deviation can spoil every match, but it rarely cancels the shortfall.
+        step_wh = abs(int(result.step_wh[balance, market]))
+        is_large = gross_wh[sites, market] >= 3 * step_wh // 2
+        is_match |= is_large & (SUSPECT_MARGIN * np.abs(shortfalls_wh[sites, market]) >= step_wh)
+    suspects = tuple(sites[is_match].tolist())
+    is_named = (
+        len(suspects) == 1
+        and is_close.any()
+        and result.has_baseline[balance, market]
+        and evidence.sample_counts[balance, market] in NAMING_SAMPLE_COUNTS
+        and gap_wh > witness_bound_wh
+        and 4 * check_misfit_wh > 3 * gap_wh
+    )
+    return Attribution(suspects, suspects[0] if is_named else None)
+
+
+def _decay(sums: Int64Array) -> Int64Array:
+    return sums - sums // MEMORY_SAMPLE_COUNT
