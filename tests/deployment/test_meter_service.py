@@ -135,7 +135,7 @@ def service(root):
 )
 def test_invalid_message_names_its_cause_and_queues_nothing(service, data, expected):
     with pytest.raises(InputError, match=expected):
-        accept_registers(service[0], "test", data)
+        accept_registers(service[0].add_sample, "test", data)
     assert service[0].get_status().queued_reading_count == 0
 
 

@@ -20,10 +20,10 @@ Register = Annotated[int, typer.Option(min=0, help="A cumulative register.")]
 @app.command("run")
 def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Take register values by HTTP or MQTT, and submit readings every minute and at each load step."""
+    from gridquorum.health.clock import BootClock
     from gridquorum.meter.gateway import run_meter
-    from gridquorum.network import SystemClock
 
-    run_service(run_meter(config_path, SystemClock()), log_format)
+    run_service(run_meter(config_path, BootClock()), log_format)
 
 
 @app.command("sign")

@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from gridquorum.config.client_config import resolve_path
+from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.config import HttpConfig
 from gridquorum.local_io.messages import InputHandler
 from gridquorum.network.http_server import (
@@ -72,4 +73,5 @@ async def serve_application(application: web.Application, config: HttpConfig, co
             resolve_path(config_path, config.certificate), resolve_path(config_path, config.private_key)
         )
     async with listen_http(application, config.host, config.port, context, "`http.port`"):
+        notify_ready()
         await asyncio.Future()

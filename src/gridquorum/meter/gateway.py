@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Final
@@ -9,17 +10,22 @@ from typing import Annotated, Final
 import msgspec
 from msgspec import Meta
 
+from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.config.durable_files import lock_directory, sync_directory
 from gridquorum.config.key_files import KeyRole
 from gridquorum.config.secret_files import ensure_token
 from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
+from gridquorum.health.clock import CLOCK_FILE_NAME
+from gridquorum.health.problems import format_problems
+from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.http import TOKEN_FILE_NAME, create_local_application, serve_application
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.mqtt import MqttInput, MqttSession
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.meter.config import MeterConfig
-from gridquorum.meter.service import MeterService
+from gridquorum.meter.sample_gate import SampleGate, SampleHandler
+from gridquorum.meter.service import MeterService, MeterStatus
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
 
@@ -55,31 +61,43 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
         directory.mkdir(0o700, parents=True, exist_ok=True)
         sync_directory(directory.parent)
         with lock_directory(directory):
-            service = MeterService(credentials, chain_base_path, clock, config.resolution_wh)
-            accept = partial(accept_registers, service)
-            tasks = []
+            verifier = Verifier(credentials.genesis)
+            monitor = DistrictMonitor(verifier, credentials.key, clock, directory / CLOCK_FILE_NAME)
+            service = MeterService(credentials, chain_base_path, monitor, config.resolution_wh)
+            gate = SampleGate(monitor, service.add_sample)
+            accept, get_status = (
+                partial(accept_registers, gate.add_sample),
+                partial(_get_status, service, monitor),
+            )
+            tasks = [monitor.run(), gate.run(), service.submit_readings(verifier)]
             if config.mqtt:
                 # A message that a broker had queued would get the wrong time of arrival.
                 inputs = {INPUT_NAME: MqttInput(accept, accepts_retained=False)}
                 public_key = credentials.key.public_key
                 session = MqttSession(config.mqtt, config_path, public_key, inputs, is_persistent=False)
-                tasks += [session.run(), _publish_status(service, session)]
+                tasks += [session.run(), _publish_status(get_status, session)]
             if config.http:
-                token, outputs = ensure_token(directory / TOKEN_FILE_NAME), {"status": service.get_status}
+                token, outputs = ensure_token(directory / TOKEN_FILE_NAME), {"status": get_status}
                 application = create_local_application(token, {INPUT_NAME: accept}, outputs, MAX_INPUT_BYTES)
                 tasks.append(serve_application(application, config.http, config_path))
+            else:
+                notify_ready()
             _logger.info("waiting for register values; the state is in %s", directory)
-            await run_tasks([*tasks, service.submit_readings()])
+            await run_tasks(tasks)
 
 
-def accept_registers(service: MeterService, source: str, data: bytes) -> None:
+def accept_registers(add_sample: SampleHandler, source: str, data: bytes) -> None:
     if len(data) > MAX_INPUT_BYTES:
         raise InputError(f"{source}: the input exceeds {MAX_INPUT_BYTES >> 20} MiB")
     *values, time = msgspec.structs.astuple(decode_message(source, data, Registers))
-    service.add_sample(time and convert_to_ms(time), list(map(int, values)))
+    add_sample(time and convert_to_ms(time), list(map(int, values)))
 
 
-async def _publish_status(service: MeterService, session: MqttSession) -> None:
+def _get_status(service: MeterService, monitor: DistrictMonitor) -> MeterStatus:
+    return msgspec.structs.replace(service.get_status(), problems=format_problems(monitor.list_problems()))
+
+
+async def _publish_status(get_status: Callable[[], MeterStatus], session: MqttSession) -> None:
     while True:
-        session.set_outputs({"status": service.get_status()})
+        session.set_outputs({"status": get_status()})
         await asyncio.sleep(STATUS_PERIOD_S)

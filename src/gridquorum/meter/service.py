@@ -32,6 +32,8 @@ class MeterStatus(msgspec.Struct, frozen=True):
     # Of the block that saved the latest reading since the service started; 0 before that.
     saved_height: int
     rejection: str | None
+    # Of the ledger, the connection and the clock, by code.
+    problems: dict[str, str] = {}
 
 
 class MeterService:
