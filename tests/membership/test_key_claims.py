@@ -49,7 +49,7 @@ def test_feeder_owner_cannot_veto_a_change(change, key, earlier_approval_count):
     assert district.list_reasons(approvals[earlier_approval_count:]) == []
     assert district.members.changes[-1].change == change
     assert district.members.feeders[0].check_meter.key != key
-    assert [meter.card.key for meter in district.state.accounts.meters] == [
+    assert [meter.card.key for meter in district.state.accounts.metering.meters] == [
         card.key for card in district.members.list_meters()
     ]
 

@@ -1,0 +1,164 @@
+"""Replays an honest run's intervals with one false meter, from thousands of random starts.
+
+python -m tests.market.gain_study SCENARIO [--days N] [--seed N] [--starts N]
+
+In the honest run no reading changes a later schedule.
+"""
+
+import argparse
+import random
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import NamedTuple
+from unittest.mock import patch
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.metering import gap_checks
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
+from gridquorum.simulation.scenario import load_scenario
+from tests.market.metered_district import NOISE
+from tests.market.metered_month import run_metering
+
+SITE_GAIN, TWO_HOURS = 0.75, 8
+CHECK_METER_GAINS = (0.9, 0.96, 0.98, 1.02, 1.04, 1.1)
+LARGE_SHARE = 0.1
+
+
+class Lie(NamedTuple):
+    meter: int
+    gain: float = SITE_GAIN
+    # The share of the first interval in which the meter lies.
+    first_share: float = 1
+    bids_as_metered: bool = False
+    is_since_founding: bool = False
+    # A neighbour whose meter is suspended from `suspended_count` intervals before the lie.
+    suspended_site: int | None = None
+    suspended_count: int = 0
+
+
+def record_intervals(scenario, day_count):
+    """Return the topology, and each interval's deliveries and scheduled power."""
+    with patch.object(gap_checks, "check_gaps", wraps=gap_checks.check_gaps) as spy:
+        run_metering(scenario, day_count)
+    return spy.call_args.args[0], [call.args[2:4] for call in spy.call_args_list]
+
+
+def check_interval(topology, checks, deliveries, scheduled_w, suspended_site=None):
+    is_suspended = np.arange(len(scheduled_w)) == suspended_site
+    net_wh = np.where(is_suspended[:, None], scheduled_w // QWH_PER_WH, deliveries.net_wh)
+    deliveries = deliveries._replace(
+        net_wh=net_wh,
+        gross_wh=np.where(is_suspended[:, None], np.abs(net_wh), deliveries.gross_wh),
+        is_estimated=is_suspended,
+        uncertain_ms=INTERVAL_MS * is_suspended,
+        uncertain_wh=net_wh * is_suspended[:, None],
+    )
+    return gap_checks.check_gaps(topology, checks, deliveries, scheduled_w, is_suspended, is_suspended, 1)[:2]
+
+
+def replay_honestly(topology, intervals):
+    """Return the checks before each interval, the number of findings, and the highest share of the alarm."""
+    history, finding_count, peak = [gap_checks.create_gap_checks(topology)], 0, 0.0
+    for interval in intervals:
+        checks, findings = check_interval(topology, history[-1], *interval)
+        history.append(checks)
+        finding_count += len(findings)
+        for monitor in (checks.feeders, checks.district):
+            peak = max(peak, (monitor.excess_wh / monitor.alarm_wh.clip(1)).max())
+    return history, finding_count, peak
+
+
+def replay_lie(topology, intervals, history, start, lie, interval_count):
+    """Return the result after `interval_count` intervals, and whether an honest site was ever a suspect."""
+    checks = history[0 if lie.is_since_founding else start - lie.suspended_count]
+    result, suspects, has_honest_suspect = "undetected", (), False
+    for index in range(-lie.suspended_count, interval_count):
+        deliveries, scheduled_w = intervals[start + index]
+        gains = np.ones((len(scheduled_w), 1))
+        gains[lie.meter] = 1 if index < 0 else lie.gain ** (1 if index else lie.first_share)
+        net_wh, gross_wh, lowered_w = (
+            np.rint(values * gains).astype(np.int64)
+            for values in (deliveries.net_wh, deliveries.gross_wh, scheduled_w)
+        )
+        deliveries = deliveries._replace(net_wh=net_wh, gross_wh=gross_wh)
+        scheduled_w = lowered_w if lie.bids_as_metered else scheduled_w
+        checks, findings = check_interval(topology, checks, deliveries, scheduled_w, lie.suspended_site)
+        if findings and index < 0:
+            return "false alarm", False
+        for flag, new_suspects in findings:
+            if flag.site is not None:
+                return "named" if flag.site == lie.meter else "honest site named", has_honest_suspect
+            suspects = new_suspects or suspects
+            has_honest_suspect |= bool(set(suspects) - {lie.meter})
+            result = "held" if lie.meter in suspects else "gap only"
+    return result, has_honest_suspect
+
+
+def draw_trials(topology, window, generator):
+    """Yield a name, a lie and a number of intervals, for one feeder and market."""
+    feeder, market = generator.randrange(len(topology.feeder_sites)), generator.randrange(2)
+    sites = np.array(topology.feeder_sites[feeder])
+    energies_wh = sum(deliveries.gross_wh[sites, market] for deliveries, _ in window)
+    shares, first_share = energies_wh / max(energies_wh.sum(), 1), generator.random()
+    for site in generator.sample(sites[(shares >= 0.05) & (shares < LARGE_SHARE)].tolist() or [None], 1):
+        if site is not None:
+            yield "site with 5-10%", Lie(site, first_share=first_share), TWO_HOURS
+    yield (
+        "check meter",
+        Lie(topology.site_count + feeder, generator.choice(CHECK_METER_GAINS), first_share),
+        TWO_HOURS,
+    )
+    if not (large := np.flatnonzero(shares >= LARGE_SHARE).tolist()):
+        return
+    index = generator.choice(large)
+    lie = Lie(int(sites[index]), first_share=first_share)
+    yield "large site", lie, TWO_HOURS
+    yield "large site that bids as it meters", lie._replace(bids_as_metered=True), TWO_HOURS
+    name = f"site with {'20% or more' if shares[index] >= 0.2 else '10-20%'} since the founding"
+    yield name, Lie(lie.meter, is_since_founding=True), TWO_HOURS
+    if generator.random() < 0.1:
+        yield f"{name}, after a day", Lie(lie.meter, is_since_founding=True), HORIZON
+    # The neighbour with the widest range that is under half of the theft.
+    ranges_w = topology.connections_w[sites, market].sum(axis=1)
+    theft_w = (1 - SITE_GAIN) * energies_wh[index] / 2
+    if (is_eligible := (2 * ranges_w < theft_w) & (ranges_w > 0)).any():
+        neighbour, count = int(sites[np.argmax(ranges_w * is_eligible)]), generator.choice((0, 1, 4, 16, 48))
+        yield (
+            "large site beside a suspended meter",
+            lie._replace(suspended_site=neighbour, suspended_count=count),
+            TWO_HOURS,
+        )
+
+
+def run_trials(topology, intervals, history, start_count, seed):
+    generator, results = random.Random(seed), defaultdict(Counter)
+    for _ in range(start_count):
+        start = generator.randrange(HORIZON // 2, len(intervals) - HORIZON)
+        for name, lie, count in draw_trials(topology, intervals[start : start + TWO_HOURS], generator):
+            result, has_honest_suspect = replay_lie(topology, intervals, history, start, lie, count)
+            results[name].update({"trials": 1, result: 1, "honest suspect": has_honest_suspect})
+    return results
+
+
+def print_study(topology, intervals, start_count, seed):
+    history, finding_count, peak = replay_honestly(topology, intervals)
+    print(f"honest: {finding_count} findings; the highest excess was {peak:.2f} of the alarm")
+    for name, counts in sorted(run_trials(topology, intervals, history, start_count, seed).items()):
+        print(name, dict(sorted(counts.items())))
+
+
+def main():
+    parser = argparse.ArgumentParser()
+    parser.add_argument("scenario", type=Path)
+    parser.add_argument("--days", type=int, default=30)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--starts", type=int, default=1000)
+    arguments = parser.parse_args()
+    scenario = replace(load_scenario(arguments.scenario), seed=arguments.seed, **NOISE)
+    print_study(*record_intervals(scenario, arguments.days), arguments.starts, arguments.seed)
+
+
+if __name__ == "__main__":
+    main()
