@@ -13,9 +13,6 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.in_process import InProcessDistrict
-from gridquorum.simulation.worker.simulated_site import RecordingCore
-from gridquorum.site.agent_store import MemorySolveStore
-from gridquorum.site.planner import SitePlanner
 from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 from tests.oracle.program import InfeasibleError
@@ -118,13 +115,6 @@ class ObservedDistrict(InProcessDistrict):
         ]:
             paid_micros[sites] += amount_micros * energy_wh[sites] / energy_wh[sites].sum()
         return value - paid_micros / MICROS_PER_CURRENCY
-
-    def _create_agent(self, site):
-        scenario, key = self._scenario, self.district.keys.sites[site].bidding
-        planner = SitePlanner(scenario.sites[site], scenario.forecast, scenario.start_interval)
-        return RecordingCore(
-            self.district.genesis, site, key, planner, scenario.start_interval, MemorySolveStore(), self
-        )
 
     def _rule_on_cases(self, is_check_meter_false):
         """The rulings carry no penalty, so the money shows what the automatic rules achieve."""

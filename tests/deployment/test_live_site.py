@@ -6,7 +6,6 @@ import io
 import json
 import time
 from contextlib import closing
-from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
@@ -19,14 +18,15 @@ from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.site.agent_store import MemorySolveStore
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.messages import Measurement
+from gridquorum.site.control.records import Commitment, read_site_record, write_site_record
 from gridquorum.site.live.config import load_site_setup
-from gridquorum.site.live.controller import Controller
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.http_gateway import create_application
-from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Measurement
-from gridquorum.site.live.optimizer import load_optimizer
-from gridquorum.site.live.records import Commitment
+from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
+from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
 from gridquorum.site.live.site import LiveSite
 from gridquorum.site.planner import SitePlanner
 from tests.deployment import founders
@@ -80,21 +80,10 @@ def create_controller(setup, interval):
     forecasts = ForecastStore(setup, interval)
     if forecasts.forecast is None:
         forecasts.accept("test", create_forecast(START, 0.5), START)
-    return Controller(setup, forecasts.forecast, interval)
-
-
-def test_held_site_asks_for_one_solve_per_schedule(setup):
-    def check(site):
-        send_forecast(site)
-        client, request_counts = Mock(height=9, request=None), []
-        with patch.object(site._agent, "client", client):
-            for index, row_height in enumerate((5, 5, 5, 8, 8)):
-                client.row.header.context.height = row_height
-                site._request_hearing(START_MS + 10_000 * index)
-                request_counts.append(client.submit.call_count)
-        return request_counts
-
-    assert run_with_site(setup, check) == [1, 1, 1, 2, 2]
+    planner, directory = SitePlanner(setup.specification, forecasts.forecast, interval), setup.state_directory
+    controller = Controller(planner, setup.device_names, read_site_record(directory), interval)
+    controller.on_change = lambda: write_site_record(directory, controller.update_record())
+    return controller
 
 
 def test_last_good_forecast_survives_a_bad_one_and_a_restart(setup):
@@ -153,12 +142,11 @@ def test_schedule_and_state_survive_a_restart_until_the_schedule_ends(setup):
     power_w = np.zeros(VECTOR_SHAPE, np.int32)
     power_w[0] = 300_000
     power_w[0, :2] = 0
-    controller.planner.adopt_row(START + 1, power_w)
-    controller.record_commitment(Commitment(7, 1, START + 1, START + 1, encode_vector32(power_w)))
+    controller.adopt_commitment(Commitment(7, 1, START + 1, START + 1, encode_vector32(power_w)))
     battery = controller.compute_set_points(START_MS).devices["battery"]
     assert [(item.source, item.height) for item in battery] == [("local", None)] + [("schedule", 7)] * 96
     assert battery[-1].expires == format_time((START + 97) * INTERVAL_S)
-    controller.advance_interval(START + 2)
+    controller.set_interval(START + 2)
     stored_kwh = controller.record.devices["battery"].state
     assert stored_kwh < 170
 
@@ -171,9 +159,9 @@ def test_schedule_and_state_survive_a_restart_until_the_schedule_ends(setup):
     assert draw_kw == pytest.approx(battery_kw["discharge_kw"], abs=0.01)
 
     for interval in range(START + 97, START + 101):
-        restarted.advance_interval(interval)
+        restarted.set_interval(interval)
         restarted.planner.record_state(2, interval, -19.0)
-    restarted.advance_interval(START + 101)
+    restarted.set_interval(START + 101)
     set_points = restarted.compute_set_points(START_MS + 101 * INTERVAL_MS)
     [freezer] = set_points.devices["freezer"]
     assert (freezer.source, freezer.controls_kw, set_points.schedule) == ("local", {"power_kw": 300}, [])
@@ -368,7 +356,7 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     with pytest.raises(InputError, match="has no method `start_solve`"):
         load_optimizer(setup, "builtins:object")
     optimizer = load_optimizer(setup, "flat_optimizer:Flat")
-    planner = Controller(setup, ForecastStore(setup, START).forecast, START, optimizer).planner
+    planner = OptimizerPlanner(setup.specification, ForecastStore(setup, START).forecast, START, optimizer)
     problem, electricity = planner.create_problem(START + 1), np.array([[1] * 96, [0] * 96])
     plan = problem.solve_step(50_000 * electricity, 8000 * electricity, PRICE_SCALE // 4 * electricity)
     assert np.array_equal(plan.power_w, 48_000 * electricity)

@@ -17,9 +17,8 @@ from gridquorum.market.settlement.accounts import (
 )
 from gridquorum.market.settlement.interval_end import settle_due_interval
 from gridquorum.protocol.bills import Bill, BillsSummary
-from gridquorum.protocol.encoding import decode, encode_vector32
+from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.founding import found_district
@@ -103,10 +102,8 @@ class MeteredDistrict:
         prices = np.rint(np.broadcast_to(price, VECTOR_SHAPE) * PRICE_SCALE).astype(np.int64)
         plan = Plan(1, first_interval, prices, shift_w, power_w, np.ones(len(power_w), np.int64))
         self.accounts = book_plan(self.topology, self.accounts, plan, first_interval)
-        rows = [
-            ScheduleRow(site, first_interval, 1, encode_vector32(row)) for site, row in enumerate(power_w)
-        ]
-        self.physics.adopt_schedule(rows)
+        for site, row_w in enumerate(power_w):
+            self.physics.buildings.adopt_set_points(site, first_interval, row_w)
         return shift_w
 
     def run(self, interval_count, lost_meters=()):

@@ -4,9 +4,8 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling, Verdict
-from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.outcome import Reason, ScheduleRow
+from gridquorum.protocol.outcome import Reason
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.market.district import District, create_key
@@ -124,12 +123,8 @@ def test_site_with_the_same_shape_as_a_deviating_liar_is_not_named():
     district.run(8)
     # Site 0 doubles its draw at the same moment, which hides its shortfall.
     power_w[0] *= 2
-    district.physics.adopt_schedule(
-        [
-            ScheduleRow(site, START_INTERVAL, 1, encode_vector32(row.astype(np.int32)))
-            for site, row in enumerate(power_w)
-        ]
-    )
+    for site, row_w in enumerate(power_w):
+        district.physics.buildings.adopt_set_points(site, START_INTERVAL + 9, np.roll(row_w, -9, axis=1))
     attack(district, "meter_scale", 0.75)
     district.run(8)
     assert list_findings(district) == [("feeder_gap", None)]

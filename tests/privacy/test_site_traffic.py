@@ -19,7 +19,7 @@ from gridquorum.site.agent_store import MemorySolveStore
 from gridquorum.site.cost_mask import MIN_MASKING_SITE_COUNT, derive_cost_factor
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
 from tests.network.support import run_in_loop, wait_until
-from tests.site.builders import create_planner
+from tests.site.builders import create_controller, create_planner
 from tests.site.test_agent import FixedClock
 
 SITE = 2
@@ -40,7 +40,7 @@ def create_core(genesis, devices, mask_fraction=None):
     planner.specification = structs.replace(
         planner.specification, kind="secret_smelter", cost_mask_fraction=mask_fraction
     )
-    return AgentCore(genesis, SITE, KEY, planner, FIRST_INTERVAL, MemorySolveStore(), FixedClock())
+    return AgentCore(genesis, SITE, KEY, create_controller(planner), MemorySolveStore(), FixedClock())
 
 
 async def record_frames(cluster, devices):
@@ -56,7 +56,7 @@ async def record_frames(cluster, devices):
         validator.ledger, validator.handle_frame = ledger, handle_frame
     rows = []
     agent = SiteAgent(create_core(cluster.genesis, devices), Verifier(cluster.genesis), rows.append)
-    agent.request_solve()
+    agent.submit_entry(agent.core.sign_payload(SolveRequest(SITE, 1)))
     for advance_ledger in (ledger.finalize, ledger.open_round, ledger.open_round, ledger.publish):
         await wait_until(lambda: ledger.pending and cluster.get_subscription_count() == 2)
         advance_ledger()

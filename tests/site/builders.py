@@ -3,6 +3,8 @@
 import numpy as np
 
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import ConnectionLimits, SiteSpecification
@@ -15,6 +17,12 @@ STEP_W_FOR_PRICE_TAKER = 10**10
 def create_planner(*devices, limits=WIDE_LIMITS, start=START_INTERVAL, timezone=UTC, **columns):
     site = SiteSpecification("site", electricity=limits, heat=WIDE_LIMITS, devices=devices)
     return SitePlanner(site, Forecast(start, columns, timezone), start)
+
+
+def create_controller(planner):
+    types = [device.type_name for device in planner.specification.devices]
+    names = [f"{name}-{index}" if name in types[:index] else name for index, name in enumerate(types)]
+    return Controller(planner, names, SiteRecord(), planner.first_interval, planner.first_interval)
 
 
 def create_vector(electricity=0, heat=0):

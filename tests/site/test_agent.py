@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+import datetime
 import threading
 from types import SimpleNamespace
 
@@ -18,10 +19,12 @@ from gridquorum.site import specification as spec
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import FileSolveStore, MemorySolveStore, SolveRecorder
+from gridquorum.site.control.messages import Measurement
+from gridquorum.site.control.records import Commitment
 from gridquorum.site.problem import LocalProblem
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
 from tests.network.support import run_in_loop, wait_until
-from tests.site.builders import create_planner
+from tests.site.builders import create_controller, create_planner
 
 SITE = 2
 # Draws 100 kW below 0.2 per kWh, and nothing above.
@@ -41,20 +44,30 @@ def ledger():
 def create_core(ledger, store=None, devices=(LOAD,), start=FIRST_INTERVAL):
     planner = create_planner(*devices, start=start)
     store = store or MemorySolveStore()
-    return AgentCore(ledger.genesis, SITE, create_key("site", SITE), planner, start, store, FixedClock())
+    return AgentCore(
+        ledger.genesis, SITE, create_key("site", SITE), create_controller(planner), store, FixedClock()
+    )
 
 
 def open_round(ledger):
     return ledger.open_round(), decode(ledger.requests.leaves[SITE], Request)
 
 
-def publish_row(ledger):
-    return ledger.publish(), decode(ledger.schedule.leaves[1 + SITE], ScheduleRow)
+def publish_row(ledger, binding_interval=None):
+    ledger.publish()
+    return confirm_schedule(ledger, binding_interval or ledger.first_interval), decode(
+        ledger.schedule.leaves[1 + SITE], ScheduleRow
+    )
 
 
 def confirm_schedule(ledger, binding_interval):
     ledger.schedule_reference = structs.replace(ledger.schedule_reference, binding_interval=binding_interval)
     return ledger.finalize()
+
+
+def report_outage(core, device):
+    time = datetime.datetime.fromtimestamp(5, datetime.UTC)
+    core.controller.apply_measurement("test", Measurement(device, time, in_service=False), 5000)
 
 
 def get_electricity_w(entry):
@@ -110,7 +123,7 @@ def test_solve_file_survives_a_torn_write_and_is_never_reset(tmp_path):
 def test_inputs_are_frozen_until_the_next_solve(ledger):
     core = create_core(ledger, devices=[spec.Pv(1.0, 30)])
     core.answer_request(*open_round(ledger))
-    core.planner.set_outage("pv", FIRST_INTERVAL, True)
+    report_outage(core, "pv")
     assert_array_equal(get_electricity_w(*core.answer_request(*open_round(ledger))), -30_000)
     core.adopt_row(*publish_row(ledger))
     assert_array_equal(get_electricity_w(*core.answer_request(*open_round(ledger))), 0)
@@ -179,8 +192,8 @@ def test_fallback_is_replaced_only_after_a_material_change(ledger):
         core.adopt_row(*publish_row(ledger))
         assert core.update_fallback() is None
         ledger.first_interval += 1
-    core.planner.set_outage("fixed_load", ledger.first_interval - 1, True)
-    request, second = core.sign_solve_request(), core.update_fallback()
+    report_outage(core, "fixed_load")
+    request, second = core.request_solve(ledger.finalize()), core.update_fallback()
     assert_array_equal(get_electricity_w(second), 0)
     assert [entry.payload.sequence for entry in (first, request, second)] == [5000, 5001, 5002]
 
@@ -196,7 +209,7 @@ async def test_agent_bids_reports_its_row_and_then_adopts_it(tmp_path):
         on_row=lambda verified: events.append((verified.row.round, core.row)),
         on_adoption=lambda _: events.append(get_draw_kw(core)),
     )
-    agent.request_solve()
+    agent.submit_entry(core.sign_payload(SolveRequest(SITE, 1)))
     for advance_ledger in (ledger.finalize, ledger.open_round, ledger.open_round, ledger.publish):
         await wait_until(lambda: ledger.pending and cluster.get_subscription_count() == 2)
         advance_ledger()
@@ -256,34 +269,43 @@ async def test_failed_sync_is_reported_and_no_bid_is_signed():
     assert {type(entry.payload) for item in cluster.validators for entry in item.entries} <= {Fallback}
 
 
-@pytest.mark.parametrize("is_confirmed", [False, True])
-def test_schedule_does_not_bind_intervals_that_began_before_its_finality(ledger, monkeypatch, is_confirmed):
+@pytest.mark.parametrize("is_row_late", [False, True])
+def test_schedule_does_not_bind_intervals_that_began_before_its_finality_or_arrival(
+    ledger, monkeypatch, is_row_late
+):
     core = create_core(ledger)
     ledger.reference_w, ledger.step_w, ledger.price = 20_000, 2**17, 0.2 - 10_000 / 2**17
-    [entry] = core.answer_request(*open_round(ledger))
-    header, row = publish_row(ledger)
-    schedule = structs.replace(
-        header.outcome.schedule, binding_interval=FIRST_INTERVAL + 2 if is_confirmed else None
-    )
-    outcome = structs.replace(header.outcome, schedule=schedule)
-    if not is_confirmed:
-        monkeypatch.setattr(FixedClock, "get_time_ms", lambda _: (FIRST_INTERVAL + 1) * INTERVAL_MS + 5)
-    core.adopt_row(
-        SimpleNamespace(outcome=outcome), structs.replace(row, round=1, power_w=entry.payload.power_w)
-    )
+    ledger.pending += core.answer_request(*open_round(ledger))
+    if is_row_late:
+        monkeypatch.setattr(FixedClock, "get_time_ms", lambda _: (FIRST_INTERVAL + 2) * INTERVAL_MS + 5)
+    core.adopt_row(*publish_row(ledger, FIRST_INTERVAL + 2 * (not is_row_late)))
     draws_kw = [get_draw_kw(core, FIRST_INTERVAL + offset) for offset in range(4)]
     assert draws_kw == pytest.approx([100, 100, 30, 30], abs=0.01)
 
 
+def test_held_site_asks_for_one_solve_per_schedule_and_for_three_per_interval(ledger, monkeypatch):
+    core, requests = create_core(ledger), []
+    for index in range(10):
+        monkeypatch.setattr(FixedClock, "get_time_ms", lambda _, index=index: 10_000 * index)
+        if index % 2 == 0:
+            ledger.open_round()
+            header, row = publish_row(ledger)
+            core.adopt_row(header, row)
+        context = structs.replace(header.context, time_ms=FIRST_INTERVAL * INTERVAL_MS)
+        requests.append(core.request_solve(SimpleNamespace(outcome=header.outcome, context=context)))
+    assert [index for index, entry in enumerate(requests) if entry] == [0, 2, 4]
+
+
 @run_in_loop
-async def test_live_agent_skips_an_old_row_and_adopts_a_new_one_only_once_it_binds():
+async def test_agent_skips_an_old_row_and_adopts_a_new_one_only_once_it_binds():
     cluster = await FakeCluster.start()
     ledger, adopted = cluster.ledger, []
     ledger.open_round()
     ledger.publish()
     confirm_schedule(ledger, FIRST_INTERVAL)
     core = create_core(ledger)
-    agent = SiteAgent(core, Verifier(cluster.genesis), on_adoption=adopted.append, min_height=5)
+    core.controller.record.commitments = [Commitment(4, 1, FIRST_INTERVAL, FIRST_INTERVAL, b"")]
+    agent = SiteAgent(core, Verifier(cluster.genesis), on_adoption=adopted.append)
     await wait_until(lambda: agent.client.row and cluster.get_subscription_count() == 2)
     ledger.open_round()
     ledger.publish()

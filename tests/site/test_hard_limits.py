@@ -39,7 +39,8 @@ def test_restart_inside_a_window_keeps_its_whole_energy():
     load = spec.ShiftableLoad("electricity", 960, 100, datetime.time(0), datetime.time(0))
     first = create_planner(load)
     midnight = START_INTERVAL + 96 - START_INTERVAL % 96
-    planner = SitePlanner(first.specification, first.forecast, midnight + 48, START_INTERVAL)
+    planner = SitePlanner(first.specification, first.forecast, midnight + 48)
+    planner.reset(midnight + 48, START_INTERVAL)
     planner.record_state(0, midnight + 48, 360)
     draws_kw = [planner.get_set_points(midnight + offset)[0].draw_kw[0] for offset in range(48, 96)]
     assert sum(draws_kw) / 4 == pytest.approx(600, abs=0.01)

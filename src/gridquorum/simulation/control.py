@@ -201,7 +201,8 @@ class ValidatorStatus(Message, frozen=True):
 
 class SiteHostStatus(Message, frozen=True):
     unconnected_site_count: int
-    unsaved_entry_count: int
+    # The entries without a receipt, and the rows that have yet to become set-points.
+    pending_count: int
 
 
 class Usage(Message, frozen=True):
@@ -270,6 +271,12 @@ class RowsHeld(Message, frozen=True):
     monotonic_ms_by_site: dict[int, float]
 
 
+class SetPointsChanged(Message, frozen=True):
+    """By site, a first interval, and its draw from then on: little-endian int32 W by market and interval."""
+
+    by_site: dict[int, tuple[int, bytes]]
+
+
 class PhaseReached(Message, frozen=True):
     event: int
     validator: int
@@ -279,4 +286,4 @@ class HistoryRecords(Message, frozen=True):
     data: bytes
 
 
-Notification = ProcessExit | SolveFinalized | RowsHeld | PhaseReached | HistoryRecords
+Notification = ProcessExit | SolveFinalized | RowsHeld | SetPointsChanged | PhaseReached | HistoryRecords

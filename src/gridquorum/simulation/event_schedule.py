@@ -11,7 +11,6 @@ class EventSchedule:
 
     def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
-        self.active_events: list[Event] = []
         self._awaiting_round: list[Event] = []
         # The time of each start (True) and end (False) that is known.
         self._changes: list[tuple[int, bool, Event]] = []
@@ -41,12 +40,9 @@ class EventSchedule:
         due = [(event, is_start) for due_ms, is_start, event in self._changes if due_ms <= time_ms]
         self._changes = [change for change in self._changes if change[0] > time_ms]
         for event, is_start in due:
-            if not is_start:
-                self.active_events.remove(event)
-                continue
-            self.active_events.append(event)
-            if duration_ms := round(
+            duration_ms = round(
                 (event.duration_minutes or 0) * MINUTE_MS + (event.duration_seconds or 0) * 1000
-            ):
+            )
+            if is_start and duration_ms:
                 self._changes.append((time_ms + duration_ms, False, event))
         return due

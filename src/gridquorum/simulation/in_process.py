@@ -3,9 +3,9 @@
 Every block is final at once, and a round takes ROUND_MS of simulated time. Validator faults have no effect.
 """
 
-import random
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
+from functools import partial
 
 from gridquorum import market
 from gridquorum.meter.policy import READING_PERIOD_MS
@@ -17,14 +17,12 @@ from gridquorum.protocol.outcome import DocumentKind, Flag, Reason, Request, Sch
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.event_schedule import EventSchedule
-from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
+from gridquorum.simulation.events import Event
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.physics.district import PhysicalDistrict
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.simulation.site_attacks import Outgoing, SiteAdversary, create_adversary
-from gridquorum.site.agent_core import AgentCore
+from gridquorum.simulation.simulated_core import SimulatedCore, create_controller
 from gridquorum.site.agent_store import MemorySolveStore
-from gridquorum.site.planner import SitePlanner
 
 ROUND_MS = 100
 VALIDATOR_COUNT = 4
@@ -53,11 +51,10 @@ class InProcessDistrict:
         self._scenario, self._reading_period_ms, self._on_block = scenario, reading_period_ms, on_block
         self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
         self._events = EventSchedule(scenario)
-        self._random = random.Random(scenario.seed)
         self._queue: list[tuple[int, Entry]] = []
-        self._schedule: tuple[Header, list[ScheduleRow]] | None = None
-        # By site, and then by the event's identity.
-        self._adversaries: defaultdict[int, dict[int, SiteAdversary]] = defaultdict(dict)
+        self._rows: list[ScheduleRow] = []
+        # The sites whose buildings have yet to get their latest set-points.
+        self._changed_sites = set(range(len(scenario.sites)))
         self.agents = [self._create_agent(site) for site in range(len(scenario.sites))]
         for agent in self.agents:
             self.submit(agent.update_fallback())
@@ -87,11 +84,12 @@ class InProcessDistrict:
             self._queue = [item for item in self._queue if item[0] > self.time_ms]
             self._commit(entries)
 
-    def _create_agent(self, site: int) -> AgentCore:
+    def _create_agent(self, site: int) -> SimulatedCore:
         scenario, key = self._scenario, self.district.keys.sites[site].bidding
-        planner = SitePlanner(scenario.sites[site], scenario.forecast, scenario.start_interval)
-        return AgentCore(
-            self.district.genesis, site, key, planner, scenario.start_interval, MemorySolveStore(), self
+        controller = create_controller(scenario.sites[site], scenario.forecast, scenario.start_interval)
+        controller.on_change = partial(self._changed_sites.add, site)
+        return SimulatedCore(
+            self.district.genesis, site, key, controller, MemorySolveStore(), self, scenario.seed
         )
 
     def _choose_block_time_ms(self, end_ms: int) -> int:
@@ -122,8 +120,7 @@ class InProcessDistrict:
         for kind, document in zip(outcome.document_kinds, transition.documents, strict=True):
             summary, *leaves = document.leaves
             if kind == DocumentKind.SCHEDULE:
-                self._schedule = (header, [decode(leaf, ScheduleRow) for leaf in leaves])
-                self.physics.adopt_schedule(self._schedule[1])
+                self._rows = [decode(leaf, ScheduleRow) for leaf in leaves]
             elif kind == DocumentKind.BILLS:
                 self.bills.append((decode(summary, BillsSummary), [decode(leaf, Bill) for leaf in leaves]))
         self._events.observe_outcome(outcome, self.time_ms)
@@ -136,45 +133,24 @@ class InProcessDistrict:
     def _change_event(self, event: Event, is_start: bool) -> None:
         (self.physics.start_event if is_start else self.physics.end_event)(event)
         for site in map(self._site_indexes.__getitem__, event.sites):
-            if not is_start:
-                self._adversaries[site].pop(id(event), None)
-            elif adversary := create_adversary(event, self.agents[site]):
-                self._adversaries[site][id(event)] = adversary
-        if isinstance(event, DeviceOutage):
-            interval = max(self.time_ms // INTERVAL_MS, self._scenario.start_interval)
-            for site_id in event.sites:
-                agent = self.agents[self._site_indexes[site_id]]
-                agent.planner.set_outage(event.device_type, interval, is_start)
-                self.submit(agent.sign_solve_request())
+            if is_start:
+                self.agents[site].start_event(id(event), event)
+            else:
+                self.agents[site].end_event(id(event))
 
     def _run_agents(self, header: Header) -> None:
         requests = market.get_requests(self.state)
-        silent_sites, delays_ms = set(), Counter[int]()
-        for event in self._events.active_events:
-            for site in map(self._site_indexes.__getitem__, event.sites):
-                if isinstance(event, SiteSilent):
-                    silent_sites.add(site)
-                elif isinstance(event, SiteSlow) and self._random.random() < event.probability:
-                    delays_ms[site] += round(event.delay_ms)
         for site, agent in enumerate(self.agents):
-            if site in silent_sites:
-                continue
-            if self._schedule is not None and agent.row is not self._schedule[1][site]:
-                agent.adopt_row(self._schedule[0], self._schedule[1][site])
-                if fallback := agent.update_fallback():
-                    self._send(site, Outgoing(fallback), header, None)
-            if requests is not None:
-                request = decode(requests.leaves[site], Request)
-                for entry in agent.answer_request(header, request):
-                    self._send(site, Outgoing(entry, delays_ms[site]), header, request)
-
-    def _send(self, site: int, honest: Outgoing, header: Header, request: Request | None) -> None:
-        items = [honest]
-        for adversary in self._adversaries[site].values():
-            items = [
-                Outgoing(entry, item.delay_ms + delay_ms)
-                for item in items
-                for entry, delay_ms in adversary.replace_entry(item.entry, header, request)
-            ]
-        for item in items:
-            self.submit(*item)
+            agent.advance_time()
+            is_adopted = self._rows and agent.adopt_row(header, self._rows[site])
+            entries = [agent.request_solve(header), agent.update_fallback() if is_adopted else None]
+            request = None if requests is None else decode(requests.leaves[site], Request)
+            if request is not None:
+                entries += agent.answer_request(header, request)
+            for entry in filter(None, entries):
+                for item in agent.apply_faults(entry, header, request):
+                    self.submit(*item)
+        while self._changed_sites:
+            site = self._changed_sites.pop()
+            interval, planner = self.agents[site].controller.interval, self.agents[site].planner
+            self.physics.buildings.adopt_set_points(site, interval, planner.compute_draw_w(interval))

@@ -15,7 +15,6 @@ from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.devices.model import State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import list_column_names
-from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import SiteSpecification
 
 # A round's work in units of one site's receiving, signing and sending. Other device types count 1.
@@ -59,13 +58,6 @@ class SiteHostSetup(msgspec.Struct, frozen=True):
     def create_forecast(self) -> Forecast:
         columns = {name: np.frombuffer(data, "<f8") for name, data in self.forecast_columns.items()}
         return Forecast(self.forecast_first_interval, columns, ZoneInfo(self.timezone))
-
-    def create_planner(self, site: HostedSite, forecast: Forecast) -> SitePlanner:
-        planner = SitePlanner(site.specification, forecast, self.start_interval, self.genesis.first_interval)
-        for device_index, state in enumerate(site.states or ()):
-            if state is not None:
-                planner.record_state(device_index, self.start_interval, state)
-        return planner
 
 
 def create_setup(

@@ -33,9 +33,7 @@ class SiteAgent:
         on_row: RowCallback | None = None,
         on_adoption: RowCallback | None = None,
         recorder: SolveRecorder | None = None,
-        min_height: int = 0,
     ) -> None:
-        self._min_height = min_height
         self.core = core
         self.client = SiteClient(verifier, core.key, core.site, self._handle_change)
         self._on_row, self._on_adoption = on_row, on_adoption
@@ -46,9 +44,17 @@ class SiteAgent:
         self._is_recording = self._is_closed = False
         self._loop.call_soon(self._prepare_next_solve)
 
-    def request_solve(self) -> None:
-        """Call after changing the planner's inputs, such as on an outage."""
-        self.submit_entry(self.core.sign_solve_request())
+    @property
+    def is_row_pending(self) -> bool:
+        """Whether the site holds a row that its set-points do not follow yet."""
+        return self.client.row is not None and self.client.row.row is not self.core.row
+
+    def poll(self) -> None:
+        """Call after each input to the controller, and about once a second."""
+        self.core.advance_time()
+        header, is_connected = self.client.header, self.client.links.relay is not None
+        if header is not None and is_connected and (entry := self.core.request_solve(header)):
+            self.submit_entry(entry)
 
     def close(self) -> None:
         self._is_closed = True
@@ -72,14 +78,11 @@ class SiteAgent:
         self._latest_row = row
         if self._on_row is not None and (previous is None or row.row is not previous.row):
             self._on_row(row)
-        schedule = row.header.outcome.schedule
-        if schedule and row.binding_interval is not None and schedule.height >= self._min_height:
-            self._loop.call_soon(self._adopt_row, row)
+        self._loop.call_soon(self._adopt_row, row)
 
     def _adopt_row(self, row: VerifiedRow) -> None:
-        if self._is_closed:
+        if self._is_closed or not self.core.adopt_row(*row):
             return
-        self.core.adopt_row(*row)
         if self._on_adoption is not None:
             self._on_adoption(row)
         self._loop.call_later(PREPARATION_DELAY_S, self._prepare_next_solve)
@@ -119,6 +122,7 @@ class SiteAgent:
     def _prepare_next_solve(self) -> None:
         if self._is_closed:
             return
+        self.poll()
         if (entry := self.core.update_fallback()) is not None:
             self.submit_entry(entry)
         self.core.prepare_roll()

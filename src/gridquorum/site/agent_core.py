@@ -12,45 +12,46 @@ from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encod
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
+from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array, Int64Array
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.records import Commitment
 from gridquorum.site.cost_mask import derive_cost_factor
-from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
+from gridquorum.site.planner import LocalPlan, LocalProblem, rotate_profile
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
 # connection's width.
 FALLBACK_REVIEW_INTERVAL_COUNT: Final = 4
 FALLBACK_CHANGE_PER_WIDTH: Final = 0.02
+# A site that the schedule holds asks for a solve, but rarely, since it may be excluded for a cause.
+MAX_HELD_REQUEST_COUNT_PER_INTERVAL: Final = 3
+HELD_REQUEST_SPACING_MS: Final = 5000
 
 _logger: Final = logging.getLogger(__name__)
 
 
 class AgentCore:
-    """Pass it only finalized headers, with leaves that were verified against them.
-
-    `key` is the site's bidding key, and `start_interval` is the one that `planner` was created with.
-    """
+    """Pass it only finalized headers, with leaves that were verified against them."""
 
     def __init__(
         self,
         genesis: Genesis,
         site: int,
         key: SigningKey,
-        planner: SitePlanner,
-        start_interval: int,
+        controller: Controller,
         store: SolveStore,
         clock: Clock,
     ) -> None:
-        self.genesis, self.site, self.key, self.planner = genesis, site, key, planner
+        self.genesis, self.site, self.key, self.store, self.clock = genesis, site, key, store, clock
+        self.controller, self.planner = controller, (planner := controller.planner)
         planner.demand_cost_factor = derive_cost_factor(planner.specification, len(genesis.sites), key)
         planner.account_unit_value = genesis.parameters.account_unit.value
         # The latest adopted row.
         self.row: ScheduleRow | None = None
-        self._start_interval, self.store, self._clock = start_interval, store, clock
         stored_solve = store.read_solve()
         # What was signed in the stored solve is unknown, so the rest of it goes unanswered.
         self._min_round_id = (0 if stored_solve is None else stored_solve + 1, 0)
@@ -62,6 +63,11 @@ class AgentCore:
         self._sequence = 0
         self._fallback: Fallback | None = None
         self._fallback_review_interval = 0
+        # Whether the ledger has been told of the inputs that changed since the latest solve.
+        self._is_change_announced = False
+        self._held_request_times_ms: list[int] = []
+        # The schedule in force at the latest of those requests.
+        self._held_request_solve: int | None = None
 
     def answer_request(self, header: Header, request: Request) -> list[Entry]:
         """Return the bid for the open round; none for an old round, or if the vector fails its own check."""
@@ -84,7 +90,7 @@ class AgentCore:
             return None
         # Device states follow from the row in force, so a solve's inputs are not frozen before it is adopted.
         is_row_adopted = self._schedule_solve == (-1 if schedule is None else schedule.solve)
-        if not is_row_adopted or solve.first_interval < self._start_interval:
+        if not is_row_adopted or solve.first_interval < self.controller.interval:
             return None
         self._min_round_id = round_id
         if self._history is None or self._history.solve != solve.solve:
@@ -92,6 +98,8 @@ class AgentCore:
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
             allowed_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
             self._history = SolveHistory(solve.solve, self._create_problem(solve, allowed_w))
+            self.controller.freeze_inputs()
+            self._is_change_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
             reference_w, step_w = decode_vector32(request.reference_w), decode_steps(request.step_bits)
             step = StepInput(reference_w, step_w, decode_vector64(header.outcome.prices))
@@ -114,32 +122,49 @@ class AgentCore:
     def sign_payload(self, payload: Payload) -> Entry:
         return sign_entry(payload, self.key, self.genesis.fingerprint)
 
-    def adopt_row(self, header: Header, row: ScheduleRow) -> None:
-        """Put in force the plan behind the published bid, or else the feasible plan nearest to the row."""
-        outcome = header.outcome
-        if outcome.schedule is None or outcome.schedule.solve <= self._schedule_solve:
-            return
+    def adopt_row(self, header: Header, row: ScheduleRow) -> bool:
+        """Follow the plan behind the published bid, or else the feasible plan nearest to the row.
+
+        Return False if the schedule does not bind yet, or if it is older than one that the site has followed.
+        """
+        outcome, commitments = header.outcome, self.controller.record.commitments
+        schedule = outcome.schedule
+        if schedule is None or schedule.binding_interval is None or schedule.solve <= self._schedule_solve:
+            return False
+        # After a restart, a lagging relay may send an older schedule.
+        known_height = commitments[-1].height if commitments else 0
+        if schedule.height < known_height:
+            return False
+        self.advance_time()
         if self.row is None:
             self._fallback_review_interval = 0  # The first prices improve the fallback most.
-        self._schedule_solve, self.row = outcome.schedule.solve, row
-        power_w = decode_vector32(row.power_w)
+        self._schedule_solve, self.row = schedule.solve, row
         plan = None
-        if self._history is not None and self._history.solve == outcome.schedule.solve:
+        if self._history is not None and self._history.solve == schedule.solve:
             plan, self._history = self._history.get_plan(row.round), None
-            self._min_round_id = max(self._min_round_id, (outcome.schedule.solve + 1, 0))
-        # After a restart the row may begin before the planner does.
-        first_interval = max(self._get_binding_interval(outcome.schedule, row), self._start_interval)
-        offset = first_interval - row.first_interval
-        if plan is not None and offset == 0 and np.array_equal(plan.power_w, power_w):
-            self.planner.adopt_plan(row.first_interval, plan)
-            return
-        has_prices = outcome.open_solve is None and offset == 0
-        prices = decode_vector64(outcome.prices) if has_prices else None
-        self.planner.adopt_row(first_interval, rotate_profile(power_w, offset), prices)
+            self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
+        if schedule.height > known_height:  # Otherwise the controller has restored the plan.
+            commitment = schedule.height, schedule.solve, row.first_interval, schedule.binding_interval
+            self.controller.adopt_commitment(Commitment(*commitment, row.power_w), plan)
+        if outcome.open_solve is None:
+            prices = decode_vector64(outcome.prices)
+            self.planner.record_prices(row.first_interval, decode_vector32(row.power_w), prices)
+        return True
+
+    def advance_time(self) -> None:
+        self.controller.set_interval(self.clock.get_time_ms() // INTERVAL_MS)
+
+    def request_solve(self, header: Header) -> Entry | None:
+        """Return a request if an input has changed or the site is held. `header` is the latest one."""
+        if self.controller.record.needs_solve and not self._is_change_announced:
+            self._is_change_announced, self._fallback_review_interval = True, 0
+        elif not self._request_solve_if_held(header):
+            return None
+        return self.sign_payload(SolveRequest(self.site, self.take_sequence()))
 
     def update_fallback(self) -> Entry | None:
         """Return a new fallback at the start, and when it has changed materially."""
-        first_interval = max(self._start_interval, 0 if self.row is None else self.row.first_interval)
+        first_interval = max(self.controller.interval, 0 if self.row is None else self.row.first_interval)
         if first_interval < self._fallback_review_interval:
             return None
         self._fallback_review_interval = first_interval + FALLBACK_REVIEW_INTERVAL_COUNT
@@ -157,22 +182,29 @@ class AgentCore:
     def prepare_roll(self) -> None:
         """Build the problem of the next roll, to shorten its first round."""
         if self.row is not None and self._history is None:
-            self.planner.prepare_problem(max(self.row.first_interval + 1, self._start_interval))
+            self.planner.prepare_problem(max(self.row.first_interval + 1, self.controller.interval))
 
-    def sign_solve_request(self) -> Entry:
-        """The changed inputs apply from the next solve, and to the next fallback."""
-        self._fallback_review_interval = 0
-        return self.sign_payload(SolveRequest(self.site, self.take_sequence()))
-
-    def advance_start(self, interval: int) -> None:
-        """Keep a row or a request that arrives late from changing the intervals before `interval`."""
-        self._start_interval = max(self._start_interval, interval)
-
-    def _get_binding_interval(self, schedule: ScheduleReference, row: ScheduleRow) -> int:
-        if schedule.binding_interval is not None:
-            return schedule.binding_interval
-        # The next block's time will set it, and that block is being proposed now.
-        return max(row.first_interval, self._clock.get_time_ms() // INTERVAL_MS + 1)
+    def _request_solve_if_held(self, header: Header) -> bool:
+        """A site is held if it starts during a solve, and has no row if nobody was heard in the first one."""
+        # With a new state directory, the row came from other inputs, or from a thief of the old key.
+        if self.row is not None and not self.row.is_held and self.store.read_solve() is not None:
+            return False
+        outcome, genesis = header.outcome, self.genesis
+        solve = -1 if outcome.schedule is None else outcome.schedule.solve
+        first_solve_ms = (genesis.first_interval - 1) * INTERVAL_MS + genesis.parameters.roll_delay_ms
+        is_solve_coming = outcome.open_solve is not None or header.context.time_ms < first_solve_ms
+        # The ledger keeps a request until a solve starts, so repeating it only uses up the site's allowance.
+        if is_solve_coming or solve != self._schedule_solve or solve == self._held_request_solve:
+            return False
+        time_ms = self.clock.get_time_ms()
+        times_ms = [
+            item for item in self._held_request_times_ms if item // INTERVAL_MS == time_ms // INTERVAL_MS
+        ]
+        is_too_soon = any(abs(time_ms - item) < HELD_REQUEST_SPACING_MS for item in times_ms)
+        if is_too_soon or len(times_ms) >= MAX_HELD_REQUEST_COUNT_PER_INTERVAL:
+            return False
+        self._held_request_times_ms, self._held_request_solve = [*times_ms, time_ms], solve
+        return True
 
     def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:
         if self.row is None:
@@ -185,10 +217,5 @@ class AgentCore:
 
     def take_sequence(self) -> int:
         # Starting from the clock keeps the numbers increasing across restarts, without a disk write.
-        self._sequence = max(self._sequence + 1, self._clock.get_time_ms())
+        self._sequence = max(self._sequence + 1, self.clock.get_time_ms())
         return self._sequence
-
-
-def rotate_profile(power_w: Int32Array, interval_count: int) -> Int32Array:
-    """Return the daily profile that begins `interval_count` intervals later."""
-    return np.roll(power_w, -interval_count, axis=1)

@@ -6,15 +6,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray, Int32Array
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
-from gridquorum.site.problem import DeviceInput, IntegerArray, LocalPlan, LocalProblem, Rescheduling
+from gridquorum.site.problem import W_PER_KW, DeviceInput, IntegerArray, LocalPlan, LocalProblem, Rescheduling
 from gridquorum.site.specification import Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline, SetPoint
 
-__all__ = ["LocalPlan", "LocalProblem", "SetPoint", "SitePlanner"]
+__all__ = ["LocalPlan", "LocalProblem", "SetPoint", "SitePlanner", "rotate_profile"]
 
 HISTORY_INTERVAL_COUNT = HORIZON  # How long before the newest plan's start intervals stay accessible.
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
@@ -42,28 +42,24 @@ class SitePlanner:
     Assign `forecast` to use newer forecasts in later problems.
     """
 
-    def __init__(
-        self,
-        specification: SiteSpecification,
-        forecast: Forecast,
-        start_interval: int,
-        origin_interval: int | None = None,
-    ) -> None:
-        """After a restart, `origin_interval` is the first run's start, which alone cuts a daily window."""
-        origin_interval = start_interval if origin_interval is None else origin_interval
+    def __init__(self, specification: SiteSpecification, forecast: Forecast, start_interval: int) -> None:
         self.specification = specification
         self.forecast = forecast
         self.demand_cost_factor = 1.0
         self.account_unit_value = 1.0
-        self._timelines = [
-            DeviceTimeline(create_model(device, origin_interval), start_interval)
-            for device in specification.devices
-        ]
-        self._first_interval = self._end_interval = start_interval  # The range that has set-points.
-        self._last_plan: LocalPlan | None = None
-        self._last_priced_row: _PricedRow | None = None
         self._has_grid = any(isinstance(device, Grid) for device in specification.devices)
         self._trading_limits_w: IntegerArray | None = None
+        self.reset(start_interval, start_interval)
+
+    def reset(self, start_interval: int, origin_interval: int) -> None:
+        """Forget all plans and states. Only `origin_interval`, the first run's start, cuts a window."""
+        self.timelines = [
+            DeviceTimeline(create_model(device, origin_interval), start_interval)
+            for device in self.specification.devices
+        ]
+        self.first_interval = self.end_interval = start_interval  # The range that has set-points.
+        self._last_plan: LocalPlan | None = None
+        self._last_priced_row: _PricedRow | None = None
         # By first interval.
         self._problems: dict[int, tuple[_ProblemInputs, LocalProblem]] = {}
 
@@ -101,25 +97,27 @@ class SitePlanner:
         self._set_controls(plan)
         self._last_plan = plan
         if plan.prices is not None:
-            self._last_priced_row = _PricedRow(first_interval, plan.power_w, plan.prices.copy())
-        if (history_start := first_interval - HISTORY_INTERVAL_COUNT) > self._first_interval:
-            for timeline in self._timelines:
-                timeline.discard_history(self.forecast, history_start)
-            self._first_interval = history_start
+            self.record_prices(first_interval, plan.power_w, plan.prices)
 
-    def adopt_row(
-        self, first_interval: int, power_w: IntegerArray, prices: IntegerArray | None = None
-    ) -> LocalPlan:
-        """Adopt and return the feasible plan nearest to a published row. `prices` improve later fallbacks."""
+    def adopt_row(self, first_interval: int, power_w: IntegerArray) -> LocalPlan:
+        """Adopt and return the feasible plan nearest to a published row."""
         plan = self._build_problem(first_interval).find_nearest_plan(power_w)
         self.adopt_plan(first_interval, plan)
-        if prices is not None:
-            self._last_priced_row = _PricedRow(first_interval, plan.power_w, prices.copy())
         return plan
 
-    def adopt_fallback(self, first_interval: int) -> None:
-        """Plan afresh from the recorded states, for a site that has no schedule."""
-        self.adopt_plan(first_interval, self._plan_fallback(first_interval))
+    def record_prices(self, first_interval: int, power_w: IntegerArray, prices: IntegerArray) -> None:
+        """Base later fallbacks on a published row and its prices."""
+        self._last_priced_row = _PricedRow(first_interval, power_w, prices.copy())
+
+    def discard_plan(self, first_interval: int) -> None:
+        """Follow a fresh fallback plan, which is made when set-points are next needed."""
+        self.end_interval = min(self.end_interval, first_interval)
+
+    def restore_plan(self, planned_kw: list[FloatArray]) -> None:
+        """Put in force each device's controls, by control and interval from the planner's first."""
+        for timeline, controls_kw in zip(self.timelines, planned_kw, strict=True):
+            timeline.set_plan(self.first_interval, controls_kw, is_consistent=False)
+            self.end_interval = self.first_interval + controls_kw.shape[1]
 
     def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
         """Return the standing vector at which the site is held while it is silent."""
@@ -129,28 +127,40 @@ class SitePlanner:
         """Return the set-points in force, in the order of the specification's devices."""
         self._check_interval(interval)
         self._cover_intervals(interval + 1)
-        return [timeline.get_set_point(self.forecast, interval) for timeline in self._timelines]
+        return [timeline.get_set_point(self.forecast, interval) for timeline in self.timelines]
+
+    def list_controls(self, intervals: range) -> list[FloatArray]:
+        """Return each device's set-points in force, by control and interval."""
+        self._check_interval(intervals.start)
+        self._cover_intervals(intervals.stop)
+        return [item.list_controls(self.forecast, intervals.start, intervals.stop) for item in self.timelines]
+
+    def compute_draw_w(self, first_interval: int) -> Int32Array:
+        """Return what the set-points draw, by market and by interval until the end of the plan in force."""
+        self._cover_intervals(first_interval + 1)
+        intervals = range(first_interval, self.end_interval)
+        draw_kw = np.zeros((MARKET_COUNT, len(intervals)))
+        for timeline, controls_kw in zip(self.timelines, self.list_controls(intervals), strict=True):
+            draw_kw += timeline.model.compute_draw_kw(self.forecast, first_interval, controls_kw)
+        return np.rint(W_PER_KW * draw_kw).astype(np.int32)
 
     def project_states(self, interval: int) -> list[State]:
         """Return each device's state at the start of `interval`, along the set-points in force."""
         self._cover_intervals(interval)
-        return [timeline.project_state(self.forecast, interval) for timeline in self._timelines]
+        return [timeline.project_state(self.forecast, interval) for timeline in self.timelines]
 
     def record_state(self, device_index: int, interval: int, state: float) -> None:
         """Record a device's measured `State` at the start of `interval`."""
         self._check_interval(interval)
         if not np.isfinite(state):
             raise ValueError(f"`state` = {state} of device {device_index} is not finite")
-        self._timelines[device_index].record_state(interval, state)
+        self.timelines[device_index].record_state(interval, state)
 
     def set_outage(self, device_type: str, interval: int, is_out_of_service: bool) -> None:
         """Take the devices of a type such as "chp" out of service from `interval` on, or restore them."""
-        for timeline in self._timelines:
+        for timeline in self.timelines:
             if timeline.model.device.type_name == device_type:
                 timeline.set_service(interval, not is_out_of_service)
-
-    def set_service(self, device_index: int, interval: int, is_in_service: bool) -> None:
-        self._timelines[device_index].set_service(interval, is_in_service)
 
     def _reuse_problem(self, first_interval: int) -> LocalProblem:
         limits_w = self._trading_limits_w
@@ -186,7 +196,7 @@ class SitePlanner:
     def _list_devices(self, interval: int) -> list[DeviceInput]:
         return [
             DeviceInput(timeline.model, state, timeline.is_in_service)
-            for timeline, state in zip(self._timelines, self.project_states(interval), strict=True)
+            for timeline, state in zip(self.timelines, self.project_states(interval), strict=True)
         ]
 
     def _plan_fallback(self, first_interval: int) -> LocalPlan:
@@ -202,14 +212,31 @@ class SitePlanner:
     def _cover_intervals(self, end_interval: int) -> None:
         """Ensure that every interval before `end_interval` has set-points."""
         self._check_interval(end_interval)
-        while self._end_interval < end_interval:
-            self._set_controls(self._plan_fallback(self._end_interval))
+        while self.end_interval < end_interval:
+            self._set_controls(self._plan_fallback(self.end_interval))
 
     def _set_controls(self, plan: LocalPlan) -> None:
-        for timeline, controls_kw in zip(self._timelines, plan.get_controls(), strict=True):
-            timeline.set_controls(plan.problem.first_interval, controls_kw)
-        self._end_interval = plan.problem.first_interval + HORIZON
+        first_interval = plan.problem.first_interval
+        # A measurement or an outage may have come since the problem was built.
+        for timeline, controls_kw, frozen, current in zip(
+            self.timelines,
+            plan.get_controls(),
+            plan.problem.devices,
+            self._list_devices(first_interval),
+            strict=True,
+        ):
+            timeline.set_plan(first_interval, controls_kw, is_consistent=frozen == current)
+        self.end_interval = first_interval + HORIZON
+        if (history_start := first_interval - HISTORY_INTERVAL_COUNT) > self.first_interval:
+            for timeline in self.timelines:
+                timeline.discard_history(self.forecast, history_start)
+            self.first_interval = history_start
 
     def _check_interval(self, interval: int) -> None:
-        if interval < self._first_interval:
-            raise ValueError(f"`interval` = {interval} precedes the planner's first, {self._first_interval}")
+        if interval < self.first_interval:
+            raise ValueError(f"`interval` = {interval} precedes the planner's first, {self.first_interval}")
+
+
+def rotate_profile(power_w: Int32Array, interval_count: int) -> Int32Array:
+    """Return the daily profile that begins `interval_count` intervals later."""
+    return np.roll(power_w, -interval_count, axis=1)

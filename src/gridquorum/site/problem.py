@@ -69,6 +69,7 @@ class LocalProblem:
     ) -> None:
         """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
         self.first_interval = context.first_interval
+        self.devices = devices
         self.warnings = context.warnings
         self.controls: list[Sequence[int | FloatArray]] = []
         self._site_id = specification.id

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from gridquorum.protocol.units import MARKET_COUNT, FloatArray
+from gridquorum.protocol.units import FloatArray
 from gridquorum.site.devices.model import DeviceModel, State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device
@@ -25,24 +25,38 @@ class SetPoint:
 
 
 class DeviceTimeline:
+    """A set-point is the planned control, less what an outage or the projected state rules out.
+
+    The plan itself is kept, so that a wrong measurement has no effect once a right one follows.
+    """
+
     def __init__(self, model: DeviceModel[Device], first_interval: int) -> None:
         self.model = model
         self._first_interval = first_interval
-        self._controls_kw: FloatArray = np.empty((len(model.control_names), 0))
+        self._planned_kw: FloatArray = np.empty((len(model.control_names), 0))
         self._outages: list[range] = []
-        # The state at the start of each interval for which it is known; later states are projected.
+        # The state in each interval for which it is known; later states are projected.
         self._states: dict[int, State] = {first_interval: model.get_initial_state()}
-        self._measured_intervals = {first_interval}
+        # Of the recorded states, the fraction of their interval that had elapsed. Others are at its start.
+        self._elapsed_fractions = {first_interval: 0.0}
+        # From this interval on, the plan was made from the projected state, so it needs no limits.
+        self._consistent_interval = _OPEN_END
 
     @property
     def is_in_service(self) -> bool:
         return not self._outages or self._outages[-1].stop != _OPEN_END
 
-    def set_controls(self, first_interval: int, controls_kw: FloatArray) -> None:
-        """Replace the set-points from `first_interval` on. Those before it must be present."""
-        kept_kw = self._controls_kw[:, : first_interval - self._first_interval]
-        self._controls_kw = np.concatenate((kept_kw, self.model.simplify_controls(controls_kw)), axis=1)
+    def set_plan(self, first_interval: int, planned_kw: FloatArray, is_consistent: bool) -> None:
+        """Replace the plan from `first_interval` on. It must be present before that."""
+        kept_kw = self._planned_kw[:, : first_interval - self._first_interval]
+        self._planned_kw = np.concatenate((kept_kw, self.model.simplify_controls(planned_kw)), axis=1)
+        self._consistent_interval = first_interval if is_consistent else _OPEN_END
         self._discard_projections(first_interval)
+
+    def get_plan(self, first_interval: int, end_interval: int) -> FloatArray:
+        return self._planned_kw[
+            :, first_interval - self._first_interval : end_interval - self._first_interval
+        ]
 
     def set_service(self, interval: int, is_in_service: bool) -> None:
         if is_in_service == self.is_in_service:
@@ -51,51 +65,67 @@ class DeviceTimeline:
             self._outages[-1] = range(self._outages[-1].start, interval)
         else:
             self._outages.append(range(interval, _OPEN_END))
+        self._consistent_interval = _OPEN_END
         self._discard_projections(interval)
 
-    def record_state(self, interval: int, state: float) -> None:
+    def record_state(self, interval: int, state: float, elapsed_fraction: float = 0.0) -> None:
+        self._states[interval], self._elapsed_fractions[interval] = state, elapsed_fraction
+        self._consistent_interval = _OPEN_END
         self._discard_projections(interval)
-        self._states[interval] = state
-        self._measured_intervals.add(interval)
+
+    def get_elapsed_fraction(self, interval: int) -> float:
+        """Return the point in `interval` to which `project_state` refers."""
+        return self._elapsed_fractions.get(interval, 0.0)
 
     def project_state(self, forecast: Forecast, interval: int) -> State:
-        """Return the state at the start of `interval`, along the set-points in force."""
+        """Return the state that was recorded in `interval`, or else that at its start."""
         known = interval
         while known not in self._states:
             known -= 1
         for index in range(known, interval):
-            controls_kw = self._get_controls(index)
-            self._states[index + 1] = self.model.advance_state(
-                forecast, index, self._states[index], controls_kw
+            self._states[index + 1] = self.model.advance_part(
+                forecast,
+                index,
+                self._states[index],
+                self.get_controls(forecast, index),
+                1 - self.get_elapsed_fraction(index),
             )
         return self._states[interval]
 
+    def get_controls(self, forecast: Forecast, interval: int) -> list[float]:
+        if any(interval in outage for outage in self._outages):
+            return [0.0] * len(self._planned_kw)
+        planned_kw: list[float] = self._planned_kw[:, interval - self._first_interval].tolist()
+        if interval >= self._consistent_interval:
+            return planned_kw
+        state, fraction = self.project_state(forecast, interval), 1 - self.get_elapsed_fraction(interval)
+        return self.model.limit_controls(forecast, interval, state, planned_kw, fraction)
+
     def get_set_point(self, forecast: Forecast, interval: int) -> SetPoint:
-        controls_kw = self._get_controls(interval)
-        draw_kw = [0.0] * MARKET_COUNT
-        for control, market, factor in self.model.get_couplings(forecast, interval, 1):
-            draw_kw[market] += np.asarray(factor).item() * controls_kw[control]
+        controls_kw = self.get_controls(forecast, interval)
+        draw_kw = self.model.compute_draw_kw(forecast, interval, np.array(controls_kw)[:, None])[:, 0]
         named_controls_kw = dict(zip(self.model.control_names, controls_kw, strict=True))
-        return SetPoint(self.model.device, named_controls_kw, tuple(draw_kw))
+        return SetPoint(self.model.device, named_controls_kw, tuple(draw_kw.tolist()))
+
+    def list_controls(self, forecast: Forecast, first_interval: int, end_interval: int) -> FloatArray:
+        """Return the set-points by control and interval."""
+        controls_kw = self.get_plan(first_interval, end_interval).copy()
+        for interval in range(first_interval, min(end_interval, self._consistent_interval)):
+            controls_kw[:, interval - first_interval] = self.get_controls(forecast, interval)
+        return controls_kw
 
     def discard_history(self, forecast: Forecast, first_interval: int) -> None:
         """Forget everything before `first_interval`, except its effect on the state."""
         self.project_state(forecast, first_interval)
         for interval in range(self._first_interval, first_interval):
             self._states.pop(interval, None)
-            self._measured_intervals.discard(interval)
-        self._controls_kw = self._controls_kw[:, first_interval - self._first_interval :]
+            self._elapsed_fractions.pop(interval, None)
+        self._planned_kw = self._planned_kw[:, first_interval - self._first_interval :]
         self._outages = [outage for outage in self._outages if outage.stop > first_interval]
         self._first_interval = first_interval
-
-    def _get_controls(self, interval: int) -> list[float]:
-        if any(interval in outage for outage in self._outages):
-            return [0.0] * len(self._controls_kw)
-        controls_kw: list[float] = self._controls_kw[:, interval - self._first_interval].tolist()
-        return controls_kw
 
     def _discard_projections(self, changed_interval: int) -> None:
         last_valid = max(changed_interval, self._first_interval)
         for interval in [interval for interval in self._states if interval > last_valid]:
-            if interval not in self._measured_intervals:
+            if interval not in self._elapsed_fractions:
                 del self._states[interval]

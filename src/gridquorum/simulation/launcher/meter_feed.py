@@ -6,9 +6,13 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final
 
-from gridquorum.client import Client, Schedule, SubmitResult, Verifier
+import numpy as np
+
+from gridquorum.client import Client, SubmitResult, Verifier
 from gridquorum.client.outbox import MAX_QUEUED_COUNT_PER_KEY
 from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.units import MARKET_COUNT
+from gridquorum.simulation import control
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.history import History
 from gridquorum.simulation.launcher.checkpoint import Checkpoint
@@ -69,11 +73,10 @@ class MeterFeed:
         for index in range(len(self._clients)):
             self._submit_backlog(index)
 
-    def adopt_schedule(self, schedule: Schedule, binding_interval: int, time_ms: int) -> None:
-        """`time_ms` is that of the block that made the schedule binding."""
-        self.advance(time_ms)
-        self.physics.adopt_schedule(schedule.rows)
-        self.energy.add_schedule(schedule, binding_interval)
+    def adopt_set_points(self, changes: control.SetPointsChanged) -> None:
+        for site, (first_interval, data) in changes.by_site.items():
+            draw_w = np.frombuffer(data, "<i4").reshape(MARKET_COUNT, -1)
+            self.physics.buildings.adopt_set_points(site, first_interval, draw_w)
 
     def close(self) -> None:
         for client in self._clients:

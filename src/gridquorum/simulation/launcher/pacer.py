@@ -96,7 +96,7 @@ class Pacer:
     async def _find_due_time_ms(self) -> int | None:
         """Return when the market next needs a block, or None unless the whole district is idle."""
         hosts = await self.fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)
-        if any(host.unsaved_entry_count for host in hosts.values()):
+        if any(host.pending_count for host in hosts.values()):
             return None
         statuses = await self.fleet.ask_validators(control.GetStatus(), control.ValidatorStatus)
         nodes = {index: status.node for index, status in statuses.items()}

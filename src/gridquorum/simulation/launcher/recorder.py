@@ -46,8 +46,7 @@ class _Timing:
     row_times_ms: dict[int, float] = field(default_factory=dict)
     excused_sites: set[int] = field(default_factory=set)
     first_header: Header | None = None
-    # The first header that says from which interval the solve's schedule binds.
-    binding_header: Header | None = None
+    binding_interval: int | None = None
 
 
 @dataclass
@@ -103,6 +102,8 @@ class Recorder:
         if isinstance(notification, control.SolveFinalized):
             time_ms = remote.convert_time_ms(notification.monotonic_ms)
             self._record_time(notification.solve, notification.is_end, time_ms)
+        elif isinstance(notification, control.SetPointsChanged):
+            self.meters.adopt_set_points(notification)
         elif isinstance(notification, control.RowsHeld):
             # A later schedule replaces one whose row a site has not received yet.
             for solve, timing in self._timings.items():
@@ -115,9 +116,8 @@ class Recorder:
         self.rejection_counts.update((item.site, item.reason) for item in outcome.rejections)
         self.flags += [self._describe_flag(flag, header.context.height) for flag in outcome.flags]
         schedule = outcome.schedule
-        if schedule and schedule.binding_interval is not None and schedule.solve in self._timings:
-            timing = self._timings[schedule.solve]
-            timing.binding_header = timing.binding_header or header
+        if schedule and schedule.solve in self._timings:
+            self._timings[schedule.solve].binding_interval = schedule.binding_interval
         if end := outcome.solve_end:
             self._record_time(end.solve, True, now_ms)
             self.solves.append(self._describe_solve(end, header))
@@ -182,11 +182,8 @@ class Recorder:
         schedule = None if report.failure else await self._write_schedule(report)
         self.listener.handle_solve(report)
         while schedule:
-            header = timing.binding_header
-            if header and header.outcome.schedule and header.outcome.schedule.binding_interval is not None:
-                self.meters.adopt_schedule(
-                    schedule, header.outcome.schedule.binding_interval, header.context.time_ms
-                )
+            if timing.binding_interval is not None:
+                self.meters.energy.add_schedule(schedule, timing.binding_interval)
                 break
             await asyncio.sleep(POLL_S)
         del self._timings[report.solve]

@@ -216,7 +216,7 @@ class _Run:
 
     async def _are_sites_ready(self) -> bool:
         statuses = (await self._fleet.ask_site_hosts(control.GetStatus(), control.SiteHostStatus)).values()
-        is_busy = any(status.unconnected_site_count or status.unsaved_entry_count for status in statuses)
+        is_busy = any(status.unconnected_site_count or status.pending_count for status in statuses)
         return not is_busy and self._meters.is_connected and self._observer.links.relay is not None
 
     async def _create_report(self, halt: HaltReport | None) -> Report:

@@ -1,41 +1,27 @@
-"""The sites' actual power: the schedule in force, forecast errors and disturbances."""
-
-from collections.abc import Sequence
+"""The sites' actual power: what their set-points draw, forecast errors and disturbances."""
 
 import numpy as np
 
-from gridquorum.protocol.encoding import decode_vector32
-from gridquorum.protocol.outcome import ScheduleRow
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, MARKETS, FloatArray
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, MARKETS, FloatArray, Int32Array
 from gridquorum.simulation.physics.meters import NoiseSource, create_generator
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.specification import FixedLoad
 
-# A plan and the interval in progress.
-_RING_SIZE = 2 * HORIZON
-
 
 class Disturbance:
-    """Makes sites leave their schedule."""
+    """Makes sites leave their set-points."""
 
     def apply(self, power_w: FloatArray, interval: int) -> None:
         """Change `power_w`, which is indexed by site and market, in place."""
         raise NotImplementedError
 
-    def observe_schedule(self, rows: Sequence[ScheduleRow], first_interval: int) -> None:
-        """Learn that `rows` are in force from `first_interval` on."""
-
 
 class Buildings:
-    """Before the first schedule, sites run their fixed loads only. After the last, they repeat it daily."""
+    """Before its first set-points, a site runs only fixed loads. After its last, it repeats them daily."""
 
     def __init__(self, scenario: Scenario) -> None:
         self.scenario = scenario
         self.disturbances: list[Disturbance] = []
-        self._scheduled_w = np.zeros((_RING_SIZE, len(scenario.sites), MARKET_COUNT))
-        self._scheduled_intervals = range(0)
-        # By site, a first interval and the draw from it on, by interval and market.
-        self._set_point_w: dict[int, tuple[int, FloatArray]] = {}
         loads = [
             (site_index, device)
             for site_index, site in enumerate(scenario.sites)
@@ -48,46 +34,34 @@ class Buildings:
         self._load_sites = np.array([site_index for site_index, _ in loads], np.intp)
         self._load_markets = np.array([MARKETS.index(load.market) for _, load in loads], np.intp)
         self._load_scales_w = np.array([1000 * load.scale_kw for _, load in loads])
+        # The set-points' draw by site and market: in the interval in progress, and by time of day after it.
+        self._interval = scenario.start_interval - 1
+        self._current_w = np.zeros((len(scenario.sites), MARKET_COUNT), np.int32)
+        self._daily_w = np.zeros((HORIZON, *self._current_w.shape), np.int32)
+        for interval in range(scenario.start_interval, scenario.start_interval + HORIZON):
+            self._daily_w[interval % HORIZON] = np.rint(self.compute_fixed_load_w(interval))
 
-    def adopt_schedule(self, rows: Sequence[ScheduleRow], first_open_interval: int) -> None:
-        """Put every site's row in force, except in the intervals before `first_open_interval`."""
-        plan_start = rows[0].first_interval
-        first_interval = max(plan_start, first_open_interval)
-        intervals = np.arange(first_interval, plan_start + HORIZON)
-        if not len(intervals):
-            return
-        for interval in range(first_open_interval - 1, first_interval):  # These may repeat the last plan.
-            self._scheduled_w[interval % _RING_SIZE] = self.get_scheduled_w(interval)
-        power_w = np.array([decode_vector32(row.power_w) for row in rows]).transpose(2, 0, 1)
-        self._scheduled_w[intervals % _RING_SIZE] = power_w[intervals - plan_start]
-        known = self._scheduled_intervals
-        self._scheduled_intervals = range(known.start if known else first_interval, plan_start + HORIZON)
-        for disturbance in self.disturbances:
-            disturbance.observe_schedule(rows, first_interval)
+    def advance_interval(self, interval: int) -> None:
+        if interval > self._interval:
+            self._interval, self._current_w = interval, self._daily_w[interval % HORIZON].copy()
 
-    def adopt_set_points(self, site: int, first_interval: int, power_w: FloatArray) -> None:
-        """Make a site draw `power_w`, by interval from `first_interval` on and market, instead of its row."""
-        self._set_point_w[site] = first_interval, power_w
+    def adopt_set_points(self, site: int, first_interval: int, draw_w: Int32Array) -> None:
+        """`draw_w` is by market, and by interval from `first_interval` on. The past does not change."""
+        offset, count = self._interval - first_interval, draw_w.shape[1]
+        if 0 <= offset < count:
+            self._current_w[site] = draw_w[:, offset]
+        columns = np.arange(max(offset + 1, 0), min(offset + 1 + HORIZON, count))
+        self._daily_w[(first_interval + columns) % HORIZON, site] = draw_w[:, columns].T
 
-    def encode_schedule(self, interval: int) -> bytes:
-        """Return the schedule of `interval` and of the plan that follows it."""
-        power_w = [self.get_scheduled_w(index) for index in range(interval, interval + 1 + HORIZON)]
-        return np.array(power_w, "<i4").tobytes()
+    def encode_set_points(self) -> bytes:
+        """Return the draw in the interval in progress, and in the day after it."""
+        later_w = np.roll(self._daily_w, -self._interval - 1, axis=0)
+        return np.concatenate((self._current_w[None], later_w)).astype("<i4").tobytes()
 
-    def restore_schedule(self, interval: int, data: bytes) -> None:
-        self._scheduled_intervals = range(interval, interval + 1 + HORIZON)
-        power_w = np.frombuffer(data, "<i4").reshape(-1, *self._scheduled_w.shape[1:])
-        self._scheduled_w[np.array(self._scheduled_intervals) % _RING_SIZE] = power_w
-
-    def get_scheduled_w(self, interval: int) -> FloatArray:
-        """Return the schedule by site and market, for the interval in progress or a later one."""
-        known = self._scheduled_intervals
-        if not known or interval < known.start:
-            return self.compute_fixed_load_w(interval)
-        if interval >= known.stop:
-            interval = known.stop - HORIZON + (interval - known.stop) % HORIZON
-        scheduled_w: FloatArray = self._scheduled_w[interval % _RING_SIZE].copy()
-        return scheduled_w
+    def restore_set_points(self, interval: int, data: bytes) -> None:
+        draw_w = np.frombuffer(data, "<i4").reshape(-1, *self._current_w.shape)
+        self._interval, self._current_w = interval, draw_w[0].copy()
+        self._daily_w = np.roll(draw_w[1:], interval + 1, axis=0)
 
     def compute_fixed_load_w(self, interval: int, factors: FloatArray | float = 1.0) -> FloatArray:
         """Return the forecast fixed loads, each times its factor, summed by site and market."""
@@ -96,16 +70,14 @@ class Buildings:
         if scenario.end_interval is not None:
             interval = min(interval, scenario.end_interval - 1)
         values = np.array([scenario.forecast.get_series(name, interval, 1)[0] for name in self._profiles])
-        power_w = np.zeros(self._scheduled_w.shape[1:])
+        power_w = np.zeros(self._current_w.shape)
         loads_w = self._load_scales_w * values[self._load_profiles] * factors
         np.add.at(power_w, (self._load_sites, self._load_markets), loads_w)
         return power_w
 
-    def compute_power_w(self, interval: int) -> FloatArray:
+    def compute_power_w(self) -> FloatArray:
         """Return the actual power by site and market, under the disturbances that are active now."""
-        power_w = self.get_scheduled_w(interval)
-        for site, (first_interval, site_w) in self._set_point_w.items():
-            power_w[site] = site_w[min(max(interval - first_interval, 0), len(site_w) - 1)]
+        interval, power_w = self._interval, self._current_w.astype(np.float64)
         for disturbance in self.disturbances:
             disturbance.apply(power_w, interval)
         if error_fraction := self.scenario.forecast_error_fraction:

@@ -3,23 +3,15 @@
 It is deterministic in the scenario's seed and the calls that it gets, and has no clock or I/O.
 """
 
-from collections.abc import Sequence
-
 import msgspec
 import numpy as np
 
 from gridquorum.meter.policy import READING_PERIOD_MS
-from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, MARKETS, FloatArray
-from gridquorum.simulation.events import DeviceOutage, Event, LoadStep, SiteAttack
+from gridquorum.simulation.events import Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.physics.buildings import Buildings, Disturbance
-from gridquorum.simulation.physics.disturbances import (
-    ExtraLoad,
-    FailedDevices,
-    NearestDelivery,
-    PhantomSupplier,
-)
+from gridquorum.simulation.physics.disturbances import ExtraLoad, PhantomSupplier
 from gridquorum.simulation.physics.meter_adversaries import (
     ForgedMeter,
     MeterAdversary,
@@ -33,7 +25,6 @@ from gridquorum.simulation.physics.meters import (
     SimulatedMeter,
 )
 from gridquorum.simulation.scenario import Scenario
-from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
 
 # After a restore, each meter skips more sequence numbers than it can have signed since the state was saved.
 SKIPPED_SEQUENCE_COUNT = 100_000
@@ -77,28 +68,23 @@ class PhysicalDistrict:
         """Run until `time_ms`, and return the readings that became due, in order of time."""
         readings = []
         if self._time_ms < self._start_ms <= time_ms:
-            self._time_ms = self._start_ms
+            self._set_time(self._start_ms)
             readings += self._fleet.read_all(self._start_ms)
         while self._start_ms <= self._time_ms < time_ms:
             interval = self._time_ms // INTERVAL_MS
             end_ms = min(time_ms, (interval + 1) * INTERVAL_MS)
             readings += self._fleet.measure(self.compute_power_w(), self._time_ms, end_ms)
-            self._time_ms = end_ms
+            self._set_time(end_ms)
         return readings
 
     def get_state(self) -> PhysicalState:
-        schedule = self.buildings.encode_schedule(self._time_ms // INTERVAL_MS)
-        return PhysicalState(self._time_ms, self._fleet.get_states(), schedule)
+        return PhysicalState(self._time_ms, self._fleet.get_states(), self.buildings.encode_set_points())
 
     def restore_state(self, state: PhysicalState) -> None:
         """The events that were in force have to be started again."""
         self._time_ms = state.time_ms
         self._fleet.restore_states(state.meters, SKIPPED_SEQUENCE_COUNT)
-        self.buildings.restore_schedule(state.time_ms // INTERVAL_MS, state.schedule)
-
-    def adopt_schedule(self, rows: Sequence[ScheduleRow]) -> None:
-        """Put a published schedule in force in the intervals that have not begun; `rows` is by site."""
-        self.buildings.adopt_schedule(rows, self._time_ms // INTERVAL_MS + 1)
+        self.buildings.restore_set_points(state.time_ms // INTERVAL_MS, state.schedule)
 
     def start_event(self, event: Event) -> None:
         """Begin the event's physical effect, if it has one."""
@@ -128,7 +114,7 @@ class PhysicalDistrict:
 
     def compute_power_w(self) -> FloatArray:
         """Return the true power through every meter now, by meter and market."""
-        sites_w = self.buildings.compute_power_w(self._time_ms // INTERVAL_MS)
+        sites_w = self.buildings.compute_power_w()
         members_w = sites_w[self._feeder_sites]
         losses_w = self._scenario.feeder_loss_fraction * np.abs(members_w)
         feeders_w = np.zeros((len(self.meters) - len(sites_w), MARKET_COUNT))
@@ -137,17 +123,15 @@ class PhysicalDistrict:
             sites_w[grid, ELECTRICITY] -= sites_w[:, ELECTRICITY].sum() + losses_w[:, ELECTRICITY].sum()
         return np.concatenate((sites_w, feeders_w))
 
+    def _set_time(self, time_ms: int) -> None:
+        self._time_ms = time_ms
+        self.buildings.advance_interval(time_ms // INTERVAL_MS)
+
     def _create_disturbances(self, event: Event, sites: list[int]) -> list[Disturbance]:
         if isinstance(event, LoadStep):
             return [ExtraLoad(sites, MARKETS.index(event.market), 1000 * event.delta_kw)]
-        if isinstance(event, DeviceOutage):
-            interval = self._time_ms // INTERVAL_MS
-            return [FailedDevices(site, event.device_type, self.buildings, interval) for site in sites]
         if isinstance(event, SiteAttack) and event.mode == "phantom_supply":
             return [PhantomSupplier(sites, self.buildings)]
-        adversary_type = ADVERSARY_BY_MODE.get(event.mode) if isinstance(event, SiteAttack) else None
-        if adversary_type is not None and adversary_type.bids_impossible_rows:
-            return [NearestDelivery(site, self.buildings, self._time_ms // INTERVAL_MS) for site in sites]
         return []
 
     def _create_adversary(self, event: SiteAttack, site: int) -> MeterAdversary | None:

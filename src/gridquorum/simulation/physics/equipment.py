@@ -1,15 +1,14 @@
-"""One building's devices: they obey their set-points as far as their state allows, and have sensors."""
+"""One building's devices: they obey their set-points, and those with a sensor keep their true state."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import numpy as np
 
-from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, FloatArray
+from gridquorum.protocol.units import INTERVAL_MS, FloatArray
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import State
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.problem import W_PER_KW
-from gridquorum.site.specification import Device
+from gridquorum.site.specification import Device, Storage, ThermalZone
 
 
 class SimulatedDevice:
@@ -31,20 +30,17 @@ class SimulatedDevice:
         while self._time_ms < time_ms:
             interval = self._time_ms // INTERVAL_MS
             end_ms = min(time_ms, (interval + 1) * INTERVAL_MS)
-            end_state = self.model.advance_state(
-                self._forecast, interval, self.state, self._get_controls(interval)
-            )
-            if self.state is not None and end_state is not None:
-                self.state += (end_state - self.state) * (end_ms - self._time_ms) / INTERVAL_MS
+            if isinstance(self.model.device, Storage | ThermalZone):
+                controls_kw, fraction = self._get_controls(interval), (end_ms - self._time_ms) / INTERVAL_MS
+                self.state = self.model.advance_part(
+                    self._forecast, interval, self.state, controls_kw, fraction
+                )
             self._time_ms = end_ms
 
-    def compute_power_w(self, intervals: Sequence[int]) -> FloatArray:
-        """Return the draw by interval and market; `intervals` are consecutive."""
-        power_w = np.zeros((len(intervals), MARKET_COUNT))
-        controls_kw = np.array([self._get_controls(interval) for interval in intervals])
-        for control, market, factor in self.model.get_couplings(self._forecast, intervals[0], len(intervals)):
-            power_w[:, market] += W_PER_KW * factor * controls_kw[:, control]
-        return power_w
+    def compute_draw_kw(self, intervals: range) -> FloatArray:
+        """Return the draw by market and interval."""
+        controls_kw = np.array([self._get_controls(interval) for interval in intervals]).T
+        return self.model.compute_draw_kw(self._forecast, intervals.start, controls_kw)
 
     def _get_controls(self, interval: int) -> list[float]:
         controls_kw = None if self.outage_count else self._controls_kw.get(interval)

@@ -16,8 +16,6 @@ RADIUS_FRACTIONS: Final = (1.0, 0.9, 0.7, 0.5, 0.25, 0.0)
 class Adaptive(SiteAdversary):
     """The vectors that pass against its last answer form a ball. It takes the worst one that passes all."""
 
-    bids_impossible_rows = True
-
     def begin_solve(self, current: Round) -> list[Outgoing]:
         self._answers: list[Answers] = []
         self._last_prices = current.decode_inputs()[2]

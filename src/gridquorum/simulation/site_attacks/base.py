@@ -1,7 +1,7 @@
 """A dishonest site runs the real agent, and an adversary replaces what that agent would send."""
 
 from dataclasses import dataclass
-from typing import Any, ClassVar, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -47,9 +47,6 @@ class Round:
 
 class SiteAdversary:
     """The base class changes nothing."""
-
-    # Whether the site's equipment follows the nearest plan that it can, instead of an impossible row.
-    bids_impossible_rows: ClassVar[bool] = False
 
     def __init__(self, event: SiteAttack, core: AgentCore) -> None:
         self.event, self.core = event, core

@@ -13,8 +13,6 @@ from gridquorum.simulation.site_attacks.base import Outgoing, Round, SiteAdversa
 class FalseFallback(SiteAdversary):
     """Signs its maximum draw as its fallback and never bids, so that it is held at that."""
 
-    bids_impossible_rows = True
-
     def begin_solve(self, current: Round) -> list[Outgoing]:
         power_w = encode_vector32(np.broadcast_to(self.upper_w, VECTOR_SHAPE))
         fallback = Fallback(self.core.site, self.core.take_sequence(), current.solve.first_interval, power_w)
@@ -29,8 +27,6 @@ class FalseFallback(SiteAdversary):
 
 class FlipBounds(SiteAdversary):
     """Signs away its supply limits in every other interval, and obeys whichever bounds are in force."""
-
-    bids_impossible_rows = True
 
     def begin_solve(self, current: Round) -> list[Outgoing]:
         electricity, heat = self.core.genesis.sites[self.core.site].bounds

@@ -14,23 +14,17 @@ class PhantomSupply(SiteAdversary):
 
 
 class AlwaysMaximum(SiteAdversary):
-    bids_impossible_rows = True
-
     def replace_bid(self, current: Round) -> list[Outgoing]:
         return self.sign_vector(current, self.event.magnitude * self.upper_w)
 
 
 class MissingNotice(SiteAdversary):
-    bids_impossible_rows = True
-
     def replace_bid(self, current: Round) -> list[Outgoing]:
         return self.sign_vector(current, self.event.magnitude * self.upper_w, has_notice=False)
 
 
 class PoisonWarmStart(SiteAdversary):
     """Alternates between its allowed extremes, so that each solve starts from the most misleading prices."""
-
-    bids_impossible_rows = True
 
     def replace_bid(self, current: Round) -> list[Outgoing]:
         limit_w = self.get_allowed_limits(current)[current.solve.first_interval % 2]
@@ -39,8 +33,6 @@ class PoisonWarmStart(SiteAdversary):
 
 class JoinInTurn(SiteAdversary):
     """The event's sites join one by one, the first of them last, which keeps a solve from converging."""
-
-    bids_impossible_rows = True
 
     def replace_bid(self, current: Round) -> list[Outgoing]:
         turn = self.event.sites[::-1].index(self.core.planner.specification.id)

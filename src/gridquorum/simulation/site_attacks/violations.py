@@ -44,8 +44,6 @@ class Equivocate(SiteAdversary):
 
 
 class Oscillate(SiteAdversary):
-    bids_impossible_rows = True
-
     def replace_bid(self, current: Round) -> list[Outgoing]:
         swing_w = (-1) ** current.solve.round * self.event.magnitude * (self.upper_w - self.lower_w)
         return self.sign_vector(current, (current.honest_w + swing_w).clip(self.lower_w, self.upper_w))

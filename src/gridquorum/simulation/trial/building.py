@@ -17,9 +17,10 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT
 from gridquorum.simulation.physics.equipment import SimulatedDevice
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.control.messages import Measurement, SetPoints
 from gridquorum.site.devices.model import State
 from gridquorum.site.inputs.input_checks import list_column_names
-from gridquorum.site.live.messages import InputKind, Measurement, SetPoints
+from gridquorum.site.live.messages import InputKind
 from gridquorum.site.specification import Storage, ThermalZone
 
 POLL_S: Final = 1.0
@@ -32,11 +33,11 @@ _logger: Final = logging.getLogger(__name__)
 
 
 class SitePower(msgspec.Struct, frozen=True):
-    """What a building draws under its set-points, by interval from `first_interval` on and by market."""
+    """What a building draws under its set-points, by market and by interval from `first_interval` on."""
 
     site: int
     first_interval: int
-    power_w: list[list[float]]
+    power_w: list[list[int]]
 
 
 class Building:
@@ -159,10 +160,12 @@ class Building:
     def _report_power(self) -> None:
         end_interval = min(self._end_interval, self._scenario.end_interval or self._end_interval)
         if intervals := range(self._get_time_ms() // INTERVAL_MS, end_interval):
-            power_w = np.zeros((len(intervals), MARKET_COUNT))
+            draw_kw = np.zeros((MARKET_COUNT, len(intervals)))
             for device in self.devices:
-                power_w += device.compute_power_w(intervals)
-            self._on_power(SitePower(self._site, intervals.start, power_w.tolist()))
+                draw_kw += device.compute_draw_kw(intervals)
+            self._on_power(
+                SitePower(self._site, intervals.start, np.rint(1000 * draw_kw).astype(int).tolist())
+            )
 
     def _advance_devices(self) -> None:
         for device in self.devices:

@@ -14,15 +14,15 @@ from typing import Final
 from gridquorum.client import Reader, VerifiedRow, Verifier
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation import control
 from gridquorum.simulation.channel import Address
 from gridquorum.simulation.events import Event, ValidatorFault
 from gridquorum.simulation.history import History, RowAccepted
+from gridquorum.simulation.simulated_core import SimulatedCore, create_controller
 from gridquorum.simulation.site_setup import SiteHostSetup
 from gridquorum.simulation.worker.controlled import ControlledProcess, measure_usage
 from gridquorum.simulation.worker.replica_hash import hash_replica
-from gridquorum.simulation.worker.simulated_site import RecordingCore, SimulatedSite
+from gridquorum.simulation.worker.simulated_site import SimulatedSite
 from gridquorum.site.agent import PREPARATION_DELAY_S
 from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
 from gridquorum.validator.hosting.runtime import tune_runtime
@@ -31,6 +31,7 @@ from gridquorum.validator.limits import Limits
 AUDIT_READ_TIMEOUT_S: Final = 30.0
 TIMER_MARGIN_S: Final = 0.005
 HISTORY_DELAY_S: Final = 0.5
+POLL_S: Final = 1.0
 # More handshakes at once delay each other past their timeouts, and are then repeated.
 MAX_CONNECTING_SITE_COUNT: Final = 4
 CONNECTION_POLL_S: Final = 0.01
@@ -70,17 +71,21 @@ class SiteHost(ControlledProcess):
         forecast = setup.create_forecast()
         self._store = _open_solve_store(directory, start.index)
         self._cores = [
-            RecordingCore(
+            SimulatedCore(
                 setup.genesis,
                 site.index,
                 SigningKey(site.bidding_seed),
-                setup.create_planner(site, forecast),
-                setup.start_interval,
+                create_controller(site.specification, forecast, setup.start_interval, site.states),
                 self._store,
                 self.clock,
+                setup.seed,
             )
             for site in setup.sites
         ]
+        # The cores whose buildings have yet to get their latest set-points.
+        self._changed_cores = set(self._cores)
+        for core in self._cores:
+            core.controller.on_change = partial(self._changed_cores.add, core)
 
     async def run_service(self) -> None:
         events_by_site_id: defaultdict[str, dict[int, Event]] = defaultdict(dict)
@@ -92,27 +97,31 @@ class SiteHost(ControlledProcess):
             await self._wait_for_connections()
             events = events_by_site_id[core.planner.specification.id]
             callbacks = partial(self._record_row, core.site), self._record_adoption
-            site = SimulatedSite(
-                core, self._verifier, recorder, *callbacks, events, self._setup.seed, self._history
+            self._sites.append(
+                SimulatedSite(core, self._verifier, recorder, *callbacks, events, self._history)
             )
-            self._sites.append(site)
         tune_runtime()
+        while True:
+            self._poll_sites()
+            await asyncio.sleep(POLL_S)
 
     async def handle_request(self, request: control.ProcessRequest) -> control.Result:
-        interval = self.clock.get_time_ms() // INTERVAL_MS
         match request:
             case control.StartEvent():
                 for site in self._sites:
-                    site.start_event(request.event, interval)
+                    site.start_event(request.event)
+                self._poll_sites()
             case control.EndEvent():
                 for site in self._sites:
-                    site.end_event(request.event, interval)
+                    site.core.end_event(request.event)
+                self._poll_sites()
             case control.GetStatus():
                 # Agents queue a new fallback shortly after they start or adopt a row.
                 await asyncio.sleep(self._fallback_time_s - asyncio.get_running_loop().time())
+                self._poll_sites()
                 return control.SiteHostStatus(
                     len(self._cores) - len(self._sites) + self._count_connecting_sites(),
-                    sum(site.client.outbox.queued_count for site in self._sites),
+                    sum(site.client.outbox.queued_count + site.is_row_pending for site in self._sites),
                 )
             case control.GetUsage():
                 return measure_usage()
@@ -136,6 +145,13 @@ class SiteHost(ControlledProcess):
                 finally:
                     reader.close()
         return None
+
+    def _poll_sites(self) -> None:
+        for site in self._sites:
+            site.poll()
+        if self._changed_cores:
+            self.notify(control.SetPointsChanged(dict(map(_encode_draw, self._changed_cores))))
+            self._changed_cores.clear()
 
     def _count_connecting_sites(self) -> int:
         return sum(len(site.client.links.connections) < site.client.links.width for site in self._sites)
@@ -172,3 +188,8 @@ class SiteHost(ControlledProcess):
         for solve, times_ms in self._held_rows.items():
             self.notify(control.RowsHeld(solve, times_ms))
         self._held_rows.clear()
+
+
+def _encode_draw(core: SimulatedCore) -> tuple[int, tuple[int, bytes]]:
+    interval = core.controller.interval
+    return core.site, (interval, core.planner.compute_draw_w(interval).astype("<i4").tobytes())

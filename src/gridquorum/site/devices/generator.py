@@ -45,6 +45,13 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
     ) -> State:
         return controls_kw[0]
 
+    def limit_controls(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
+    ) -> list[float]:
+        """After an outage, the output cannot jump back to that of an earlier plan."""
+        ramp_kw = self.device.ramp_kw
+        return controls_kw if ramp_kw is None or state is None else [min(controls_kw[0], state + ramp_kw)]
+
     def _compute_output_range(self, context: PlanContext, last_output_kw: State) -> tuple[Values, Values]:
         """After an outage, the output returns to its range at the full ramp rate."""
         unit = self.device

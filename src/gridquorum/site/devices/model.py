@@ -10,7 +10,7 @@ from typing import ClassVar, Generic, NamedTuple, TypeVar
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import ProgramBuilder, Values
 from gridquorum.site.specification import Device, Series
@@ -79,6 +79,35 @@ class DeviceModel(Generic[DeviceT]):
     ) -> State:
         """Return the state at the end of `interval`, given the state at its start."""
         return None
+
+    def advance_part(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
+    ) -> State:
+        """Like `advance_state`, over the last `fraction` of the interval. Below 1 it needs a linear model."""
+        if fraction == 1:
+            return self.advance_state(forecast, interval, state, controls_kw)
+        end, idle_end = (
+            require_state(self.advance_state(forecast, interval, state, [share * kw for kw in controls_kw]))
+            for share in (fraction, 0.0)
+        )
+        return end - (1 - fraction) * (idle_end - require_state(state))
+
+    def limit_controls(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
+    ) -> list[float]:
+        """Return `controls_kw` less what `state` rules out in the last `fraction` of the interval."""
+        return controls_kw
+
+    def get_state_tolerance(self) -> float:
+        """Return the largest difference between the measured and the planned state that needs no solve."""
+        return np.inf
+
+    def compute_draw_kw(self, forecast: Forecast, first_interval: int, controls_kw: FloatArray) -> FloatArray:
+        """Return the draw by market and interval, for set-points by control and interval."""
+        draw_kw = np.zeros((MARKET_COUNT, controls_kw.shape[1]))
+        for control, market, factor in self.get_couplings(forecast, first_interval, controls_kw.shape[1]):
+            draw_kw[market] += factor * controls_kw[control]
+        return draw_kw
 
 
 def create_first_interval_values(value: float) -> FloatArray:

@@ -19,6 +19,8 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Relaxation, Term
 from gridquorum.site.specification import Storage
 
+# A battery reports its charge to a few percent.
+STATE_TOLERANCE_PER_CAPACITY = 0.05
 _LAST_INTERVAL_MASK = np.arange(HORIZON) == HORIZON - 1
 _FINAL_LEVEL_RELAXATION = Relaxation(
     "the storage's final level", _LAST_INTERVAL_MASK, ENERGY_SHORTFALL_PENALTY
@@ -78,6 +80,19 @@ class StorageModel(DeviceModel[Storage]):
     ) -> State:
         inflow_kw = self._charge_gain * controls_kw[0] + self._discharge_gain * controls_kw[1]
         return self._clip_energy(self._retention * require_state(state) + INTERVAL_HOURS * inflow_kw)
+
+    def limit_controls(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
+    ) -> list[float]:
+        store, hours, (charge_kw, discharge_kw) = self.device, INTERVAL_HOURS * fraction, controls_kw
+        idle_kwh = require_state(state) * (1 - store.loss_per_hour * hours)
+        max_outflow_kw = max(idle_kwh - store.min_kwh, 0.0) / hours + store.efficiency * charge_kw
+        discharge_kw = min(discharge_kw, store.efficiency * max_outflow_kw)
+        max_inflow_kw = max(store.capacity_kwh - idle_kwh, 0.0) / hours + discharge_kw / store.efficiency
+        return [min(charge_kw, max_inflow_kw / store.efficiency), discharge_kw]
+
+    def get_state_tolerance(self) -> float:
+        return STATE_TOLERANCE_PER_CAPACITY * self.device.capacity_kwh
 
     def _clip_energy(self, energy_kwh: float) -> float:
         return min(max(energy_kwh, 0.0), self.device.capacity_kwh)

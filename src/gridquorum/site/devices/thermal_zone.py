@@ -11,6 +11,7 @@ from gridquorum.site.solver.program import Relaxation, Term, Values
 from gridquorum.site.specification import ThermalZone
 
 MIN_REPORTED_VIOLATION_K = 0.01
+STATE_TOLERANCE_K = 1.0
 # Keeps rounding from making a bound infeasible that only full power meets.
 REACH_MARGIN_K = 1e-6
 # A hard limit gives way after other devices' energy requirements, and before the connection limit.
@@ -58,6 +59,20 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
     ) -> State:
         return self._compute_temperature(forecast, interval, require_state(state), controls_kw[0])
+
+    def limit_controls(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
+    ) -> list[float]:
+        """Do not heat or cool past a hard limit."""
+        zone = self.device
+        limit_c = zone.hard_min_c if zone.gain < 0 else zone.hard_max_c
+        if limit_c is None or not zone.gain:
+            return controls_kw
+        idle_c = require_state(self.advance_part(forecast, interval, state, [0.0], fraction))
+        return [min(controls_kw[0], max((limit_c - idle_c) * self._kw_per_k / (zone.gain * fraction), 0.0))]
+
+    def get_state_tolerance(self) -> float:
+        return STATE_TOLERANCE_K
 
     def _compute_hard_range(self, context: PlanContext, start_c: float) -> tuple[Values, Values]:
         """Where a hard limit is out of reach, the bound is the temperature that comes closest to it."""

@@ -12,11 +12,11 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.site.control.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
 from gridquorum.site.inputs.profiles import Column, Profiles, read_profiles
 from gridquorum.site.live.config import SiteSetup
-from gridquorum.site.live.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import SiteSpecification, ThermalZone
 

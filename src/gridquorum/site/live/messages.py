@@ -1,12 +1,9 @@
-"""The JSON that a site's equipment sends to the agent and gets from it."""
+"""The kinds of input that a live agent accepts, and its status."""
 
 from enum import StrEnum
 from typing import Final
 
 import msgspec
-
-from gridquorum.config.times import Timestamp
-from gridquorum.site.specification import NonNegative, Number, PowerKw
 
 # A month of quarter-hourly rows with 100 columns has 2 MiB.
 MAX_INPUT_BYTES: Final = 4 << 20
@@ -17,55 +14,6 @@ class InputKind(StrEnum):
     READING = "reading"
     STATE = "state"
     OVERRIDE = "override"
-
-
-class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    device: str
-    # Required, because a broker or a queue can deliver a message long after it was sent.
-    time: Timestamp
-    temperature_c: Number | None = None
-    stored_kwh: NonNegative | None = None
-    in_service: bool | None = None
-
-
-class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    device: str
-    # None ends the device's override.
-    controls_kw: dict[str, PowerKw] | None
-    until: Timestamp | None = None
-
-
-class Source(StrEnum):
-    SCHEDULE = "schedule"
-    LOCAL = "local"
-    HARD_LIMIT = "hard_limit"
-    OVERRIDE = "override"
-
-
-class TimedSetPoint(msgspec.Struct, frozen=True):
-    start: str
-    expires: str
-    source: Source
-    # Of the block that published the schedule; None for any other source.
-    height: int | None
-    controls_kw: dict[str, float]
-
-
-class NetPower(msgspec.Struct, frozen=True):
-    start: str
-    expires: str
-    height: int
-    electricity_kw: float
-    heat_kw: float
-
-
-class SetPoints(msgspec.Struct, frozen=True):
-    """Each list is in order of time. A device's list begins now and has no gaps."""
-
-    site: str
-    devices: dict[str, list[TimedSetPoint]]
-    # The site's verified row of the schedule.
-    schedule: list[NetPower]
 
 
 class Status(msgspec.Struct, frozen=True):

@@ -89,18 +89,13 @@ class OptimizerPlanner(SitePlanner):
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
         self._optimizer.adopt_schedule(first_interval, plan.power_w / W_PER_KW)
 
-    def adopt_row(
-        self, first_interval: int, power_w: IntegerArray, prices: IntegerArray | None = None
-    ) -> LocalPlan:
-        plan = LocalPlan(power_w.astype(np.int32), prices, super().create_problem(first_interval), None)
+    def adopt_row(self, first_interval: int, power_w: IntegerArray) -> LocalPlan:
+        plan = LocalPlan(power_w.astype(np.int32), None, super().create_problem(first_interval), None)
         self.adopt_plan(first_interval, plan)
         return plan
 
     def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
         return _convert_to_w(self._limits_w, self._optimizer.compute_fallback(first_interval))
-
-    def adopt_fallback(self, first_interval: int) -> None:
-        """Without a schedule, the optimizer controls its devices by itself."""
 
     def _cover_intervals(self, end_interval: int) -> None:
         """There are no devices, so no interval lacks set-points."""

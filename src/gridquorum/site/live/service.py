@@ -10,11 +10,11 @@ from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
 from gridquorum.site.agent_store import FileSolveStore
+from gridquorum.site.control.records import SiteRecord, write_site_record
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.http_gateway import serve_http
 from gridquorum.site.live.mqtt_gateway import MqttGateway
-from gridquorum.site.live.records import SiteRecord, write_site_record
 from gridquorum.site.live.site import LiveSite
 
 

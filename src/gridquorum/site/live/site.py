@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from functools import partial
 from typing import Final
 
 from gridquorum.client import VerifiedRow, Verifier
@@ -14,25 +15,17 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.messages import Measurement, Override, SetPoints
+from gridquorum.site.control.records import read_site_record, write_site_record
 from gridquorum.site.live.config import SiteSetup
-from gridquorum.site.live.controller import Controller
 from gridquorum.site.live.forecasts import ForecastStore
-from gridquorum.site.live.messages import (
-    MAX_INPUT_BYTES,
-    InputKind,
-    Measurement,
-    Override,
-    SetPoints,
-    Status,
-)
-from gridquorum.site.live.optimizer import load_optimizer
-from gridquorum.site.live.records import Commitment
+from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Status
+from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
 from gridquorum.site.live.signed_readings import parse_readings
+from gridquorum.site.planner import SitePlanner
 
 TICK_S: Final = 0.5
-# A site that the schedule leaves out asks to be heard, but rarely, since it may be excluded for a cause.
-MAX_HEARING_REQUEST_COUNT_PER_INTERVAL: Final = 3
-HEARING_REQUEST_SPACING_MS: Final = 5000
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -51,10 +44,9 @@ class LiveSite:
         self._agent: SiteAgent | None = None
         self._has_agent = asyncio.Event()
         self._input_errors: dict[InputKind, str] = {}
-        self._refresh_ms = 0
-        self._hearing_request_times_ms: list[int] = []
-        # Of the row that the site held at its last such request; 0 without a row.
-        self._hearing_request_height: int | None = None
+        # The times for which the set-points are valid.
+        self._valid_times_ms = range(0)
+        self._logged_local_interval = 0
         self._listeners: list[asyncio.Event] = []
         self._status: Status | None = None
         self._start_planning()
@@ -80,6 +72,7 @@ class LiveSite:
             self._input_errors[kind] = str(error)
             raise
         self._input_errors.pop(kind, None)
+        self._advance_time()
 
     def get_status(self) -> Status:
         client = self._agent.client if self._agent else None
@@ -99,7 +92,6 @@ class LiveSite:
     async def keep_time(self) -> None:
         while True:
             time_ms = self._advance_time()
-            self._request_hearing(time_ms)
             if (status := self.get_status()) != self._status:
                 if status.is_connected != (self._status is not None and self._status.is_connected):
                     _logger.info(
@@ -129,93 +121,66 @@ class LiveSite:
             if self._controller is None:
                 self._start_planning()
             elif self._forecasts.forecast is not None:
-                self._controller.planner.forecast = self._forecasts.forecast
-                if is_material:
-                    self._request_solve()
+                self._controller.set_forecast(self._forecasts.forecast, is_material)
         elif self._controller is None:
             raise InputError(f"{source}: the site has no plan before its first forecast; send that first")
         elif kind is InputKind.STATE:
-            if self._controller.apply_measurement(source, decode_message(source, data, Measurement), time_ms):
-                self._request_solve()
-            self._refresh_set_points()
+            self._controller.apply_measurement(source, decode_message(source, data, Measurement), time_ms)
         else:
             self._controller.apply_override(source, decode_message(source, data, Override), time_ms)
-            self._refresh_set_points()
 
     def _start_planning(self) -> None:
         if (forecast := self._forecasts.forecast) is None:
             return
         setup, interval = self.setup, self._clock.get_time_ms() // INTERVAL_MS
-        self._controller = Controller(setup, forecast, interval, self._optimizer)
-        planner = self._controller.planner
-        core = AgentCore(
-            setup.genesis, setup.index, setup.key, planner, interval, self._solve_store, self._clock
-        )
-        min_height = max((item.height for item in self._controller.record.commitments), default=0)
-        self._agent = SiteAgent(
-            core, Verifier(setup.genesis), None, self._handle_adoption, min_height=min_height
-        )
+        planner = SitePlanner(setup.specification, forecast, interval)
+        if self._optimizer is not None:
+            planner = OptimizerPlanner(setup.specification, forecast, interval, self._optimizer)
+        planner.account_unit_value = setup.genesis.parameters.account_unit.value
+        record = read_site_record(setup.state_directory)
+        self._controller = controller = Controller(planner, setup.device_names, record, interval)
+        controller.on_change = partial(self._save_change, controller)
+        core = AgentCore(setup.genesis, setup.index, setup.key, controller, self._solve_store, self._clock)
+        self._agent = SiteAgent(core, Verifier(setup.genesis), on_adoption=_log_adoption)
         self._has_agent.set()
-        self._refresh_set_points()
+        self._save_change(controller)
 
     def _advance_time(self) -> int:
+        if self._agent is not None:
+            self._agent.poll()
         time_ms = self._clock.get_time_ms()
-        if self._controller and self._agent and time_ms >= self._refresh_ms:
-            if (interval := time_ms // INTERVAL_MS) > self._controller.interval:
-                self._controller.advance_interval(interval)
-                self._agent.core.advance_start(interval)
-                self._hearing_request_times_ms.clear()
-            self._refresh_set_points()
+        if self._controller is not None and time_ms not in self._valid_times_ms:
+            self._refresh_set_points(self._controller)
         return time_ms
 
-    def _handle_adoption(self, verified: VerifiedRow) -> None:
-        row, schedule = verified.row, verified.header.outcome.schedule
-        if self._controller is None or schedule is None or schedule.binding_interval is None:
-            raise ValueError(f"the row at height {verified.header.context.height} is not confirmed")
-        self._controller.record_commitment(
-            Commitment(
-                schedule.height, schedule.solve, row.first_interval, schedule.binding_interval, row.power_w
+    def _save_change(self, controller: Controller) -> None:
+        # Local control plans when its set-points are needed, and the record must have that plan.
+        self._refresh_set_points(controller)
+        write_site_record(self.setup.state_directory, controller.update_record())
+
+    def _refresh_set_points(self, controller: Controller) -> None:
+        time_ms, interval = self._clock.get_time_ms(), controller.interval
+        self.set_points = controller.compute_set_points(time_ms)
+        self._valid_times_ms = range(time_ms, controller.get_next_change_ms(time_ms))
+        if controller.record.find_commitment(interval) is None and interval != self._logged_local_interval:
+            self._logged_local_interval = interval
+            _logger.warning(
+                "no schedule covers %s; local control applies", format_time(interval * INTERVAL_MS)
             )
-        )
-        self._refresh_set_points()
-        _logger.info(
-            "the schedule of solve %d binds from %s%s",
-            schedule.solve,
-            format_time(schedule.binding_interval * INTERVAL_MS),
-            "; it holds this site, which was not heard" if row.is_held else "",
-            extra={"height": schedule.height, "solve": schedule.solve, "is_held": row.is_held},
-        )
-
-    def _refresh_set_points(self) -> None:
-        if self._controller is not None:
-            time_ms = self._clock.get_time_ms()
-            self.set_points = self._controller.compute_set_points(time_ms)
-            self._refresh_ms = self._controller.get_next_change_ms(time_ms)
-            self._notify_listeners()
-
-    def _request_solve(self) -> None:
-        # While offline it would only queue up; `_request_hearing` makes up for it.
-        if self._agent is not None and self._agent.client.links.relay is not None:
-            self._agent.request_solve()
-
-    def _request_hearing(self, time_ms: int) -> None:
-        """Ask for a re-solve if the site has no row yet, or is held, as after a start during a solve."""
-        client, times_ms = self._agent.client if self._agent else None, self._hearing_request_times_ms
-        if client is None or client.links.relay is None or not client.height or client.request is not None:
-            return
-        # With a new state directory, the row came from other inputs, or from a thief of the old key.
-        has_bid = self._solve_store.read_solve() is not None
-        is_heard = has_bid and client.row is not None and not client.row.row.is_held
-        is_due = not times_ms or time_ms >= times_ms[-1] + HEARING_REQUEST_SPACING_MS
-        # The ledger keeps a request until a solve starts, so repeating it only uses up the site's allowance.
-        height = 0 if client.row is None else client.row.header.context.height
-        if is_heard or not is_due or height == self._hearing_request_height:
-            return
-        if len(times_ms) < MAX_HEARING_REQUEST_COUNT_PER_INTERVAL:
-            times_ms.append(time_ms)
-            self._hearing_request_height = height
-            self._request_solve()
+        self._notify_listeners()
 
     def _notify_listeners(self) -> None:
         for event in self._listeners:
             event.set()
+
+
+def _log_adoption(verified: VerifiedRow) -> None:
+    schedule, is_held = verified.header.outcome.schedule, verified.row.is_held
+    if schedule is not None and schedule.binding_interval is not None:
+        _logger.info(
+            "the schedule of solve %d binds from %s%s",
+            schedule.solve,
+            format_time(schedule.binding_interval * INTERVAL_MS),
+            "; it holds this site, which was not heard" if is_held else "",
+            extra={"height": schedule.height, "solve": schedule.solve, "is_held": is_held},
+        )

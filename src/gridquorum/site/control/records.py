@@ -1,4 +1,4 @@
-"""What a live site remembers across a restart, apart from its forecast and queued readings."""
+"""What a site remembers across a restart, apart from its forecast and queued readings."""
 
 from pathlib import Path
 from typing import Final
@@ -35,9 +35,14 @@ class TimedControls(msgspec.Struct, frozen=True):
 
 class DeviceRecord(msgspec.Struct):
     type_name: str
-    # At the start of the site record's `interval`.
+    # At the point of the site record's `interval` when `elapsed_fraction` of it had passed.
     state: float | None = None
+    elapsed_fraction: float = 0.0
+    # By control, and by interval from the site record's on.
+    planned_kw: list[list[float]] = []
     measured_ms: int = 0
+    # The latest measurement that had a state, and its time.
+    measured_state: tuple[float, int] | None = None
     is_in_service: bool = True
     override: TimedControls | None = None
     # Set while a hard temperature limit is enforced.
@@ -50,6 +55,10 @@ class SiteRecord(msgspec.Struct):
     interval: int | None = None
     commitments: list[Commitment] = []
     devices: dict[str, DeviceRecord] = {}
+    # Of the specification for which the devices' plans were made.
+    devices_digest: bytes = b""
+    # Whether an input has changed so much since the latest solve that it should not wait for the next roll.
+    needs_solve: bool = False
 
     def find_commitment(self, interval: int) -> Commitment | None:
         begun = [item for item in self.commitments if item.binding_interval <= interval]

@@ -1,13 +1,16 @@
 """Checks measurements and overrides against a device, and applies its hard temperature limits."""
 
+from collections.abc import Sequence
 from typing import Final
 
 from gridquorum.config.times import convert_to_ms
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.site.control.messages import Measurement, Override, Source
+from gridquorum.site.control.records import DeviceRecord, TimedControls
 from gridquorum.site.devices import create_model
-from gridquorum.site.live.messages import Measurement, Override
-from gridquorum.site.live.records import TimedControls
+from gridquorum.site.devices.model import DeviceModel
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device, Pv, Storage, ThermalZone
 
 MAX_MEASUREMENT_AGE_MS: Final = INTERVAL_MS
@@ -18,6 +21,13 @@ MAX_TEMPERATURE_C: Final = 250.0
 MAX_CHARGE_PER_CAPACITY: Final = 1.05
 # How far inside a hard limit the temperature must be before its enforcement ends.
 HYSTERESIS_K: Final = 0.25
+# A zone does not change this much within this time, but a sensor that resets reports 85 or 0.
+SPIKE_K: Final = 20.0
+SPIKE_PERIOD_MS: Final = 4 * INTERVAL_MS
+# An override must be possible for this share of an interval, after which the next measurement is awaited.
+OVERRIDE_LOOKAHEAD_FRACTION: Final = 1 / 15
+
+ControlException = tuple[Source, TimedControls]
 
 
 def check_measurement(location: str, device: Device, measurement: Measurement, time_ms: int) -> float | None:
@@ -75,3 +85,38 @@ def compute_protection(
         return None
     power_kw = zone.max_kw if is_too_warm == (zone.gain < 0) else 0.0
     return TimedControls({"power_kw": power_kw}, time_ms + MAX_MEASUREMENT_AGE_MS)
+
+
+def is_spike(
+    temperature_c: float,
+    time_ms: int,
+    previous: tuple[float, int],
+    unconfirmed_c: float | None,
+    band_c: Sequence[float],
+) -> bool:
+    """A jump needs a second measurement that agrees, unless it leads back to the comfort band."""
+    previous_c, previous_ms = previous
+    plausible_c = [previous_c, min(max(temperature_c, min(band_c)), max(band_c))]
+    plausible_c += [] if unconfirmed_c is None else [unconfirmed_c]
+    is_jump = all(abs(temperature_c - value_c) > SPIKE_K for value_c in plausible_c)
+    return is_jump and time_ms - previous_ms < SPIKE_PERIOD_MS
+
+
+def list_exceptions(
+    record: DeviceRecord, model: DeviceModel[Device], forecast: Forecast, time_ms: int
+) -> list[ControlException]:
+    """Return what replaces a device's plan now, by priority. An override gives way only to the impossible."""
+    exceptions = []
+    if (override := record.override) and override.expiry_ms > time_ms:
+        controls_kw = [record.is_in_service * override.controls_kw[name] for name in model.control_names]
+        state, measured_ms = record.measured_state or (None, 0)
+        if isinstance(model.device, Storage) and time_ms - measured_ms <= MAX_MEASUREMENT_AGE_MS:
+            interval = time_ms // INTERVAL_MS
+            controls_kw = model.limit_controls(
+                forecast, interval, state, controls_kw, OVERRIDE_LOOKAHEAD_FRACTION
+            )
+        named_controls_kw = dict(zip(model.control_names, controls_kw, strict=True))
+        exceptions.append((Source.OVERRIDE, TimedControls(named_controls_kw, override.expiry_ms)))
+    if record.is_in_service and record.protection and record.protection.expiry_ms > time_ms:
+        exceptions.append((Source.HARD_LIMIT, record.protection))
+    return exceptions

@@ -1,0 +1,127 @@
+"""The real agent's core in a simulation: a scenario's events act on its inputs, and on what it sends."""
+
+import datetime
+import random
+from collections.abc import Callable
+from typing import Final
+
+from gridquorum.common.bounded_map import BoundedMap
+from gridquorum.network.clock import Clock
+from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.outcome import OpenSolve, Request
+from gridquorum.protocol.units import Int64Array
+from gridquorum.simulation.control import DeviceState
+from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
+from gridquorum.simulation.site_attacks import Outgoing, create_adversary
+from gridquorum.site.agent_core import AgentCore
+from gridquorum.site.agent_store import SolveStore
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.messages import Measurement
+from gridquorum.site.control.records import DeviceRecord, SiteRecord
+from gridquorum.site.devices.model import State
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.planner import LocalProblem, SitePlanner
+from gridquorum.site.problem import DeviceInput
+from gridquorum.site.specification import SiteSpecification
+
+MAX_RECORDED_SOLVE_COUNT: Final = 16
+
+# Returns what to send instead of an entry. A bid comes with the header and the request that it answers.
+Fault = Callable[[Entry, Header | None, Request | None], list[Outgoing]]
+
+
+def create_controller(
+    site: SiteSpecification, forecast: Forecast, interval: int, states: list[State] | None = None
+) -> Controller:
+    """The scenario begins with `forecast`. `states` are those of a run that resumes at `interval`."""
+    devices = {
+        str(index): DeviceRecord(device.type_name, states[index] if states else None)
+        for index, device in enumerate(site.devices)
+    }
+    record = SiteRecord(forecast.first_interval, devices=devices)
+    return Controller(SitePlanner(site, forecast, interval), list(devices), record, interval, interval)
+
+
+class SimulatedCore(AgentCore):
+    def __init__(
+        self,
+        genesis: Genesis,
+        site: int,
+        key: SigningKey,
+        controller: Controller,
+        store: SolveStore,
+        clock: Clock,
+        seed: int,
+    ) -> None:
+        super().__init__(genesis, site, key, controller, store, clock)
+        self._seed = seed
+        # By the key of their event.
+        self._faults: dict[int, Fault] = {}
+        self._outages: dict[int, DeviceOutage] = {}
+        # By solve, the first interval and the devices that it planned from.
+        self._plan_starts: BoundedMap[int, tuple[int, list[DeviceInput]]] = BoundedMap(
+            MAX_RECORDED_SOLVE_COUNT
+        )
+
+    def start_event(self, key: int, event: Event) -> None:
+        if isinstance(event, DeviceOutage):
+            self._outages[key] = event
+            self._report_service(event.device_type)
+        elif fault := self._create_fault(event):
+            self._faults[key] = fault
+
+    def end_event(self, key: int) -> None:
+        self._faults.pop(key, None)
+        if outage := self._outages.pop(key, None):
+            self._report_service(outage.device_type)
+
+    def apply_faults(self, entry: Entry, header: Header | None, request: Request | None) -> list[Outgoing]:
+        items = [Outgoing(entry)]
+        for fault in self._faults.values():
+            items = [
+                Outgoing(replacement, item.delay_ms + delay_ms)
+                for item in items
+                for replacement, delay_ms in fault(item.entry, header, request)
+            ]
+        return items
+
+    def describe_states(self, solve: int) -> list[DeviceState] | None:
+        """Return None if the site did not plan in `solve`."""
+        if (start := self._plan_starts.get(solve)) is None:
+            return None
+        return [
+            {
+                **model.describe_state(self.planner.forecast, start[0], state),
+                **({} if is_in_service else {"out_of_service": True}),
+            }
+            for model, state, is_in_service in start[1]
+        ]
+
+    def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:
+        problem = super()._create_problem(solve, limits_w)
+        self._plan_starts.put(solve.solve, (solve.first_interval, list(problem.devices)))
+        return problem
+
+    def _create_fault(self, event: Event) -> Fault | None:
+        if isinstance(event, SiteSilent):
+            return lambda *_: []
+        if isinstance(event, SiteSlow):
+            generator = random.Random(f"{self._seed}/{self.site}/{event}")
+            delay_ms, probability = round(event.delay_ms), event.probability
+            return lambda entry, *_: [Outgoing(entry, delay_ms * (generator.random() < probability))]
+        adversary = create_adversary(event, self)
+        return None if adversary is None else adversary.replace_entry
+
+    def _report_service(self, device_type: str) -> None:
+        """Outages may overlap."""
+        is_in_service = all(outage.device_type != device_type for outage in self._outages.values())
+        time_ms = self.clock.get_time_ms()
+        time = datetime.datetime.fromtimestamp(time_ms / 1000, datetime.UTC)
+        self.advance_time()
+        for name, record in self.controller.record.devices.items():
+            if record.type_name == device_type:
+                measurement = Measurement(name, time, in_service=is_in_service)
+                self.controller.apply_measurement("the scenario", measurement, time_ms)

@@ -1,0 +1,293 @@
+"""Decides each device's set-points: an override, else a hard limit, else the schedule, else local control.
+
+It has no clock, socket or file. A real site stores its record after each change.
+"""
+
+import logging
+from collections.abc import Callable, Iterator, Sequence
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from gridquorum.config.times import convert_to_ms, format_time
+from gridquorum.config.validation import suggest_name
+from gridquorum.protocol.encoding import decode_vector32, hash_record
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.site.control import device_inputs
+from gridquorum.site.control.messages import Measurement, NetPower, Override, SetPoints, Source, TimedSetPoint
+from gridquorum.site.control.records import Commitment, DeviceRecord, SiteRecord
+from gridquorum.site.devices.model import require_state
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.planner import LocalPlan, SitePlanner, rotate_profile
+from gridquorum.site.problem import W_PER_KW
+from gridquorum.site.specification import ThermalZone
+
+# Replaced schedules are kept this long, since the clock may be set back.
+KEPT_INTERVAL_COUNT: Final = 4
+# Of a device's rating. A smaller cut in its set-points for this interval and the next waits for the roll.
+MATERIAL_CUT_FRACTION: Final = 0.05
+
+_logger: Final = logging.getLogger(__name__)
+
+
+class Controller:
+    """Set `on_change` to learn when the set-points or the record may have changed."""
+
+    def __init__(
+        self,
+        planner: SitePlanner,
+        device_names: Sequence[str],
+        record: SiteRecord,
+        interval: int,
+        min_interval: int = 0,
+    ) -> None:
+        """It plans no interval before `min_interval`, whatever time it is told."""
+        self.planner, self.record = planner, record
+        self.on_change: Callable[[], object] = lambda: None
+        self._site, self._min_interval = planner.specification, min_interval
+        stored = {(name, item.type_name): item for name, item in record.devices.items()}
+        record.devices = {
+            name: stored.get((name, device.type_name), DeviceRecord(device.type_name))
+            for name, device in zip(device_names, self._site.devices, strict=True)
+        }
+        self._devices_digest = hash_record(b"devices", msgspec.json.encode(self._site))
+        self._unconfirmed_states: dict[int, float] = {}
+        # By device, since the inputs of the latest solve were frozen: how far measurements have moved its
+        # state, and how much they have cut from its set-points.
+        self._surprises: dict[int, tuple[float, float]] = {}
+        self._restore_planner(interval)
+
+    @property
+    def has_schedule(self) -> bool:
+        """Whether a schedule binds the current interval or a later one."""
+        return any(item.end_interval > self.interval for item in self.record.commitments[-1:])
+
+    def set_interval(self, interval: int) -> None:
+        if (interval := max(interval, self._min_interval)) == self.interval:
+            return
+        if self.interval < interval <= self.interval + HORIZON:
+            self._advance_interval(interval)
+        else:
+            self.update_record()
+            self._restore_planner(interval)
+        self.on_change()
+
+    def set_forecast(self, forecast: Forecast, is_material: bool) -> None:
+        self.planner.forecast = forecast
+        self.record.needs_solve |= is_material
+        self.on_change()
+
+    def freeze_inputs(self) -> None:
+        """Call when a solve's problem is built, which then reflects every input so far."""
+        self.record.needs_solve = False
+        self._surprises.clear()
+
+    def adopt_commitment(self, commitment: Commitment, plan: LocalPlan | None = None) -> None:
+        """`plan` is the one behind the site's bid. If the row is another, the nearest plan to it applies."""
+        self._plan_commitment(commitment, plan)
+        record = self.record
+        oldest = record.find_commitment(commitment.binding_interval - KEPT_INTERVAL_COUNT)
+        first_interval = oldest.binding_interval if oldest else commitment.binding_interval - HORIZON
+        record.commitments = [
+            item
+            for item in record.commitments
+            if first_interval <= item.binding_interval < commitment.binding_interval
+        ] + [commitment]
+        self.on_change()
+
+    def apply_measurement(self, source: str, measurement: Measurement, time_ms: int) -> None:
+        index, record = self.find_device(source, measurement.device)
+        device, location = self._site.devices[index], f"{source}, device {measurement.device!r}"
+        state = device_inputs.check_measurement(location, device, measurement, time_ms)
+        measured_ms = min(convert_to_ms(measurement.time), time_ms)
+        if measured_ms < record.measured_ms <= time_ms:
+            raise InputError(
+                f"{location}: a later measurement, of {format_time(record.measured_ms)}, is in use"
+            )
+        if state is not None and isinstance(device, ThermalZone):
+            self._check_temperature_step(location, index, record, state, measured_ms)
+            is_active = record.protection is not None and record.protection.expiry_ms > time_ms
+            record.protection = device_inputs.compute_protection(device, state, measured_ms, is_active)
+            if record.protection is not None and not is_active:
+                _logger.warning("%s is at %g C, past a hard limit", measurement.device, state)
+                self.record.needs_solve = True
+        record.measured_ms = measured_ms
+        if state is not None:
+            record.measured_state = state, measured_ms
+            self._record_state(index, state, measured_ms)
+        if measurement.in_service not in (None, record.is_in_service):
+            record.is_in_service, self.record.needs_solve = not record.is_in_service, True
+            self.planner.timelines[index].set_service(self.interval, record.is_in_service)
+        if not self.has_schedule:
+            self.planner.discard_plan(self.interval)
+        self.on_change()
+
+    def apply_override(self, source: str, override: Override, time_ms: int) -> None:
+        index, record = self.find_device(source, override.device)
+        location = f"{source}, device {override.device!r}"
+        record.override = device_inputs.check_override(location, self._site.devices[index], override, time_ms)
+        if record.override is None:
+            _logger.info("the override of %s has ended", override.device)
+        else:
+            _logger.info("%s is set to %s until %s", override.device, override.controls_kw, override.until)
+        self.on_change()
+
+    def find_device(self, source: str, name: str) -> tuple[int, DeviceRecord]:
+        names = list(self.record.devices)
+        if name not in names:
+            hint = suggest_name(name, names) or f"; the devices are {', '.join(names) or 'none'}"
+            raise InputError(f"{source}: unknown device {name[:64]!r}{hint}")
+        return names.index(name), self.record.devices[name]
+
+    def compute_set_points(self, time_ms: int) -> SetPoints:
+        """Cover the current interval, and the later ones for which there is a schedule."""
+        end_interval = self.record.commitments[-1].end_interval if self.has_schedule else self.interval + 1
+        intervals = range(self.interval, min(end_interval, self.interval + 2 * HORIZON))
+        commitments = list(map(self.record.find_commitment, intervals))
+        times = [
+            format_time(interval * INTERVAL_MS) for interval in range(intervals.start, intervals.stop + 1)
+        ]
+        schedule = []
+        for interval, commitment, *period in zip(intervals, commitments, times, times[1:], strict=False):
+            if commitment is not None:
+                power_w = decode_vector32(commitment.power_w)[:, interval - commitment.first_interval]
+                schedule.append(
+                    NetPower(period[0], period[1], commitment.height, *(power_w / W_PER_KW).tolist())
+                )
+        devices = {}
+        for (name, record), timeline, controls_kw in zip(
+            self.record.devices.items(),
+            self.planner.timelines,
+            self.planner.list_controls(intervals),
+            strict=True,
+        ):
+            names = timeline.model.control_names
+            rows_kw = (controls_kw.T.round(3) + 0.0).tolist()
+            planned = [
+                TimedSetPoint(
+                    start,
+                    end,
+                    Source.LOCAL if commitment is None else Source.SCHEDULE,
+                    None if commitment is None else commitment.height,
+                    dict(zip(names, row_kw, strict=True)),
+                )
+                for start, end, commitment, row_kw in zip(
+                    times, times[1:], commitments, rows_kw, strict=False
+                )
+            ]
+            exceptions = device_inputs.list_exceptions(record, timeline.model, self.planner.forecast, time_ms)
+            devices[name] = list(_merge_set_points(planned, exceptions, self.interval))
+        return SetPoints(self._site.id, devices, schedule)
+
+    def get_next_change_ms(self, time_ms: int) -> int:
+        """Return when the current set-points expire."""
+        controls = (
+            item for record in self.record.devices.values() for item in (record.override, record.protection)
+        )
+        expiries_ms = [item.expiry_ms for item in controls if item is not None and item.expiry_ms > time_ms]
+        return min([(self.interval + 1) * INTERVAL_MS, *expiries_ms])
+
+    def update_record(self) -> SiteRecord:
+        """Return the record with all that a restart needs to give the same set-points."""
+        planner, record = self.planner, self.record
+        record.interval, record.devices_digest = self.interval, self._devices_digest
+        states = planner.project_states(self.interval)
+        for device, timeline, state in zip(record.devices.values(), planner.timelines, states, strict=True):
+            device.state = None if state is None else float(state)
+            device.elapsed_fraction = timeline.get_elapsed_fraction(self.interval)
+            device.planned_kw = timeline.get_plan(self.interval, planner.end_interval).tolist()
+        return record
+
+    def _restore_planner(self, interval: int) -> None:
+        """The states are projected over a downtime, but over one day of it at most."""
+        planner, record = self.planner, self.record
+        self.interval = min(max(record.interval or interval, interval - HORIZON), interval)
+        record.origin_interval = min(record.origin_interval or self.interval, self.interval)
+        planner.reset(self.interval, record.origin_interval)
+        is_continued = record.interval == self.interval
+        for timeline, device in zip(planner.timelines, record.devices.values(), strict=True):
+            timeline.set_service(self.interval, device.is_in_service)
+            if device.state is not None:
+                timeline.record_state(self.interval, device.state, is_continued * device.elapsed_fraction)
+        if is_continued and record.devices and record.devices_digest == self._devices_digest:
+            planner.restore_plan([np.array(device.planned_kw) for device in record.devices.values()])
+        else:
+            self._plan_commitments()
+        if interval > self.interval:
+            self._advance_interval(interval)
+
+    def _plan_commitments(self) -> None:
+        """Without the plans behind the rows, as after an edit of the devices, take the nearest ones."""
+        current = self.record.find_commitment(self.interval)
+        for item in self.record.commitments:
+            if item is current or self.interval < item.binding_interval <= self.interval + HORIZON:
+                self._plan_commitment(item, None)
+
+    def _plan_commitment(self, commitment: Commitment, plan: LocalPlan | None) -> None:
+        # A row that arrives late does not change the past.
+        first_interval = max(commitment.binding_interval, self.interval)
+        power_w = rotate_profile(
+            decode_vector32(commitment.power_w), first_interval - commitment.first_interval
+        )
+        if plan and plan.problem.first_interval == first_interval and np.array_equal(plan.power_w, power_w):
+            self.planner.adopt_plan(first_interval, plan)
+        else:
+            self.planner.adopt_row(first_interval, power_w)
+
+    def _advance_interval(self, interval: int) -> None:
+        # Projecting the states now keeps a later forecast from rewriting the past.
+        self.planner.project_states(interval)
+        self.interval = interval
+        if not self.has_schedule:
+            self.planner.discard_plan(interval)
+
+    def _check_temperature_step(
+        self, location: str, index: int, record: DeviceRecord, temperature_c: float, measured_ms: int
+    ) -> None:
+        zone, forecast = self._site.devices[index], self.planner.forecast
+        unconfirmed_c = self._unconfirmed_states.pop(index, None)
+        if isinstance(zone, ThermalZone) and record.measured_state is not None:
+            band_c = [forecast.get_series(item, self.interval, 1)[0] for item in (zone.min_c, zone.max_c)]
+            if device_inputs.is_spike(
+                temperature_c, measured_ms, record.measured_state, unconfirmed_c, band_c
+            ):
+                self._unconfirmed_states[index] = temperature_c
+                raise InputError(
+                    f"{location}: `temperature_c` jumped from {record.measured_state[0]:g} to "
+                    f"{temperature_c:g}; check the sensor. The next measurement is used if it agrees"
+                )
+
+    def _record_state(self, index: int, state: float, measured_ms: int) -> None:
+        """Ask for a solve if the state is far from the plan's, or rules out much of the next set-points."""
+        planner, timeline = self.planner, self.planner.timelines[index]
+        interval, elapsed_ms = divmod(max(measured_ms, planner.first_interval * INTERVAL_MS), INTERVAL_MS)
+        fraction, known_fraction = elapsed_ms / INTERVAL_MS, timeline.get_elapsed_fraction(interval)
+        start, end = (require_state(planner.project_states(interval + n)[index]) for n in (0, 1))
+        expected = start + (end - start) * (fraction - known_fraction) / (1 - known_fraction)
+        intervals = range(self.interval, self.interval + 2)
+        before_kw = planner.list_controls(intervals)[index]
+        timeline.record_state(interval, state, fraction)
+        weights = [1 - fraction if interval == self.interval else 1, 1]
+        cut_kw = float((before_kw - planner.list_controls(intervals)[index]).sum(axis=0) @ weights)
+        error, total_cut_kw = self._surprises.get(index, (0.0, 0.0))
+        self._surprises[index] = error, total_cut_kw = error + state - expected, total_cut_kw + cut_kw
+        max_cut_kw = MATERIAL_CUT_FRACTION * getattr(timeline.model.device, "max_kw", np.inf)
+        if abs(error) > timeline.model.get_state_tolerance() or abs(total_cut_kw) > max_cut_kw:
+            self.record.needs_solve = True
+
+
+def _merge_set_points(
+    planned: list[TimedSetPoint], exceptions: list[device_inputs.ControlException], first_interval: int
+) -> Iterator[TimedSetPoint]:
+    """Each exception applies from the end of those before it until its own expiry."""
+    for interval, set_point in enumerate(planned, start=first_interval):
+        start_ms, end_ms = interval * INTERVAL_MS, (interval + 1) * INTERVAL_MS
+        for source, controls in exceptions:
+            if start_ms < (expiry_ms := min(controls.expiry_ms, end_ms)):
+                times = format_time(start_ms), format_time(expiry_ms)
+                yield TimedSetPoint(*times, source, None, controls.controls_kw)
+                start_ms, set_point = expiry_ms, msgspec.structs.replace(set_point, start=times[1])
+        if start_ms < end_ms:
+            yield set_point

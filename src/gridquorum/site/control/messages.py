@@ -1,0 +1,57 @@
+"""What a site's devices report to the agent, and the set-points that they get."""
+
+from enum import StrEnum
+
+import msgspec
+
+from gridquorum.config.times import Timestamp
+from gridquorum.site.specification import NonNegative, Number, PowerKw
+
+
+class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    device: str
+    # Required, because a broker or a queue can deliver a message long after it was sent.
+    time: Timestamp
+    temperature_c: Number | None = None
+    stored_kwh: NonNegative | None = None
+    in_service: bool | None = None
+
+
+class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    device: str
+    # None ends the device's override.
+    controls_kw: dict[str, PowerKw] | None
+    until: Timestamp | None = None
+
+
+class Source(StrEnum):
+    SCHEDULE = "schedule"
+    LOCAL = "local"
+    HARD_LIMIT = "hard_limit"
+    OVERRIDE = "override"
+
+
+class TimedSetPoint(msgspec.Struct, frozen=True):
+    start: str
+    expires: str
+    source: Source
+    # Of the block that published the schedule; None for any other source.
+    height: int | None
+    controls_kw: dict[str, float]
+
+
+class NetPower(msgspec.Struct, frozen=True):
+    start: str
+    expires: str
+    height: int
+    electricity_kw: float
+    heat_kw: float
+
+
+class SetPoints(msgspec.Struct, frozen=True):
+    """Each list is in order of time. A device's list begins now and has no gaps."""
+
+    site: str
+    devices: dict[str, list[TimedSetPoint]]
+    # The site's verified row of the schedule.
+    schedule: list[NetPower]
