@@ -6,15 +6,17 @@ import socket
 import subprocess
 import sys
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 
 from gridquorum.network import SystemClock
-from gridquorum.protocol.errors import ServiceError
+from gridquorum.protocol.errors import SafetyError, ServiceError
 from gridquorum.storage import disk
 from gridquorum.storage.store import Store
 from gridquorum.validator.hosting import service
 from gridquorum.validator.hosting.config import load_validator_setup
+from gridquorum.validator.node import Node
 from tests.deployment.founders import VALIDATOR_CONFIG, run_command
 from tests.deployment.processes import TIMEOUT_S, Service, wait_until
 from tests.storage.builders import SMALL_LIMITS, run_rounds
@@ -143,3 +145,21 @@ def test_segments_move_away_and_back(root, config):
 def test_read_with_a_signing_key_asks_for_the_owner_key(root):
     output = run_command("read", "prices", root / "validator-0/validator.toml", exit_code=2)
     assert "signing.key: only `validator run` uses a signing key; pass --key with owner.key" in output
+
+
+def test_validator_that_saw_a_fork_stays_stopped(config, monkeypatch):
+    def see_fork(node):
+        raise SafetyError("the block finalized in view 7 is on a fork")
+
+    run_command("validator", "init", config)
+    with monkeypatch.context() as patch:
+        patch.setattr(Node, "step", see_fork)
+        with pytest.raises(SafetyError, match="view 7 is on a fork"):
+            asyncio.run(service.run_validator(load_validator_setup(config)))
+    validator = Service("validator", config.parent)
+    validator.start()
+    assert validator.process.wait(TIMEOUT_S) == 3
+    assert "view 7 is on a fork" in validator.read_log()[-1]["message"]
+    assert "safety-stop" in run_command("validator", "status", config, exit_code=1)
+    for unit in (Path(__file__).parents[2] / "deploy/systemd").glob("*.service"):
+        assert "RestartPreventExitStatus=2 3\n" in unit.read_text()

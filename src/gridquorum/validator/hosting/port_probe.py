@@ -9,6 +9,7 @@ from gridquorum.network import Connection, HandshakeError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.node import Node
+from gridquorum.validator.peers import STATUS_INTERVAL_MS
 
 PROBE_LIMITS: Final = network.Limits(
     max_frame_size=1, bytes_per_second=1024, frames_per_second=1, max_send_buffer_size=1024
@@ -55,8 +56,11 @@ class PortProbe:
         peer = self._node.peers.by_index[index]
         instance = peer.status.instance if peer.status else None
         if self._is_due(index, instance):
-            peer.is_port_unreachable = not await self._try_connect(index)
-            if not peer.is_port_unreachable:
+            is_answered = await self._try_connect(index)
+            # A peer that is paused or overloaded fails the probe too, but is also silent.
+            is_alive = self._node.clock.get_monotonic_ms() - peer.heard_ms < 2 * STATUS_INTERVAL_MS
+            peer.is_port_unreachable = is_alive and not is_answered
+            if is_answered:
                 self._record_success(index, instance)
 
     async def _probe_own_address(self) -> None:
