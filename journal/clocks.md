@@ -16,7 +16,7 @@ Only the chosen design was built. The others failed on paper, on the case that i
 | --- | --- |
 | Never follow a step; slew towards the wall clock at twice real time | A true correction of a day takes a day. A trial that skips to the next interval takes 15 minutes. |
 | Hold every step, however small | The same trials, and it needs a second mechanism for the steps of a few seconds that NTP makes at boot. |
-| One fixed hold, such as 10 minutes | An NTP client polls every 17 minutes or less often, so one bad answer outlasts it, and a false year costs as little as a false hour. |
+| One fixed hold, such as 10 minutes | An NTP client may poll only every 17 minutes, so one bad answer outlasts it, and a false year costs as little as a false hour. |
 | Each validator filters its own clock, and nothing else | 11 of 31 that share a wrong server halt the ledger for as long as it is wrong. |
 | Sites and meters take the time from finalized headers | A header is only a lower bound, since a relay can delay it. And when the ledger is ahead, meters would stamp half-speed time, which doubles their apparent power and exceeds their rating. |
 | Freeze a ledger that is ahead, at 1 ms per block | Grace periods and solve timeouts count block time, so a solve with one silent site would never end. |
