@@ -19,9 +19,9 @@ def create_failure():
 @pytest.mark.parametrize(
     ("fields", "code", "expected"),
     [
-        ({"stall_ms": 360_000}, "halted", "for 6 min"),
+        ({"stall_ms": 360_000}, "halted", "since 2027-01-15T07:54:00Z"),
         ({"failed_solve": create_failure()}, "solve_failed", "shortage of 50 kW of heat at 2027-01-15T08:00"),
-        ({"schedule_age_ms": 3 * HOUR_MS}, "schedule_stale", "for 3 h"),
+        ({"schedule_age_ms": 3 * HOUR_MS}, "schedule_stale", "since 2027-01-15T05:00:00Z"),
         ({"lead_ms": HOUR_MS}, "ledger_time_ahead", "60 min ahead"),
     ],
 )

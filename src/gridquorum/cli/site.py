@@ -32,11 +32,11 @@ def run_init(config_path: ConfigPath) -> None:
 @app.command("run")
 def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Bid, follow the schedule and exchange data with the site's equipment, until SIGTERM or SIGINT."""
-    from gridquorum.network import SystemClock
+    from gridquorum.health.clock import BootClock
     from gridquorum.site.live.config import load_site_setup
     from gridquorum.site.live.service import run_site
 
     async def load_and_run() -> None:
-        await run_site(load_site_setup(config_path), SystemClock())
+        await run_site(load_site_setup(config_path), BootClock())
 
     run_service(load_and_run(), log_format)

@@ -24,6 +24,8 @@ STATUS_TIMEOUT_S: Final = 2.0
 MIN_POLL_INTERVAL_MS: Final = 5000
 # Each poll costs a validator a TLS handshake. This keeps all sites together at 20 polls a second.
 POLL_INTERVAL_MS_PER_SITE: Final = 50
+# While the ledger has a problem, every such poll asks all validators, to keep the figures current.
+REFRESH_POLL_COUNT: Final = 16
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -44,13 +46,14 @@ class DistrictMonitor:
 
     def __init__(self, verifier: Verifier, key: SigningKey, source: Clock, state_path: Path) -> None:
         """`state_path` carries the clock's state across a restart."""
-        self._verifier, self._key = verifier, key
+        self.verifier, self._key = verifier, key
         self._local = GuardedClock(source, state_path, verifier.genesis.first_interval * INTERVAL_MS)
         # The validators' median minus the monotonic clock, while the local clock is wrong.
         self._district_offset_ms: float | None = None
         # The local clock minus the monotonic clock at the latest poll.
         self._polled_offset_ms = float("inf")
         self._district_problems: list[Problem] = []
+        self._poll_count = 0
 
     @property
     def is_time_checked(self) -> bool:
@@ -73,11 +76,11 @@ class DistrictMonitor:
 
     async def run(self) -> None:
         """Run until cancelled. It logs each problem."""
-        interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * len(self._verifier.genesis.sites))
+        interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * len(self.verifier.genesis.sites))
         log, poll_ms = ProblemLog(_logger), 0.0
         while True:
             if self.get_monotonic_ms() >= poll_ms or not self.is_time_checked:
-                await self._poll_validators()
+                await self.poll_validators()
                 poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
                 self._local.confirm_wall_clock(self.get_time_ms())
@@ -85,18 +88,21 @@ class DistrictMonitor:
             log.log_changes(self.list_problems())
             await asyncio.sleep(TICK_S)
 
-    def _get_local_offset_ms(self) -> float:
-        return self._local.get_time_ms() - self.get_monotonic_ms()
-
-    async def _poll_validators(self) -> None:
-        size, local_offset_ms = self._verifier.committee.size, self._get_local_offset_ms()
-        with closing(Reader(self._verifier, self._key, STATUS_TIMEOUT_S)) as reader:
+    async def poll_validators(self) -> None:
+        """Call once before the time is first used, in case this machine has started on a wrong clock."""
+        self._poll_count += 1
+        size, local_offset_ms = self.verifier.committee.size, self._get_local_offset_ms()
+        with closing(Reader(self.verifier, self._key, STATUS_TIMEOUT_S)) as reader:
             sample = await self._read_sample(reader, random.randrange(size))
             may_be_corrected = self._district_offset_ms is not None and not self.is_time_checked
-            if sample is None or not self._is_expected(sample) or may_be_corrected:
+            is_refresh_due = self._district_problems and self._poll_count % REFRESH_POLL_COUNT == 0
+            if sample is None or not self._is_expected(sample) or may_be_corrected or is_refresh_due:
                 samples = await asyncio.gather(*(self._read_sample(reader, index) for index in range(size)))
                 self._apply_samples([item for item in samples if item])
         self._polled_offset_ms = local_offset_ms
+
+    def _get_local_offset_ms(self) -> float:
+        return self._local.get_time_ms() - self.get_monotonic_ms()
 
     async def _read_sample(self, reader: Reader, validator: int) -> _Sample | None:
         start_ms = self.get_monotonic_ms()
@@ -115,7 +121,7 @@ class DistrictMonitor:
         return has_same_problems and abs(difference_ms) <= CLOCK_TOLERANCE_MS + sample.error_ms
 
     def _apply_samples(self, samples: list[_Sample]) -> None:
-        committee = self._verifier.committee
+        committee = self.verifier.committee
         self._district_problems = diagnose_district([sample.ledger for sample in samples], committee)
         district_ms, error_ms = self._district_offset_ms, 0.0
         if len(samples) >= committee.quorum:

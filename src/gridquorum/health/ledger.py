@@ -69,11 +69,13 @@ def merge_statuses(statuses: Collection[LedgerStatus], max_faulty: int) -> Ledge
 
 def _describe_problem(code: ProblemCode, status: LedgerStatus) -> Problem:
     if code is ProblemCode.HALTED:
-        cause = f"no block has been finalized for {format_duration(status.stall_ms)} although one is due"
-        return Problem(code, cause, status.time_ms - status.stall_ms)
+        since_ms = status.time_ms - status.stall_ms
+        return Problem(
+            code, f"a block has been due since {format_time(since_ms)}, and none is finalized", since_ms
+        )
     if code is ProblemCode.SCHEDULE_STALE:
-        cause = f"no schedule has been published for {format_duration(status.schedule_age_ms)}"
-        return Problem(code, f"{cause}, and one is due every 15 min", status.time_ms - status.schedule_age_ms)
+        since_ms = status.time_ms - status.schedule_age_ms
+        return Problem(code, f"no schedule has been published since {format_time(since_ms)}", since_ms)
     if code is ProblemCode.SOLVE_FAILED and (end := status.failed_solve):
         return Problem(code, f"solve {end.solve} published nothing, because {_describe_failure(end)}")
     cause = (

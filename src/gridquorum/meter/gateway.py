@@ -63,6 +63,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
         with lock_directory(directory):
             verifier = Verifier(credentials.genesis)
             monitor = DistrictMonitor(verifier, credentials.key, clock, directory / CLOCK_FILE_NAME)
+            await monitor.poll_validators()
             service = MeterService(credentials, chain_base_path, monitor, config.resolution_wh)
             gate = SampleGate(monitor, service.add_sample)
             accept, get_status = (

@@ -27,3 +27,5 @@ class Status(msgspec.Struct, frozen=True):
     queued_reading_count: int
     # The latest error of each kind of input, until a good input of that kind arrives.
     input_errors: dict[InputKind, str]
+    # Of the ledger, the connection and the clock, by code.
+    problems: dict[str, str]

@@ -2,9 +2,12 @@
 
 from contextlib import closing
 
+from gridquorum.client import DistrictMonitor, Verifier
 from gridquorum.config.durable_files import lock_directory, sync_directory
 from gridquorum.config.roster_file import write_roster_file
 from gridquorum.config.secret_files import ensure_token
+from gridquorum.health.clock import CLOCK_FILE_NAME
+from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.http import TOKEN_FILE_NAME
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.network import Clock
@@ -45,20 +48,24 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         convert_disk_errors(directory, "gridquorum-site"),
         lock_directory(directory),
         closing(FileSolveStore(solve_path)) as store,
-        closing(LiveSite(setup, store, clock)) as site,
     ):
-        await _run_tasks(site)
+        monitor = DistrictMonitor(Verifier(setup.genesis), setup.key, clock, directory / CLOCK_FILE_NAME)
+        await monitor.poll_validators()
+        with closing(LiveSite(setup, store, monitor, monitor)) as site:
+            await _run_tasks(site, monitor)
 
 
-async def _run_tasks(site: LiveSite) -> None:
+async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
     config = site.setup.config
     files = config.files and FileGateway(site, site.setup.resolve_path(config.files.directory))
     mqtt = config.mqtt and MqttGateway(site, config.mqtt)
-    tasks = [site.keep_time(), site.submit_readings()]
+    tasks = [monitor.run(), site.keep_time(), site.submit_readings()]
     if files:
         tasks += [files.poll_inbox(), files.write_outputs()]
     if config.http:
         tasks.append(serve_http(site, config.http))
+    else:
+        notify_ready()
     if mqtt:
         tasks.append(mqtt.run())
     await run_tasks(tasks)

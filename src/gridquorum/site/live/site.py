@@ -5,8 +5,9 @@ import logging
 from functools import partial
 from typing import Final
 
-from gridquorum.client import VerifiedRow, Verifier
+from gridquorum.client import DistrictMonitor, VerifiedRow, Verifier
 from gridquorum.config.times import format_time
+from gridquorum.health.problems import format_problems
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
@@ -33,8 +34,11 @@ _logger: Final = logging.getLogger(__name__)
 class LiveSite:
     """It neither bids nor has set-points before its first forecast."""
 
-    def __init__(self, setup: SiteSetup, solve_store: SolveStore, clock: Clock) -> None:
+    def __init__(
+        self, setup: SiteSetup, solve_store: SolveStore, clock: Clock, monitor: DistrictMonitor | None = None
+    ) -> None:
         self.setup = setup
+        self._monitor = monitor
         self.set_points = SetPoints(setup.specification.id, {}, [])
         self._solve_store, self._clock = solve_store, clock
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS)
@@ -87,6 +91,7 @@ class LiveSite:
             forecast_expires=None if forecast_end is None else format_time(forecast_end * INTERVAL_MS),
             queued_reading_count=len(self._readings),
             input_errors=dict(self._input_errors),
+            problems=format_problems(self._monitor.list_problems() if self._monitor else ()),
         )
 
     async def keep_time(self) -> None:
@@ -141,7 +146,8 @@ class LiveSite:
         self._controller = controller = Controller(planner, setup.device_names, record, interval)
         controller.on_change = partial(self._save_change, controller)
         core = AgentCore(setup.genesis, setup.index, setup.key, controller, self._solve_store, self._clock)
-        self._agent = SiteAgent(core, Verifier(setup.genesis), on_adoption=_log_adoption)
+        verifier = self._monitor.verifier if self._monitor else Verifier(setup.genesis)
+        self._agent = SiteAgent(core, verifier, on_adoption=_log_adoption)
         self._has_agent.set()
         self._save_change(controller)
 
