@@ -29,6 +29,8 @@ class Settings:
     # Of each clock from true time, unless a fault sets more.
     max_clock_skew_ms: int = 0
     latency_ms: float = 5.0
+    # How often a real client checks and redials its virtual connections.
+    redial_interval_ms: float = 50.0
     # From an input until the node steps.
     step_delay_ms: float = 0.5
     # By validator index, the Host class of each machine that runs its key.

@@ -120,7 +120,8 @@ class Host:
         self._handle_input(self.node.receive_from_peer, peer, message)
 
     def admit_session(self, session):
-        if self.node and self.node.recovery.is_ready:
+        is_reachable = self.cluster.network.is_reachable(self, session.client)
+        if is_reachable and self.node and self.node.recovery.is_ready:
             self.sessions[session] = None
         return session in self.sessions
 

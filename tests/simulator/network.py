@@ -7,6 +7,8 @@ stay open for good, so a connection that did is reset, at the latest when the ne
 from dataclasses import dataclass, field
 from itertools import combinations
 
+from gridquorum.network.tcp import ACKNOWLEDGEMENT_TIMEOUT_MS
+
 MAX_RECONNECT_DELAY_MS = 200.0
 
 
@@ -16,6 +18,7 @@ class Link:
     # By sender, the arrival time of its latest frame.
     arrival_times_ms: dict = field(default_factory=dict)
     is_damaged: bool = False
+    is_cut: bool = False
 
 
 class Network:
@@ -24,6 +27,8 @@ class Network:
         # Functions of (sender, receiver, message) that return an extra delay in ms, or None for a loss.
         self.conditions = []
         self.is_reordering = False
+        # The public keys of the validators and clients on one side of a split.
+        self._side_keys = frozenset()
         self._scheduler = scheduler
         self._random = random
         self._latency_ms = latency_ms
@@ -31,9 +36,31 @@ class Network:
     def draw_latency_ms(self):
         return self._latency_ms * (0.5 + self._random.random())
 
+    def is_reachable(self, first, second):
+        """Each is a host or a client."""
+        return (first.key.public_key in self._side_keys) == (second.key.public_key in self._side_keys)
+
+    def split(self, side):
+        """Cut these hosts and clients off. Connections across the split lose their frames, and time out."""
+        self._side_keys = frozenset(member.key.public_key for member in side)
+        for link in self.list_links():
+            if not self.is_reachable(*link.hosts):
+                link.is_cut = True
+                self.close(link, ACKNOWLEDGEMENT_TIMEOUT_MS)
+        for host in self.hosts:
+            for session in host.sessions:
+                if not self.is_reachable(host, session.client):
+                    session.is_cut = True
+                    self._scheduler.call_later(ACKNOWLEDGEMENT_TIMEOUT_MS, host.close_session, session)
+
+    def heal_split(self, max_redial_delay_ms):
+        self._side_keys = frozenset()
+        for pair in combinations(self.hosts, 2):
+            self._scheduler.call_later(max_redial_delay_ms * self._random.random(), self._dial, *pair)
+
     def transmit(self, sender, peer, message, frame):
         link = sender.links.get(peer)
-        if link is None:
+        if link is None or link.is_cut:
             return
         receiver = link.hosts[link.hosts[0] is sender]
         arrival_ms = self._scheduler.now_ms + self.draw_latency_ms()
@@ -100,5 +127,6 @@ class Network:
         # If one end still holds a stale link, it dials when it notices.
         is_free = other.index not in host.links and host.index not in other.links
         is_running = host.index != other.index and host.node and other.node
+        is_running = is_running and self.is_reachable(host, other)
         if is_running and is_free and host.accepts(other) and other.accepts(host):
             self.connect(host, other)

@@ -1,5 +1,6 @@
 """Virtual time: an event queue, and each host's clock on top of it."""
 
+from concurrent.futures import Future
 from heapq import heappop, heappush
 from itertools import count
 
@@ -52,3 +53,23 @@ class VirtualClock:
 
     def get_monotonic_ms(self):
         return self._scheduler.now_ms + self.monotonic_offset_ms
+
+
+class VirtualLoop:
+    """What the real clients use of an asyncio event loop."""
+
+    create_future = Future
+
+    def __init__(self, scheduler):
+        self._scheduler = scheduler
+
+    def time(self):
+        return self._scheduler.now_ms / 1000
+
+    def call_soon(self, callback, *arguments):
+        return self.call_later(0, callback, *arguments)
+
+    def call_later(self, delay_s, callback, *arguments):
+        handle = Future()
+        self._scheduler.call_later(1000 * delay_s, lambda: handle.cancelled() or callback(*arguments))
+        return handle

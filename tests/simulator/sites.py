@@ -53,7 +53,8 @@ class Session:
     def __init__(self, site, host):
         self.remote_key = site.key.public_key
         self.host = host
-        self._site = site
+        self.client = site
+        self.is_cut = False
         self._arrival_ms = 0.0
 
     @property
@@ -64,9 +65,11 @@ class Session:
         self.deliver(self.host.receive_from_client, encode(message))
 
     def send_to_client(self, frame):
-        self.deliver(self._site.receive, frame)
+        self.deliver(self.client.receive, frame)
 
     def deliver(self, receive, frame):
+        if self.is_cut:
+            return
         cluster = self.host.cluster
         arrival_ms = cluster.scheduler.now_ms + cluster.network.draw_latency_ms()
         self._arrival_ms = max(self._arrival_ms, arrival_ms, self.host.paused_until_ms)

@@ -12,7 +12,7 @@ from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.idle_spammer import IdleSpammer
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.checkers.progress import wait_until
-from tests.simulator.scripting import FOREVER_MS, drop_messages, run_to_height
+from tests.simulator.scripting import FOREVER_MS, drop_messages, record_messages, run_to_height
 from tests.simulator.timing.run import time_solves
 
 
@@ -117,12 +117,14 @@ def test_fetched_batches_are_checked_in_steps_and_not_requested_again(create_clu
     relay, node = cluster.hosts[0], cluster.hosts[1].node
     messages = [relay.create_batch() for _ in range(MAX_FETCHED_ENTRIES_PER_STEP + 1)]
     digests, timer = [message.batch.digest for message in messages], Timer(cluster.hosts[1].clock)
-    node.dissemination.request(digests, [0], 0.0, timer)
+    node.dissemination.request(digests, 0, 0.0, timer)
     for message in messages:
         node.receive_from_peer(0, message)
     assert not node.dissemination.pool.batches
     assert node.step() == timer.now_ms
     assert list(node.dissemination.pool.batches) == digests[:-1]
-    assert not node.dissemination.request(digests[-1:], [0], 0.0, timer)
+    transmissions = record_messages(cluster)
+    node.dissemination.request(digests[-1:], 0, 0.0, timer)
+    assert not transmissions
     node.step()
     assert list(node.dissemination.pool.batches) == digests

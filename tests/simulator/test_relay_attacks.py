@@ -43,7 +43,7 @@ def test_voter_can_fetch_a_whole_block_of_withheld_batches(create_cluster, valid
 
 
 def test_batches_shown_to_one_validator_do_not_use_up_its_acknowledgements(create_cluster, monkeypatch):
-    monkeypatch.setattr(pool, "MAX_WITNESSED_DIGESTS_PER_VALIDATOR", 1024)
+    monkeypatch.setattr(pool, "MAX_ATTESTED_DIGESTS_PER_VALIDATOR", 1024)
     cluster = create_cluster(adversaries={3: [Silent]})
     relay = cluster.hosts[3]
     run_to_height(cluster, 1)

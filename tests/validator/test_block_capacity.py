@@ -1,11 +1,12 @@
 """Whatever f relays send, an honest leader can name all of it in one block, beside a round's bids."""
 
 import os
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
-from gridquorum.protocol.blocks import Batch
+from gridquorum.protocol.blocks import Batch, Block
 from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
@@ -58,4 +59,5 @@ def test_honest_relay_stays_within_its_peers_byte_budget():
             assert sum(map(len, relayed.batch.entry_bytes)) <= limits.max_pool_bytes_per_relay
             peer_budget.charge(relayed.batch.entries)
             sent_entries += relayed.batch.entries
-    assert sent_entries == entries
+            relay.record_block(Block(None, (relayed.batch,)), ())
+    assert Counter(sent_entries) == Counter(entries)

@@ -1,6 +1,9 @@
-from gridquorum.protocol.blocks import Batch
+from gridquorum import market
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.votes import Committee
+from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.pool import BatchPool, PooledBatch
+from gridquorum.validator.batches.selection import fill_block
 from gridquorum.validator.limits import Limits
 
 
@@ -18,3 +21,26 @@ def test_batch_that_is_fetched_and_then_published_uses_one_quota():
     for pooled in fetched:
         pool.add(pooled)
     assert list(pool.batches.values()) == [published, fetched[1]]
+
+
+def test_pinning_evicts_nothing():
+    limits = Limits(site_count=4, validator_count=4)
+    pool = BatchPool(Committee(bytes(32), 0, (None,) * 4, 4096), limits)
+    batches = [create_pooled_batch(sequence, source=1, size=100) for sequence in range(2)]
+    for pooled in (create_pooled_batch(2, None, limits.max_block_bytes - 100), *batches):
+        pool.add(pooled)
+    for pooled in batches:
+        pool.pin(pooled)
+    assert [pooled.source for pooled in pool.batches.values()] == [None, None, 1]
+
+
+def test_full_block_starts_with_the_bids_that_the_round_awaits():
+    backlog = [
+        PooledBatch(Batch(relay, sequence, ()), relay, 100, True, {}, 0.0)
+        for relay in range(31)
+        for sequence in range(40)
+    ]
+    bids = PooledBatch(Batch(30, 40, ()), 30, 100, True, {(1, 1): {0}}, 0.0)
+    collection = Collection(market.OpenRound(1, 1, frozenset({0})), 0)
+    selected = fill_block([*backlog, bids], collection, Limits(400, 31))
+    assert selected == [*backlog[: MAX_BLOCK_BATCH_COUNT - 1], bids]

@@ -8,7 +8,8 @@ from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
-from gridquorum.validator.batches.relay import ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY, Relay
+from gridquorum.validator.batches.fair_queue import ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY
+from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.timer import Timer
 
@@ -36,5 +37,5 @@ def test_bid_overtakes_the_backlog_of_flooding_keys(key_count, character_count):
             break
         # Only the relay's rate holds the flood back, not its window.
         relay.record_block(SimpleNamespace(entry_indexes={}), ())
-    assert relay._queue
+    assert relay._others
     assert now_ms - BID_MS <= TICK_MS

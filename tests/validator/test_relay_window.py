@@ -4,24 +4,28 @@ from types import SimpleNamespace
 
 import pytest
 
-from gridquorum.protocol.blocks import Batch, Block
+from gridquorum import market
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch, Block
 from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
+from gridquorum.validator.batches.collection import Collection
+from gridquorum.validator.batches.fair_queue import ENTRY_BURST_PER_KEY
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.timer import Timer
 
 DISTRICT = bytes(32)
-LIMITS = Limits(400, 31)
-WINDOW = LIMITS.max_unfinalized_entries_per_relay
+VALIDATOR_COUNT = 31
+LIMITS = Limits(400, VALIDATOR_COUNT)
+WINDOW = LIMITS.idle_window_weight
 ENTRIES = [sign_entry(Dispute(1, "text"), SigningKey.generate(), DISTRICT) for _ in range(WINDOW + 10)]
 
 
 class StalledRelay:
-    def __init__(self):
-        self.relay, self.now_ms = Relay(0, DISTRICT, LIMITS), 0
+    def __init__(self, index=0):
+        self.relay, self.now_ms, self.collection = Relay(index, DISTRICT, LIMITS), 0, None
 
     def submit(self, entries):
         for entry in entries:
@@ -33,7 +37,7 @@ class StalledRelay:
         for _ in range(40):
             self.now_ms += TICK_MS
             timer = Timer(SimpleNamespace(get_monotonic_ms=lambda: self.now_ms, get_time_ms=lambda: 0))
-            if relayed := self.relay.take_batch(None, timer, self.now_ms / TICK_MS):
+            if relayed := self.relay.take_batch(self.collection, timer, self.now_ms / TICK_MS):
                 batches.append(relayed.batch)
         assert timer.wake_ms == float("inf")
         return batches
@@ -42,19 +46,23 @@ class StalledRelay:
         return [entry for batch in self.take_batches() for entry in batch.entries]
 
 
+def create_bid(round_number, key=None):
+    return sign_entry(Bid(0, 1, round_number, bytes(768)), key or SigningKey.generate(), DISTRICT)
+
+
 @pytest.fixture
 def stalled():
     stalled = StalledRelay()
     stalled.submit(ENTRIES)
     stalled.batches = stalled.take_batches()
-    assert [entry for batch in stalled.batches for entry in batch.entries] == ENTRIES[:WINDOW]
+    stalled.waiting = set(ENTRIES).difference(*(batch.entries for batch in stalled.batches))
+    assert len(stalled.waiting) == len(ENTRIES) - WINDOW
     return stalled
 
 
 def test_resent_entries_wait_but_bids_do_not(stalled):
     for round_number in (1, 2, 3):
-        bid = sign_entry(Bid(0, 1, round_number, bytes(768)), SigningKey.generate(), DISTRICT)
-        stalled.submit([*ENTRIES, bid])
+        stalled.submit([*ENTRIES, bid := create_bid(round_number)])
         assert stalled.take_entries() == [bid]
 
 
@@ -65,11 +73,48 @@ def test_window_stays_closed_while_the_batches_are_pooled(stalled):
 
 def test_expired_batches_open_the_window(stalled):
     stalled.relay.record_block(Block(None, ()), ())
-    assert stalled.take_entries() == ENTRIES[WINDOW:]
+    assert set(stalled.take_entries()) == stalled.waiting
+
+
+def test_snapshot_opens_the_window(stalled):
+    stalled.relay.record_snapshot()
+    assert set(stalled.take_entries()) == stalled.waiting
 
 
 def test_finalized_entries_leave_the_queue(stalled):
     stalled.submit(ENTRIES)
-    other_batch = Batch(1, 1, (ENTRIES[WINDOW].data,))
+    other_batch = Batch(1, 1, (stalled.waiting.pop().data,))
     stalled.relay.record_block(Block(None, (*stalled.batches, other_batch)), ())
-    assert stalled.take_entries() == ENTRIES[WINDOW + 1 :]
+    assert set(stalled.take_entries()) == stalled.waiting
+
+
+def test_single_entries_of_all_relays_fill_at_most_half_a_block():
+    stalled, batches = StalledRelay(), []
+    for entry in ENTRIES:
+        stalled.submit([entry])
+        batches += stalled.take_batches()
+    assert 0 < VALIDATOR_COUNT * len(batches) <= MAX_BLOCK_BATCH_COUNT / 2
+
+
+def test_round_carries_little_of_a_backlog():
+    stalled = StalledRelay()
+    stalled.collection = Collection(market.OpenRound(1, 1, frozenset({0})), 0)
+    stalled.submit([*ENTRIES, bid := create_bid(1)])
+    first_entry, *other_entries = stalled.take_entries()
+    assert (first_entry, len(other_entries)) == (bid, 4)
+
+
+def test_backlog_of_a_key_does_not_use_up_its_rate_for_bids():
+    stalled, key = StalledRelay(), SigningKey.generate()
+    stalled.submit(sign_entry(Dispute(case, ""), key, DISTRICT) for case in range(ENTRY_BURST_PER_KEY))
+    stalled.submit([bid := create_bid(1, key)])
+    assert stalled.take_entries()[0] == bid
+
+
+def test_relays_with_one_backlog_publish_different_parts_of_it():
+    entries = [sign_entry(Dispute(1, ""), SigningKey(bytes([seed]) * 32), DISTRICT) for seed in range(250)]
+    published = set()
+    for stalled in map(StalledRelay, range(4)):
+        stalled.submit(entries)
+        published.update(stalled.take_entries())
+    assert len(published) > 2 * WINDOW

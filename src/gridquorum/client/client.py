@@ -78,9 +78,7 @@ class Client:
 
     def handle_update(self, validator: int, update: Update) -> None:
         if self.outbox.awaits_any(update.receipts):
-            header = self.verifier.verify_header(update.proof)
-            for receipt in update.receipts:
-                self.outbox.handle_receipt(receipt, header)
+            self.outbox.handle_receipts(update.receipts, self.verifier.verify_header(update.proof))
 
     def _handle_receipt_timeout(self, connections: list[Connection]) -> None:
         # A site judges its relay by its bids: a stalled ledger times out every site's entries at once.

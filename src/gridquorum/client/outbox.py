@@ -1,11 +1,18 @@
-"""Resends entries until the ledger has them."""
+"""Resends entries until the ledger has them.
+
+An entry that a later one of its signer overtakes becomes a replay, and a faulty relay can arrange that. So a
+signer has one *flight* of entries under way, and the next starts when all of them have their receipts. Only
+readings share a flight, and only within one interval, where the last one has all the energy of the others.
+"""
 
 import asyncio
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Final, NamedTuple
 
+from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network import Connection
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Receipt, Submit
@@ -13,7 +20,8 @@ from gridquorum.protocol.encoding import Digest, PublicKey, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS, INTERVAL_MS
 
 # Two days of one meter's readings, or 16 readings for each meter of the largest simulation.
 MAX_QUEUED_COUNT_PER_KEY: Final = 4096
@@ -22,6 +30,9 @@ MAX_QUEUED_COUNT: Final = 65_536
 # honest leader may hold an entry until its next idle block.
 RECEIPT_TIMEOUTS_S: Final = tuple(IDLE_BLOCK_INTERVAL_MS / 1000 + wait_s for wait_s in (1, 1, 2, 2, 2))
 FANOUT_FACTOR: Final = 4
+# Below a relay's burst and rate for one key, so that it refuses no entry in the middle of a flight.
+MAX_FLIGHT_SIZE: Final = 48
+FLIGHT_ENTRIES_PER_SECOND: Final = 24
 
 
 class QueueFullError(Exception):
@@ -48,19 +59,47 @@ def verify_receipt(receipt: Receipt, header: Header) -> SubmitResult:
     return SubmitResult(header.context.height, index, next(reasons, None))
 
 
-@dataclass(slots=True)
-class _Submission:
+class _Submission(NamedTuple):
     entry: Entry
     result: asyncio.Future[SubmitResult]
+
+
+@dataclass(slots=True)
+class _Stream:
+    """One signer's entries without a receipt. The first `flight_size` of them are in flight."""
+
+    queue: deque[_Submission] = field(default_factory=deque)
+    flight_size: int = 0
+    # Of the latest entry with a receipt, if that is a reading.
+    previous_reading: Reading | None = None
     timeout_count: int = 0
     # Those on which the current attempt was sent.
     connections: list[Connection] = field(default_factory=list)
     timer: asyncio.TimerHandle | None = None
 
+    def count_interval_readings(self, max_count: int) -> int:
+        """Count the leading readings that no interval's boundary separates from `previous_reading`."""
+        if (previous := self.previous_reading) is None:
+            return 0
+        count, end_ms = 0, (previous.time_ms // INTERVAL_MS + 1) * INTERVAL_MS
+        for submission in islice(self.queue, max_count):
+            reading = submission.entry.payload
+            if (
+                not isinstance(reading, Reading)
+                or reading.sequence <= previous.sequence
+                or reading.time_ms > end_ms
+            ):
+                break
+            count, previous = count + 1, reading
+        return count
+
+    def cancel_timer(self) -> None:
+        if self.timer is not None:
+            self.timer.cancel()
+            self.timer = None
+
 
 class Outbox:
-    """Has one entry per signer in flight, since a later one that overtook it would make it a replay."""
-
     def __init__(
         self,
         get_connections: Callable[[], list[Connection]],
@@ -69,79 +108,106 @@ class Outbox:
         self.queued_count = 0
         self._get_connections = get_connections
         self._on_first_timeout = on_first_timeout
-        self._queues: dict[PublicKey, deque[_Submission]] = {}
-        self._in_flight: dict[Digest, _Submission] = {}
+        self._streams: dict[PublicKey, _Stream] = {}
+        self._flight_budgets = defaultdict[PublicKey, TokenBucket](
+            lambda: TokenBucket(FLIGHT_ENTRIES_PER_SECOND, MAX_FLIGHT_SIZE)
+        )
+        # The entries that have been in a flight.
+        self._awaited: dict[Digest, _Submission] = {}
         self._loop = asyncio.get_running_loop()
 
     @property
     def is_retrying(self) -> bool:
-        return any(submission.timeout_count for submission in self._in_flight.values())
+        return any(stream.timeout_count for stream in self._streams.values())
 
     def awaits_any(self, receipts: tuple[Receipt, ...]) -> bool:
-        return any(receipt.entry_digest in self._in_flight for receipt in receipts)
+        return any(receipt.entry_digest in self._awaited for receipt in receipts)
 
     def submit(self, entry: Entry) -> asyncio.Future[SubmitResult]:
-        key_count = len(self._queues.get(entry.public_key, ()))
-        if key_count >= MAX_QUEUED_COUNT_PER_KEY or self.queued_count >= MAX_QUEUED_COUNT:
-            raise QueueFullError(f"{self.queued_count} entries await receipts, {key_count} of this key")
-        submission = _Submission(entry, self._loop.create_future())
-        self._queues.setdefault(entry.public_key, deque()).append(submission)
+        stream = self._streams.get(entry.public_key) or _Stream()
+        if len(stream.queue) >= MAX_QUEUED_COUNT_PER_KEY or self.queued_count >= MAX_QUEUED_COUNT:
+            raise QueueFullError(
+                f"{self.queued_count} entries await receipts, {len(stream.queue)} of this key"
+            )
+        self._streams[entry.public_key] = stream
+        stream.queue.append(submission := _Submission(entry, self._loop.create_future()))
         self.queued_count += 1
-        if key_count == 0:
-            self._start(submission)
+        if stream.flight_size == 0:
+            self._start_flight(entry.public_key, stream)
         return submission.result
 
-    def handle_receipt(self, receipt: Receipt, header: Header) -> None:
-        if (submission := self._in_flight.get(receipt.entry_digest)) is None:
-            return
-        result = verify_receipt(receipt, header)
-        del self._in_flight[receipt.entry_digest]
-        self.queued_count -= 1
-        if submission.timer is not None:
-            submission.timer.cancel()
-        if not submission.result.cancelled():
-            submission.result.set_result(result)
-        queue = self._queues[submission.entry.public_key]
-        queue.popleft()
-        if queue:
-            self._start(queue[0])
-        else:
-            del self._queues[submission.entry.public_key]
+    def handle_receipts(self, receipts: Iterable[Receipt], header: Header) -> None:
+        """Raises VerificationError, and then takes none of the `receipts`."""
+        results = {
+            receipt.entry_digest: verify_receipt(receipt, header)
+            for receipt in receipts
+            if receipt.entry_digest in self._awaited
+        }
+        keys = [self._complete(self._awaited.pop(digest), result) for digest, result in results.items()]
+        for key in dict.fromkeys(keys):
+            stream = self._streams[key]
+            stream.cancel_timer()
+            if not stream.queue:
+                del self._streams[key]
+            elif stream.flight_size == 0:
+                self._start_flight(key, stream)
+            else:
+                self._send_flight(stream, self._get_connections())
 
     def resend_entries(self) -> None:
         """Call when the set of open connections has changed."""
         connections = self._get_connections()
-        for submission in self._in_flight.values():
-            self._send(submission, connections)
+        for stream in self._streams.values():
+            self._send_flight(stream, connections)
 
     def close(self) -> None:
-        for queue in self._queues.values():
-            for submission in queue:
+        for stream in self._streams.values():
+            stream.cancel_timer()
+            for submission in stream.queue:
                 submission.result.cancel()
-                if submission.timer is not None:
-                    submission.timer.cancel()
-        self._queues.clear()
-        self._in_flight.clear()
+        self._streams.clear()
+        self._awaited.clear()
         self.queued_count = 0
 
-    def _start(self, submission: _Submission) -> None:
-        self._in_flight[submission.entry.digest] = submission
-        self._send(submission, self._get_connections())
+    def _complete(self, submission: _Submission, result: SubmitResult) -> PublicKey:
+        """Return the signer's key."""
+        key, payload = submission.entry.public_key, submission.entry.payload
+        stream = self._streams[key]
+        index = stream.queue.index(submission)
+        del stream.queue[index]
+        stream.flight_size -= index < stream.flight_size
+        stream.previous_reading = payload if isinstance(payload, Reading) else None
+        self.queued_count -= 1
+        if not submission.result.cancelled():
+            submission.result.set_result(result)
+        return key
 
-    def _send(self, submission: _Submission, connections: list[Connection]) -> None:
-        used = submission.connections = [item for item in submission.connections if item in connections]
-        fanout = FANOUT_FACTOR**submission.timeout_count
+    def _start_flight(self, key: PublicKey, stream: _Stream) -> None:
+        budget = self._flight_budgets[key]
+        reading_count = stream.count_interval_readings(int(budget.get_level(self._loop.time())))
+        budget.charge(reading_count)
+        stream.flight_size, stream.timeout_count, stream.connections = max(reading_count, 1), 0, []
+        for submission in islice(stream.queue, stream.flight_size):
+            self._awaited[submission.entry.digest] = submission
+        self._send_flight(stream, self._get_connections())
+
+    def _send_flight(self, stream: _Stream, connections: list[Connection]) -> None:
+        used = stream.connections = [item for item in stream.connections if item in connections]
+        fanout = FANOUT_FACTOR**stream.timeout_count
         for connection in connections:
             if len(used) < fanout and connection not in used:
-                connection.send(encode(Submit(submission.entry.data)))
+                for submission in islice(stream.queue, stream.flight_size):
+                    connection.send(encode(Submit(submission.entry.data)))
                 used.append(connection)
-        if used and submission.timer is None:
-            timeout_s = RECEIPT_TIMEOUTS_S[submission.timeout_count]
-            submission.timer = self._loop.call_later(timeout_s, self._handle_timeout, submission)
+        if used and stream.timer is None:
+            timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count]
+            stream.timer = self._loop.call_later(timeout_s, self._handle_timeout, stream)
 
-    def _handle_timeout(self, submission: _Submission) -> None:
-        if submission.timeout_count == 0:
-            self._on_first_timeout(submission.connections)
-        submission.timeout_count = min(submission.timeout_count + 1, len(RECEIPT_TIMEOUTS_S) - 1)
-        submission.timer, submission.connections = None, []
-        self._send(submission, self._get_connections())
+    def _handle_timeout(self, stream: _Stream) -> None:
+        # Only the oldest entry goes to more relays, so an outage has one entry per signer resent.
+        stream.flight_size = 1
+        if stream.timeout_count == 0:
+            self._on_first_timeout(stream.connections)
+        stream.timeout_count = min(stream.timeout_count + 1, len(RECEIPT_TIMEOUTS_S) - 1)
+        stream.timer, stream.connections = None, []
+        self._send_flight(stream, self._get_connections())

@@ -132,8 +132,9 @@ class SiteClient(Client):
         self._confirm_row()
         if update.request is not None:
             self._accept_request(header, update.request, validator == self.links.relay)
+        if update.receipts:
+            self.outbox.handle_receipts(update.receipts, header)
         for receipt in update.receipts:
-            self.outbox.handle_receipt(receipt, header)
             if self.on_bid_result is not None and receipt.entry_digest in self._tracked_bids:
                 result = verify_receipt(receipt, header)
                 self.on_bid_result(self._tracked_bids.pop(receipt.entry_digest), result)

@@ -1,6 +1,6 @@
 """Serves clients: takes their entries, pushes finalized results, and answers reads."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from typing import Final, Protocol
 
@@ -73,6 +73,8 @@ class ClientService:
         self._relay = relay
         self._send = send
         self._sessions: defaultdict[Client, Session] = defaultdict(Session)
+        # By site, its sessions that use this validator as their relay.
+        self._relay_session_counts: Counter[int] = Counter()
         self._updates = UpdateBuilder(chain, store)
         self._standby_deadline_ms: float | None = None
 
@@ -93,22 +95,20 @@ class ClientService:
                 # Not the site's meter: a request reveals the site's previous bid.
                 if message.site not in (None, find_own_site(client.remote_key, state.roster.sites)):
                     raise DecodeError(f"the connection's key does not belong to site {message.site}")
-                session.subscription = message
-                self._update_relayed_sites()
+                self._set_subscription(session, message)
                 self._push_tip([client])
             case Read():
                 self._send(client, answer_read(message, client.remote_key, self._store, state.roster))
 
     def disconnect(self, client: Client) -> None:
-        if self._sessions.pop(client, None):
-            self._update_relayed_sites()
+        if session := self._sessions.pop(client, None):
+            self._set_subscription(session, None)
 
     def unsubscribe_revoked(self) -> None:
         """Call before announcing a new roster. A revoked key still gets the receipts of that block."""
         for client, session in self._sessions.items():
             if not self._chain.tip.state.roster.is_member(client.remote_key):
-                session.subscription = None
-        self._update_relayed_sites()
+                self._set_subscription(session, None)
 
     def announce(self, blocks: Sequence[ExecutedBlock], finalization: Certificate, now_ms: float) -> None:
         """Push newly finalized blocks."""
@@ -154,8 +154,12 @@ class ClientService:
         if update := self._updates.build_update(self._sessions[client], executed, proof, receipts):
             self._send(client, update)
 
-    def _update_relayed_sites(self) -> None:
-        subscriptions = (session.subscription for session in self._sessions.values())
-        self._relay.sites = {
-            item.site for item in subscriptions if item and item.is_relay and item.site is not None
-        }
+    def _set_subscription(self, session: Session, subscription: Subscribe | None) -> None:
+        for item, change in ((session.subscription, -1), (subscription, 1)):
+            if item and item.is_relay and item.site is not None:
+                self._relay_session_counts[item.site] += change
+                if self._relay_session_counts[item.site]:
+                    self._relay.sites.add(item.site)
+                else:
+                    self._relay.sites.remove(item.site)
+        session.subscription = subscription

@@ -1,8 +1,6 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
-from bisect import bisect_right
 from collections.abc import Iterable, Sequence
-from itertools import accumulate
 from typing import Final
 
 from gridquorum.common.token_bucket import TokenBucket
@@ -15,6 +13,9 @@ from gridquorum.protocol.votes import compute_max_faulty
 # Budgets refill by one tick per finalized block and per TICK_MS, so they follow the pace of the rounds.
 TICK_MS: Final = 100
 MAX_BATCHES_PER_RELAY: Final = 128
+MAX_WINDOW_BATCH_COUNT: Final = 16
+_MIN_IDLE_BLOCK_WEIGHT: Final = 2048
+_MIN_ROUND_WINDOW_WEIGHT: Final = 4
 # A bid's entry, rounded up.
 _BID_BYTES: Final = 1024
 # Executing these entries checks signatures, which takes as long as this many other entries.
@@ -36,14 +37,12 @@ class RelayBudget:
     def has_credit(self, tick: float) -> bool:
         return self._entries.get_level(tick) > 0 and self._size.get_level(tick) > 0
 
-    def count_affordable(self, entries: Sequence[Entry], tick: float) -> int:
-        """Return the length of the longest prefix of `entries` that the budget covers."""
-        total_weights = list(accumulate(map(get_entry_weight, entries)))
-        total_sizes = list(accumulate(len(entry.data) for entry in entries))
-        return min(
-            bisect_right(total_weights, self._entries.get_level(tick)),
-            bisect_right(total_sizes, self._size.get_level(tick)),
-        )
+    def try_spend(self, entry: Entry, tick: float) -> bool:
+        size = len(entry.data)
+        if self._size.get_level(tick) < size or not self._entries.try_spend(get_entry_weight(entry), tick):
+            return False
+        self._size.charge(size)
+        return True
 
     def charge(self, entries: Sequence[Entry]) -> None:
         self._entries.charge(sum(map(get_entry_weight, entries)))
@@ -57,9 +56,11 @@ class Limits:
         # Four times an even share, for sites that fail over and for meters.
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
         self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
-        # Of entries other than bids. During a stall clients resend each entry through f + 1 relays every few
-        # seconds, and without this window the copies make every later block too slow to get votes.
-        self.max_unfinalized_entries_per_relay = max(2 * site_count // validator_count, 256)
+        # A relay's window of unfinalized entries other than bids. All windows together hold a block that
+        # takes about as long as a round, and during a solve a quarter of that.
+        self.idle_window_weight = max(site_count, _MIN_IDLE_BLOCK_WEIGHT) // validator_count
+        self.round_window_weight = max(site_count // (4 * validator_count), _MIN_ROUND_WINDOW_WEIGHT)
+        self.window_batch_count = min(MAX_BLOCK_BATCH_COUNT // (2 * validator_count), MAX_WINDOW_BATCH_COUNT)
         self.relay_entry_burst = site_count + 256
         # Bids, readings and fallbacks at once, and some of them twice.
         self._max_usual_block_weight = 4 * site_count + 1024

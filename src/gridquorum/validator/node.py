@@ -157,12 +157,15 @@ class Node:
                 self.simplex.set_complaint(peer, message.complaint_term)
                 self.oversight.record_voting_floor(peer, message.voting_floor, now_ms)
             case messages.Omission():
-                pool.omissions.add(peer, pool.select_unincluded(message.digests))
+                self.dissemination.record_omissions(peer, pool.select_unincluded(message.digests))
             case messages.Greeting():
                 self.recovery.receive_greeting(peer, message)
             case messages.SyncResponse():
+                skipped_count = self.chain.height - self._commit_count
                 self._catch_up.receive(peer, message)
                 self._backfill.record_sync_response(peer, message, now_ms)
+                if self.chain.height - self._commit_count > skipped_count:
+                    self.relay.record_snapshot()
                 self._follow_roster()
                 self.recovery.check_votes()
             case messages.HistoryResponse():

@@ -10,12 +10,12 @@ from types import SimpleNamespace
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.consensus.tally import MAX_VOTES_PER_SIGNER
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
+from gridquorum.validator.batches.fair_queue import MAX_QUEUED_ENTRIES_PER_KEY
 from gridquorum.validator.batches.pool import (
+    MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
     MAX_BATCHES_PER_RELAY,
-    MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
     PooledBatch,
 )
-from gridquorum.validator.batches.relay import MAX_QUEUED_ENTRIES_PER_KEY
 from gridquorum.validator.chain import MAX_ABANDONED_BLOCK_COUNT
 from tests.simulator.checkers import CheckError
 
@@ -32,7 +32,9 @@ def _create_limits(host):
     # Only a quorum can add a view, and Simplex needs its certificates and its block until a finalization.
     open_view_count = 1 + sum(view > tip_view for view in host.cluster.votes.views)
     batch_count = size * MAX_BATCHES_PER_RELAY + MAX_BLOCK_BATCH_COUNT
-    digest_count = size * MAX_WITNESSED_DIGESTS_PER_VALIDATOR
+    digest_count = size * MAX_ATTESTED_DIGESTS_PER_VALIDATOR
+    key_count = 3 * len(node.genesis.sites) + 2 * size
+    queued_count = 2 * len(node.genesis.sites) * MAX_QUEUED_ENTRIES_PER_KEY
     return {
         "Simplex.notarizations": open_view_count,
         "Simplex.nullifications": open_view_count,
@@ -40,14 +42,19 @@ def _create_limits(host):
         "Tally._signatures": size * MAX_VOTES_PER_SIGNER,
         "Tally._votes[]": MAX_VOTES_PER_SIGNER,
         "BatchPool.batches": batch_count,
-        "BatchPool._by_source[]": MAX_BLOCK_BATCH_COUNT,
+        "BatchPool.unacknowledged": batch_count,
+        "BatchPool.unreported": batch_count,
+        "BatchPool._quotas": size + 1,
+        "_Quota.sizes": MAX_BLOCK_BATCH_COUNT,
         "Dissemination": batch_count,
-        "Witnesses.attested": digest_count,
-        "Witnesses._validators": digest_count,
-        "Witnesses._digests[]": MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
+        "Attestations.attested": digest_count,
+        "Attestations._validators": digest_count,
+        "Attestations._digests[]": MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
         "_Candidate.batches": MAX_BLOCK_BATCH_COUNT,
-        "Relay._unfinalized_counts": node.limits.max_unfinalized_entries_per_relay,
-        "Relay._queue": 2 * len(node.genesis.sites) * MAX_QUEUED_ENTRIES_PER_KEY,
+        "Relay._window": node.limits.window_batch_count,
+        "FairQueue._items": queued_count,
+        "FairQueue._heap": queued_count,
+        "FairQueue": key_count,
     }
 
 

@@ -2,7 +2,6 @@
 
 from contextlib import contextmanager
 from functools import partial
-from types import SimpleNamespace
 from unittest import mock
 
 from gridquorum.client.site_client import SiteClient
@@ -10,13 +9,12 @@ from gridquorum.client.verifier import Verifier
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.payloads import Bid
 from tests.simulator.district import get_key
-from tests.simulator.scheduler import VirtualClock
+from tests.simulator.scheduler import VirtualClock, VirtualLoop
 from tests.simulator.sites import Session, solve_local_step
 from tests.simulator.timing.timed_host import NOISE_SIGMA
 
 MIN_STEP_MS = 4.0
 MAX_STEP_MS = 20.0
-REDIAL_INTERVAL_MS = 50.0
 
 
 class VirtualDialer:
@@ -51,7 +49,7 @@ class VirtualDialer:
         if self._session is None and self._host.admit_session(session := Session(self, self._host)):
             self._session = session
             self._handler.handle_connect(self)
-        self._cluster.scheduler.call_later(REDIAL_INTERVAL_MS, self.reconnect)
+        self._cluster.scheduler.call_later(self._cluster.settings.redial_interval_ms, self.reconnect)
 
 
 class TimedSite:
@@ -83,10 +81,7 @@ class TimedSite:
 @contextmanager
 def connect_sites(cluster):
     scheduler = cluster.scheduler
-    loop = SimpleNamespace(
-        call_soon=partial(scheduler.call_later, 0),
-        call_later=lambda delay_s, callback: scheduler.call_later(1000 * delay_s, callback),
-    )
+    loop = VirtualLoop(scheduler)
     create_clock = partial(VirtualClock, scheduler, 0)
     with (
         mock.patch("asyncio.get_running_loop", lambda: loop),

@@ -5,11 +5,13 @@ delays no block. When a batch stays out of the ledger, each holder tells everyon
 honest validator holds the batch and has checked it, so the leader fetches and names it. With a quorum of
 reports the leader must have seen f + 1, so it is censoring if it still omits the batch. No site or relay can
 frame a leader this way, because it takes honest reports that the leader also receives.
+
+The relays' windows and quotas bound the pool, whatever backlog the clients have.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
-from dataclasses import replace
+from collections import OrderedDict, defaultdict
+from collections.abc import Iterable, Iterator, Sequence, Set
+from heapq import nlargest
 from typing import Final
 
 from gridquorum import market
@@ -21,7 +23,7 @@ from gridquorum.protocol.votes import Committee
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.pool import (
-    MAX_WITNESSED_DIGESTS_PER_VALIDATOR,
+    MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
     BatchPool,
     PooledBatch,
     find_bidders,
@@ -43,6 +45,12 @@ MAX_FETCH_COUNT: Final = 3
 MAX_FETCHED_ENTRIES_PER_STEP: Final = 512
 # Without an open round, acknowledgements wait this long to share a message.
 ACKNOWLEDGEMENT_DELAY_MS: Final = 2.0
+
+
+def _split_digests(digests: Sequence[Digest]) -> Iterator[tuple[Digest, ...]]:
+    """Yield as many as one message holds."""
+    for start in range(0, len(digests), MAX_BLOCK_BATCH_COUNT):
+        yield tuple(digests[start : start + MAX_BLOCK_BATCH_COUNT])
 
 
 class Dissemination:
@@ -71,12 +79,11 @@ class Dissemination:
         self._proposed_batches: dict[Digest, PooledBatch] = {}
         # With whether each came from its relay.
         self._fetched_messages: dict[Digest, tuple[BatchMessage, bool]] = {}
-        self._unacknowledged: list[Digest] = []
         self._acknowledgement_deadline_ms = 0.0
         self._vouched_view = 0
         self._request_times_ms: BoundedMap[Digest, float] = BoundedMap(MAX_BLOCK_BATCH_COUNT)
         self._fetch_counts: BoundedMap[Digest, int] = BoundedMap(
-            committee.size * MAX_WITNESSED_DIGESTS_PER_VALIDATOR
+            committee.size * MAX_ATTESTED_DIGESTS_PER_VALIDATOR
         )
         # Batches that a quorum has reported, with the blocks that have omitted them since.
         self._obligations: dict[Digest, int] = {}
@@ -145,30 +152,20 @@ class Dissemination:
             self._transport.broadcast(Acknowledgement(digests))
         return False
 
-    def request(self, digests: Iterable[Digest], peers: Iterable[int], retry_ms: float, timer: Timer) -> bool:
-        """Return whether any of the digests was due to be requested."""
-        due_digests = tuple(
-            digest
-            for digest in digests
-            if digest not in self._fetched_messages
-            and (
-                digest not in self._request_times_ms
-                or timer.has_passed(self._request_times_ms[digest] + retry_ms)
-            )
-        )
-        for digest in due_digests:
-            self._request_times_ms.put(digest, timer.now_ms)
-        for peer in peers if due_digests else ():
-            self._transport.send(peer, BatchRequest(due_digests))
-        return bool(due_digests)
+    def request(self, digests: Iterable[Digest], peer: int, retry_ms: float, timer: Timer) -> None:
+        if due_digests := self._start_requests(digests, retry_ms, timer):
+            self._transport.send(peer, BatchRequest(tuple(due_digests)))
 
     def retain_proposed(self, batches: Iterable[PooledBatch]) -> None:
         self._proposed_batches = {pooled.batch.digest: pooled for pooled in batches}
 
     def serve(self, peer: int, request: BatchRequest) -> int:
         """Send the requested batches, and return their size."""
-        available = self._proposed_batches | self.pool.batches
-        held = [available[digest] for digest in dict.fromkeys(request.digests) if digest in available]
+        pooled_batches, proposed_batches = self.pool.batches, self._proposed_batches
+        found = (
+            pooled_batches.get(key) or proposed_batches.get(key) for key in dict.fromkeys(request.digests)
+        )
+        held = [pooled for pooled in found if pooled]
         for pooled in held:
             self._transport.send(peer, BatchMessage(pooled.batch))
         return sum(pooled.size for pooled in held)
@@ -179,8 +176,8 @@ class Dissemination:
             if pooled.source == self._index:
                 self._transport.send(peer, BatchMessage(pooled.batch))
         reported_digests = self.pool.omissions.get_digests(self._index)
-        if reported := [digest for digest in self.pool.batches if digest in reported_digests]:
-            self._transport.send(peer, Omission(tuple(reported[:MAX_BLOCK_BATCH_COUNT])))
+        for digests in _split_digests([digest for digest in self.pool.batches if digest in reported_digests]):
+            self._transport.send(peer, Omission(digests))
         if peer == leader:
             self._repeat_acknowledgements()
 
@@ -194,6 +191,7 @@ class Dissemination:
             digest: min(count, CENSORSHIP_BLOCK_COUNT - 1) for digest, count in self._obligations.items()
         }
         self._repeat_acknowledgements()
+        self._repeat_expired_reports()
 
     def record_block(self, batches: Sequence[Batch], is_leaders_choice: bool) -> None:
         self.pool.record_block(batches)
@@ -208,6 +206,7 @@ class Dissemination:
             for key, count in self._obligations.items()
             if key in self.pool.batches
         }
+        self._repeat_expired_reports()
 
     def open_round(self, open_round: market.OpenRound | None, now_ms: float) -> None:
         if open_round is None:
@@ -219,65 +218,101 @@ class Dissemination:
 
     def acknowledge(self, leader: int, timer: Timer) -> None:
         """During a round, one message covers all its batches; otherwise the leader would receive n^2."""
-        if not self._unacknowledged:
+        if not self.pool.unacknowledged:
             return
         if self.collection is None:
             is_due = timer.has_passed(self._acknowledgement_deadline_ms)
         else:
             is_due = not self.collection.missing_sites or timer.has_passed(self.collection.window_end_ms)
         if is_due:
-            digests = tuple(self.pool.select_unincluded(self._unacknowledged[:MAX_BLOCK_BATCH_COUNT]))
-            del self._unacknowledged[:MAX_BLOCK_BATCH_COUNT]
-            if leader == self._index:
-                self.pool.acknowledgements.add(leader, digests)
-            elif digests:
-                self._transport.send(leader, Acknowledgement(digests))
+            unacknowledged, self.pool.unacknowledged = self.pool.unacknowledged, {}
+            for digests in _split_digests(self.pool.select_unincluded(unacknowledged)):
+                if leader == self._index:
+                    self.pool.acknowledgements.add(leader, digests)
+                else:
+                    self._transport.send(leader, Acknowledgement(digests))
+
+    def record_omissions(self, reporter: int, digests: Sequence[Digest]) -> None:
+        omissions = self.pool.omissions
+        omissions.add(reporter, digests)
+        for digest in digests:
+            reporters = omissions.get_validators(digest)
+            if (
+                len(reporters) >= self._committee.quorum
+                and self._index in reporters
+                and digest in self.pool.batches
+            ):
+                self._obligations.setdefault(digest, 0)
 
     def report_omissions(self, idle_since_ms: float | None, timeout_ms: float, timer: Timer) -> None:
         """idle_since_ms is when the leader became free to propose an idle block, if it is."""
-        overdue, reported_digests = [], self.pool.omissions.get_digests(self._index)
-        for digest, pooled in self.pool.batches.items():
-            if digest in reported_digests:
-                if len(self.pool.omissions.get_validators(digest)) >= self._committee.quorum:
-                    self._obligations.setdefault(digest, 0)
-            elif pooled.has_valid_signatures is not False and (
-                pooled.omission_count >= REPORT_BLOCK_COUNT
-                or (
-                    idle_since_ms is not None
-                    and timer.has_passed(max(idle_since_ms, pooled.arrival_ms) + timeout_ms)
-                )
+        overdue = []
+        # Batches become overdue in the order of their arrival.
+        for pooled in self.pool.unreported.values():
+            if pooled.omission_count < REPORT_BLOCK_COUNT and (
+                idle_since_ms is None
+                or not timer.has_passed(max(idle_since_ms, pooled.arrival_ms) + timeout_ms)
             ):
-                if pooled.has_valid_signatures is None:
-                    pooled.has_valid_signatures = self._check_signatures(pooled)
-                if pooled.has_valid_signatures:
-                    overdue.append(digest)
-        if overdue := overdue[:MAX_BLOCK_BATCH_COUNT]:
-            self.pool.omissions.add(self._index, overdue)
-            self._transport.broadcast(Omission(tuple(overdue)))
+                break
+            overdue.append(pooled)
+        for pooled in overdue:
+            del self.pool.unreported[pooled.batch.digest]
+            if pooled.has_valid_signatures is None:
+                pooled.has_valid_signatures = self._check_signatures(pooled)
+        for digests in _split_digests([item.batch.digest for item in overdue if item.has_valid_signatures]):
+            self.record_omissions(self._index, digests)
+            self._transport.broadcast(Omission(digests))
             timer.request_wake(timer.now_ms)
 
     def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
-        for digest in self.pool.omissions.attested:
-            # Its relay could evict it just before the proposal, and followers would take that for censorship.
-            if (pooled := self.pool.batches.get(digest)) and pooled.source not in (None, self._index):
-                self.pool.add(replace(pooled, source=None))
-            fetch_count = self._fetch_counts.get(digest, 0)
-            if digest not in self.pool.batches and fetch_count < MAX_FETCH_COUNT:
-                reporters = sorted(self.pool.omissions.get_validators(digest) - {self._index})
-                if self.request([digest], reporters, retry_ms, timer):
-                    self._fetch_counts.put(digest, fetch_count + 1)
+        """Ask each reporter, in one message, for the batches with the most reports."""
+        omissions, missing_digests = self.pool.omissions, []
+        for digest in omissions.attested:
+            if (pooled := self.pool.batches.get(digest)) is None:
+                if self._fetch_counts.get(digest, 0) < MAX_FETCH_COUNT:
+                    missing_digests.append(digest)
+            elif pooled.source not in (None, self._index):
+                # Its relay could evict it just before the proposal, which would look like censorship.
+                self.pool.pin(pooled)
+        if not missing_digests:
+            return
+        digests = nlargest(
+            MAX_BLOCK_BATCH_COUNT, missing_digests, lambda key: len(omissions.get_validators(key))
+        )
+        due_digests = self._start_requests(digests, retry_ms, timer)
+        for digest in due_digests:
+            self._fetch_counts.put(digest, self._fetch_counts.get(digest, 0) + 1)
+        for peer in list_peers(self._index, self._committee.size):
+            if reported := tuple(
+                digest for digest in due_digests if peer in omissions.get_validators(digest)
+            ):
+                self._transport.send(peer, BatchRequest(reported))
 
     def select_batches(self) -> list[PooledBatch]:
         """What the leader can name now; reported batches have priority."""
         pool = self.pool
         digests = pool.omissions.attested | pool.acknowledgements.attested
-        return fill_block(
-            (pool.batches[digest] for digest in digests if digest in pool.batches), self._limits
-        )
+        candidates = (pool.batches[digest] for digest in digests if digest in pool.batches)
+        return fill_block(candidates, self.collection, self._limits)
 
     def predict_batches(self) -> list[PooledBatch]:
         """What the leader will name if every validator holds the same batches as this one."""
-        return fill_block(self.pool.batches.values(), self._limits)
+        return fill_block(self.pool.batches.values(), self.collection, self._limits)
+
+    def _start_requests(self, digests: Iterable[Digest], retry_ms: float, timer: Timer) -> list[Digest]:
+        """Return those of the `digests` that are due to be requested."""
+        due_digests = [
+            digest
+            for digest in digests
+            if digest not in self._fetched_messages
+            and (
+                digest not in self._request_times_ms
+                or timer.has_passed(self._request_times_ms[digest] + retry_ms)
+            )
+        ]
+        for digest in due_digests:
+            self._request_times_ms.put(digest, timer.now_ms)
+        return due_digests
 
     def _authenticate(
         self, message: BatchMessage, source: int | None, is_pushed: bool, state: market.State, now_ms: float
@@ -298,16 +333,11 @@ class Dissemination:
         self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float
     ) -> PooledBatch:
         pooled = PooledBatch(batch, source, batch.size, is_authentic, find_bidders(batch, state), now_ms)
+        if not self.pool.unacknowledged:
+            self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
         self.pool.add(pooled)
         if self.collection:
             self.collection.add(pooled, now_ms)
-        if is_authentic:
-            if not self._unacknowledged:
-                self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
-            self._unacknowledged.append(batch.digest)
-            # A validator that is rejoining acknowledges nothing, while batches leave the pool.
-            if len(self._unacknowledged) > len(self.pool.batches):
-                self._repeat_acknowledgements()
         return pooled
 
     def _check_signatures(self, pooled: PooledBatch) -> bool:
@@ -317,4 +347,14 @@ class Dissemination:
         return self._authenticator.are_tagged_entries_signed(pooled.batch, pooled.tags)
 
     def _repeat_acknowledgements(self) -> None:
-        self._unacknowledged = [digest for digest, pooled in self.pool.batches.items() if pooled.is_authentic]
+        self.pool.unacknowledged = {
+            key: None for key, pooled in self.pool.batches.items() if pooled.is_authentic
+        }
+
+    def _repeat_expired_reports(self) -> None:
+        pool, reported_digests = self.pool, self.pool.omissions.get_digests(self._index)
+        pool.unreported = OrderedDict(
+            item
+            for item in pool.batches.items()
+            if item[0] in pool.unreported or item[0] not in reported_digests
+        )

@@ -1,6 +1,6 @@
 """Batches that await inclusion, and which validators vouch for each."""
 
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Container, Iterable, Sequence, Set
 from dataclasses import dataclass
 from itertools import islice, takewhile
@@ -14,8 +14,8 @@ from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, Limits
 
-MAX_WITNESSED_DIGESTS_PER_VALIDATOR: Final = 8 * MAX_BLOCK_BATCH_COUNT
-WITNESS_BLOCK_COUNT: Final = 32
+MAX_ATTESTED_DIGESTS_PER_VALIDATOR: Final = 8 * MAX_BLOCK_BATCH_COUNT
+ATTESTATION_BLOCK_COUNT: Final = 32
 MAX_INCLUDED_DIGEST_COUNT: Final = 4 * MAX_BLOCK_BATCH_COUNT
 
 
@@ -51,7 +51,7 @@ def find_bidders(batch: Batch, state: market.State) -> dict[RoundId, set[int]]:
     return dict(bidders)
 
 
-class Witnesses:
+class Attestations:
     """For each digest, the validators that have named it in recent blocks.
 
     A validator's oldest digests make room for its newest, since relays decide how many it has to name.
@@ -61,10 +61,10 @@ class Witnesses:
         # The digests that threshold validators have named.
         self.attested: dict[Digest, None] = {}
         self._threshold = threshold
-        self._capacity = max(MAX_WITNESSED_DIGESTS_PER_VALIDATOR, 2 * validator_count * MAX_BATCHES_PER_RELAY)
+        self._capacity = max(MAX_ATTESTED_DIGESTS_PER_VALIDATOR, 2 * validator_count * MAX_BATCHES_PER_RELAY)
         self._validators: dict[Digest, set[int]] = {}
         # By validator, the block count at which it named each digest; oldest first.
-        self._digests: list[dict[Digest, int]] = [{} for _ in range(validator_count)]
+        self._digests: list[OrderedDict[Digest, int]] = [OrderedDict() for _ in range(validator_count)]
         self._block_count = 0
 
     def get_validators(self, digest: Digest) -> Set[int]:
@@ -90,7 +90,7 @@ class Witnesses:
             for validator in self._validators.pop(digest, ()):
                 del self._digests[validator][digest]
         self._block_count += 1
-        expired_count = self._block_count - WITNESS_BLOCK_COUNT
+        expired_count = self._block_count - ATTESTATION_BLOCK_COUNT
         for validator, named in enumerate(self._digests):
             for digest, _ in list(takewhile(lambda item: item[1] <= expired_count, named.items())):
                 self._remove(validator, digest)
@@ -105,14 +105,38 @@ class Witnesses:
             del self._validators[digest]
 
 
+class _Quota:
+    """The pooled batches of one source, oldest first."""
+
+    def __init__(self, max_count: int, max_size: int) -> None:
+        self.sizes: OrderedDict[Digest, int] = OrderedDict()
+        self._max_count = max_count
+        self._free_size = max_size
+
+    def has_room(self, size: int) -> bool:
+        return len(self.sizes) < self._max_count and size <= self._free_size
+
+    def add(self, digest: Digest, size: int) -> None:
+        self.sizes[digest] = size
+        self._free_size -= size
+
+    def remove(self, digest: Digest) -> None:
+        self._free_size += self.sizes.pop(digest)
+
+
 class BatchPool:
     def __init__(self, committee: Committee, limits: Limits) -> None:
-        # In order of arrival.
+        # In order of arrival; and those of them that this validator has yet to acknowledge, and to report.
         self.batches: dict[Digest, PooledBatch] = {}
-        self.acknowledgements = Witnesses(committee.quorum, committee.size)
-        self.omissions = Witnesses(committee.max_faulty + 1, committee.size)
-        self._limits = limits
-        self._by_source: defaultdict[int | None, dict[Digest, int]] = defaultdict(dict)
+        self.unacknowledged: dict[Digest, None] = {}
+        self.unreported: OrderedDict[Digest, PooledBatch] = OrderedDict()
+        self.acknowledgements = Attestations(committee.quorum, committee.size)
+        self.omissions = Attestations(committee.max_faulty + 1, committee.size)
+        self._quotas: dict[int | None, _Quota] = {
+            relay: _Quota(limits.max_pool_batches_per_relay, limits.max_pool_bytes_per_relay)
+            for relay in range(committee.size)
+        }
+        self._quotas[None] = _Quota(MAX_BLOCK_BATCH_COUNT, limits.max_block_bytes)
         self._included: BoundedMap[Digest, None] = BoundedMap(MAX_INCLUDED_DIGEST_COUNT)
 
     def is_known(self, digest: Digest) -> bool:
@@ -123,20 +147,28 @@ class BatchPool:
 
     def add(self, pooled: PooledBatch) -> None:
         """Replace any copy: a leader can predict a relay's batch, and have that relay fetch it first."""
-        self.remove(pooled.batch.digest)
-        sizes = self._by_source[pooled.source]
-        self.batches[pooled.batch.digest] = pooled
-        sizes[pooled.batch.digest] = pooled.size
-        max_count, max_bytes = self._limits.max_pool_batches_per_relay, self._limits.max_pool_bytes_per_relay
-        if pooled.source is None:
-            max_count, max_bytes = MAX_BLOCK_BATCH_COUNT, self._limits.max_block_bytes
-        while len(sizes) > max_count or sum(sizes.values()) > max_bytes:
-            oldest_digest = next(iter(sizes))
-            del sizes[oldest_digest], self.batches[oldest_digest]
+        digest, quota = pooled.batch.digest, self._quotas[pooled.source]
+        self.remove(digest)
+        while quota.sizes and not quota.has_room(pooled.size):
+            self.remove(next(iter(quota.sizes)))
+        if quota.has_room(pooled.size):
+            quota.add(digest, pooled.size)
+            self.batches[digest] = self.unreported[digest] = pooled
+            if pooled.is_authentic:
+                self.unacknowledged[digest] = None
+
+    def pin(self, pooled: PooledBatch) -> None:
+        """Move a batch to the quota of fetched ones, where its relay cannot evict it, if that has room."""
+        if self._quotas[None].has_room(pooled.size):
+            self._quotas[pooled.source].remove(pooled.batch.digest)
+            self._quotas[None].add(pooled.batch.digest, pooled.size)
+            pooled.source = None
 
     def remove(self, digest: Digest) -> None:
         if pooled := self.batches.pop(digest, None):
-            del self._by_source[pooled.source][digest]
+            self._quotas[pooled.source].remove(digest)
+            self.unacknowledged.pop(digest, None)
+            self.unreported.pop(digest, None)
 
     def record_block(self, batches: Iterable[Batch]) -> None:
         digests = [batch.digest for batch in batches]

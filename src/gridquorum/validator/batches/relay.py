@@ -1,18 +1,20 @@
-"""Collects clients' entries into this validator's batches."""
+"""Collects clients' entries into this validator's batches.
 
-from collections import defaultdict
+Bids leave as they come. All other entries pass a window, which only finalized blocks reopen, and which is
+narrow during a solve. However long an outage lasts, its backlog therefore waits here and at the clients,
+while the pools hold one ordinary block.
+"""
+
 from collections.abc import Container
-from itertools import count
-from operator import attrgetter
 from typing import Final, NamedTuple
 
 from gridquorum import market
-from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
+from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
 from gridquorum.validator.limits import TICK_MS, Limits, get_entry_weight
 from gridquorum.validator.timer import Timer
 
@@ -21,26 +23,11 @@ BATCH_DELAY_MS: Final = 10.0
 # A site's bid for a new round restarts that delay, up to this total. A second batch costs
 # 2 (n - 1) system calls, and bids arrive spread out when the machines are busy.
 MAX_BATCH_DELAY_MS: Final = 30.0
+# The delay while an earlier batch awaits its block, so that the window's batches last until that block.
+FOLLOWING_BATCH_DELAY_MS: Final = 200.0
 # During a solve, other entries wait this long for the next bids. A batch of their own would cost as many
 # system calls, and near a round's end it would spoil the followers' prediction of the block.
 MAX_DELAY_WITHOUT_BIDS_MS: Final = 500.0
-ENTRIES_PER_KEY_PER_TICK: Final = 3
-ENTRY_BURST_PER_KEY: Final = 64
-MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
-# In the queue's order a smaller entry counts as this, since the budget also limits the number of entries.
-MIN_ENTRY_COST_BYTES: Final = 1024
-
-
-class _QueuedEntry(NamedTuple):
-    entry: Entry
-    is_forged: bool
-    charged_key: PublicKey
-    authenticator: bytes
-    finish_tag: int
-
-    @property
-    def is_bid(self) -> bool:
-        return isinstance(self.entry.payload, Bid)
 
 
 class RelayedBatch(NamedTuple):
@@ -55,22 +42,14 @@ class Relay:
         self.sites: set[int] = set()
         self._index = index
         self._district = district
+        self._limits = limits
         self._budget = limits.create_relay_budget(burst_factor=1)
-        self._key_budgets: defaultdict[PublicKey, TokenBucket] = defaultdict(
-            lambda: TokenBucket(ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY)
-        )
-        self._queue: dict[Digest, _QueuedEntry] = {}
-        self._queued_counts: defaultdict[PublicKey, int] = defaultdict(int)
-        # Self-clocked fair queueing, so that an entry never waits behind another key's backlog.
-        self._finish_tags: defaultdict[PublicKey, int] = defaultdict(int)
-        self._virtual_time = 0
-        self._first_entry_ms = self._latest_bid_ms = 0.0
-        self._first_bid_ms: float | None = None
+        self._bids, self._others = FairQueue(index), FairQueue(index)
+        self._first_bid_ms = self._latest_bid_ms = self._first_other_ms = 0.0
         self._latest_rounds: dict[int, RoundId] = {}
         self._sequence = 0
-        self._max_unfinalized_count = limits.max_unfinalized_entries_per_relay
-        # By batch of this relay that is still in the pool, its entries other than bids.
-        self._unfinalized_counts: dict[Digest, int] = {}
+        # By unfinalized batch of this relay, the weight of its entries other than bids, if it has any.
+        self._window: dict[Digest, int] = {}
 
     def submit(
         self,
@@ -82,87 +61,87 @@ class Relay:
         authenticator: bytes = b"",
     ) -> bool:
         """Queue an entry, unless its key is over its rate. Invalid entries are rejected at commit."""
-        if entry.digest in self._queue:
+        bid = entry.payload
+        queue = self._bids if isinstance(bid, Bid) else self._others
+        if entry.digest in queue:
             return True
         is_forged = not entry.is_signature_valid(self._district)
         # Anyone can replay or garble an entry, which must not use up its signer's budget.
         is_own = entry.public_key == sender_key or (not is_forged and market.is_pending(state, entry))
         key = entry.public_key if is_own else sender_key
-        if self._queued_counts[key] >= MAX_QUEUED_ENTRIES_PER_KEY or not self._key_budgets[key].try_spend(
-            1, tick
-        ):
+        if not queue.try_push(QueuedEntry(entry, is_forged, key, authenticator), tick):
             return False
-        if not self._queue:
-            self._first_entry_ms = now_ms
-        cost_bytes = max(len(entry.data), MIN_ENTRY_COST_BYTES * get_entry_weight(entry))
-        self._finish_tags[key] = finish_tag = max(self._finish_tags[key], self._virtual_time) + cost_bytes
-        self._queue[entry.digest] = _QueuedEntry(entry, is_forged, key, authenticator, finish_tag)
-        self._queued_counts[key] += 1
-        bid = entry.payload
-        if isinstance(bid, Bid) and self._first_bid_ms is None:
-            self._first_bid_ms = now_ms
-        if isinstance(bid, Bid) and bid.site in self.sites and state.roster.get_site(key) == bid.site:
-            if self._latest_rounds.get(bid.site) != (bid.solve, bid.round):
-                self._latest_bid_ms = now_ms
-            self._latest_rounds[bid.site] = (bid.solve, bid.round)
+        if isinstance(bid, Bid):
+            self._record_bid(bid, key, state, now_ms)
+        elif len(queue) == 1:
+            self._first_other_ms = now_ms
         return True
 
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
-        if not self._queue or not timer.has_passed(self._get_deadline_ms(collection)):
+        free_weight = self._get_free_weight(collection) if self._others else 0
+        if not (self._bids or free_weight > 0) or not timer.has_passed(self._get_deadline_ms(collection)):
             return None
-        sendable = self._list_sendable()
-        queued = sendable[:MAX_BATCH_ENTRY_COUNT]
-        del queued[self._budget.count_affordable([item.entry for item in queued], tick) :]
-        for item in queued:
-            self._dequeue(item)
-            self._virtual_time = max(self._virtual_time, item.finish_tag)
-        if len(queued) < len(sendable):
-            is_throttled = len(queued) < MAX_BATCH_ENTRY_COUNT
-            timer.request_wake(timer.now_ms + (TICK_MS if is_throttled else 0))
-        else:
-            self._first_bid_ms = None
-        if not queued:
+        items: list[QueuedEntry] = []
+        other_weight, queue = 0, self._others
+        while self._bids or (self._others and other_weight < free_weight):
+            # The queues take turns, so that neither can use up the whole budget.
+            is_others_turn = self._others and other_weight < free_weight and queue is self._bids
+            queue = self._others if is_others_turn or not self._bids else self._bids
+            item, is_full = queue.get_first(), len(items) == MAX_BATCH_ENTRY_COUNT
+            if is_full or not self._budget.try_spend(item.entry, tick):
+                timer.request_wake(timer.now_ms + (0 if is_full else TICK_MS))
+                break
+            queue.remove_first()
+            items.append(item)
+            other_weight += get_entry_weight(item.entry) if queue is self._others else 0
+        if not items:
             return None
         # Starting from the clock keeps a restarted relay from repeating a sequence number.
         self._sequence = max(self._sequence + 1, timer.time_ms)
-        forged_indexes = tuple(index for index, item in enumerate(queued) if item.is_forged)
-        batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in queued), forged_indexes)
-        self._budget.charge(batch.entries)
-        if entry_count := sum(not item.is_bid for item in queued):
-            self._unfinalized_counts[batch.digest] = entry_count
-        return RelayedBatch(batch, [item.authenticator for item in queued])
+        forged_indexes = tuple(index for index, item in enumerate(items) if item.is_forged)
+        batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in items), forged_indexes)
+        if other_weight:
+            self._window[batch.digest] = other_weight
+        return RelayedBatch(batch, [item.authenticator for item in items])
 
     def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:
         """`pooled_digests` are those of the batches that remain in the pool after this finalized block."""
-        counts = self._unfinalized_counts
-        self._unfinalized_counts = {digest: counts[digest] for digest in counts if digest in pooled_digests}
+        self._window = {digest: weight for digest, weight in self._window.items() if digest in pooled_digests}
         # Another relay has committed these, and their clients get the receipts from that block.
-        for digest in self._queue.keys() & block.entry_indexes.keys() if self._queue else ():
-            if not (item := self._queue[digest]).is_bid:
-                self._dequeue(item)
+        if self._others:
+            self._others.remove_all(block.entry_indexes)
 
-    def _list_sendable(self) -> list[_QueuedEntry]:
-        """Return, in fair order, all bids and the other entries that fit the window."""
-        free_count, positions = self._max_unfinalized_count - sum(self._unfinalized_counts.values()), count()
-        if free_count <= 0 and self._first_bid_ms is None:
-            return []
-        queued = sorted(self._queue.values(), key=attrgetter("finish_tag"))
-        return [item for item in queued if item.is_bid or next(positions) < free_count]
+    def record_snapshot(self) -> None:
+        """The skipped blocks may hold the window's batches."""
+        self._window.clear()
 
-    def _dequeue(self, item: _QueuedEntry) -> None:
-        del self._queue[item.entry.digest]
-        self._queued_counts[item.charged_key] -= 1
+    def _record_bid(self, bid: Bid, key: PublicKey, state: market.State, now_ms: float) -> None:
+        if len(self._bids) == 1:
+            self._first_bid_ms = now_ms
+        if bid.site in self.sites and state.roster.get_site(key) == bid.site:
+            if self._latest_rounds.get(bid.site) != (bid.solve, bid.round):
+                self._latest_bid_ms = now_ms
+            self._latest_rounds[bid.site] = (bid.solve, bid.round)
+
+    def _get_free_weight(self, collection: Collection | None) -> int:
+        limits = self._limits
+        if len(self._window) >= limits.window_batch_count:
+            return 0
+        capacity = limits.idle_window_weight if collection is None else limits.round_window_weight
+        return capacity - sum(self._window.values())
 
     def _get_deadline_ms(self, collection: Collection | None) -> float:
+        if not self._bids:
+            idle_delay_ms = FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS
+            return self._first_other_ms + (idle_delay_ms if collection is None else MAX_DELAY_WITHOUT_BIDS_MS)
+        earliest_ms = self._first_bid_ms + BATCH_DELAY_MS
         if collection is None:
-            return self._first_entry_ms + BATCH_DELAY_MS
-        if (first_bid_ms := self._first_bid_ms) is None:
-            return self._first_entry_ms + MAX_DELAY_WITHOUT_BIDS_MS
+            return earliest_ms
         if self._has_all_bids(collection):
-            return first_bid_ms
+            return self._first_bid_ms
         # A slow site must not make the bids that share its batch miss the window.
-        limit_ms = min(first_bid_ms + MAX_BATCH_DELAY_MS, collection.window_end_ms - SLACK_MS)
-        return max(first_bid_ms + BATCH_DELAY_MS, min(self._latest_bid_ms + BATCH_DELAY_MS, limit_ms))
+        limit_ms = min(self._first_bid_ms + MAX_BATCH_DELAY_MS, collection.window_end_ms - SLACK_MS)
+        return max(earliest_ms, min(self._latest_bid_ms + BATCH_DELAY_MS, limit_ms))
 
     def _has_all_bids(self, collection: Collection) -> bool:
         sites = self.sites & collection.awaited_sites

@@ -224,7 +224,7 @@ class Voter:
             delay_ms = max(delay_ms, min(elapsed_ms / 2, collection.window_end_ms - candidate.arrival_ms))
         if timer.has_passed(candidate.arrival_ms + delay_ms):
             retry_ms = self._pacemaker.timeout_ms / 2
-            self._dissemination.request(missing_digests, [self._simplex.leader], retry_ms, timer)
+            self._dissemination.request(missing_digests, self._simplex.leader, retry_ms, timer)
         return None
 
     def _may_close_round(self, batches: list[PooledBatch], vote_count: int, timer: Timer) -> bool:

@@ -1,0 +1,83 @@
+"""Entries that wait for a relay's batch, in an order in which no key waits behind another's backlog."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from heapq import heapify, heappop, heappush
+from typing import Final, NamedTuple
+
+from gridquorum.common.token_bucket import TokenBucket
+from gridquorum.protocol.encoding import DIGEST_SIZE, Digest, PublicKey
+from gridquorum.protocol.entries import Entry
+from gridquorum.validator.limits import get_entry_weight
+
+ENTRIES_PER_KEY_PER_TICK: Final = 3
+ENTRY_BURST_PER_KEY: Final = 64
+MAX_QUEUED_ENTRIES_PER_KEY: Final = 2 * ENTRY_BURST_PER_KEY
+# In the queue's order a smaller entry counts as this, since the budget also limits the number of entries.
+MIN_ENTRY_COST_BYTES: Final = 1024
+
+
+class QueuedEntry(NamedTuple):
+    entry: Entry
+    is_forged: bool
+    charged_key: PublicKey
+    authenticator: bytes
+
+
+class _Position(NamedTuple):
+    finish_tag: int
+    tie_breaker: bytes
+    digest: Digest
+
+
+class FairQueue:
+    """Self-clocked fair queueing. The entries of one key stay in order."""
+
+    def __init__(self, relay: int) -> None:
+        # After an outage f + 1 relays hold each entry. In one order, they would all publish the same ones.
+        self._tie_offset = relay % DIGEST_SIZE
+        self._budgets: defaultdict[PublicKey, TokenBucket] = defaultdict(
+            lambda: TokenBucket(ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY)
+        )
+        self._items: dict[Digest, QueuedEntry] = {}
+        self._item_counts: defaultdict[PublicKey, int] = defaultdict(int)
+        self._finish_tags: defaultdict[PublicKey, int] = defaultdict(int)
+        self._heap: list[_Position] = []
+        self._virtual_time = 0
+
+    def __len__(self) -> int:
+        return len(self._items)
+
+    def __contains__(self, digest: Digest) -> bool:
+        return digest in self._items
+
+    def try_push(self, item: QueuedEntry, tick: float) -> bool:
+        """Return False if `item.charged_key` is over its rate or its share of the queue."""
+        key, digest = item.charged_key, item.entry.digest
+        if self._item_counts[key] >= MAX_QUEUED_ENTRIES_PER_KEY or not self._budgets[key].try_spend(1, tick):
+            return False
+        cost_bytes = max(len(item.entry.data), MIN_ENTRY_COST_BYTES * get_entry_weight(item.entry))
+        self._finish_tags[key] = finish_tag = max(self._finish_tags[key], self._virtual_time) + cost_bytes
+        self._items[digest] = item
+        self._item_counts[key] += 1
+        heappush(self._heap, _Position(finish_tag, digest[self._tie_offset :], digest))
+        return True
+
+    def get_first(self) -> QueuedEntry:
+        return self._items[self._heap[0].digest]
+
+    def remove_first(self) -> None:
+        position = heappop(self._heap)
+        self._virtual_time = max(self._virtual_time, position.finish_tag)
+        self._remove_item(position.digest)
+
+    def remove_all(self, digests: Iterable[Digest]) -> None:
+        """Ignores the `digests` that are not queued."""
+        if queued_digests := self._items.keys() & digests:
+            for digest in queued_digests:
+                self._remove_item(digest)
+            self._heap = [position for position in self._heap if position.digest in self._items]
+            heapify(self._heap)
+
+    def _remove_item(self, digest: Digest) -> None:
+        self._item_counts[self._items.pop(digest).charged_key] -= 1
