@@ -6,12 +6,13 @@ from typing import Annotated, Final, Literal
 
 import typer
 
+from gridquorum.cli.amounts import parse_amount_micros
 from gridquorum.cli.district import DistrictPath, Fingerprint, find_site, load_credentials, read_members
 from gridquorum.cli.submission import submit_payload
 from gridquorum.cli.times import get_time_ms
 from gridquorum.protocol.errors import InputError
 
-MAX_PENALTY: Final = 10**12
+MAX_PENALTY_MICROS: Final = 10**18
 _CAUSE_BY_REASON: Final = {
     "UNKNOWN_CASE": "no open case has this number",
     "WRONG_KEY": "a dispute needs the flagged party's owner key, and a ruling a validator's owner key",
@@ -51,7 +52,8 @@ def run_ruling(
     from gridquorum.protocol.cases import Ruling, Verdict
 
     credentials = load_credentials(district_path, fingerprint, key_path)
-    penalty_micros = _parse_penalty_micros(penalty, credentials.genesis.parameters.account_unit.digit_count)
+    digit_count = credentials.genesis.parameters.account_unit.digit_count
+    penalty_micros = parse_amount_micros("--penalty", penalty, digit_count, MAX_PENALTY_MICROS)
     if verdict == "site-liable" and liable_site_id is None:
         raise InputError("--verdict site-liable needs --liable-site")
     if verdict == "dismissed" and liable_site_id is not None:
@@ -67,13 +69,3 @@ def run_ruling(
     header = submit_payload(district_path, credentials, ruling, _CAUSE_BY_REASON)
     status = "is closed" if case in header.outcome.closed_cases else "awaits a quorum of equal votes"
     typer.echo(f"The vote is saved at height {header.context.height}; case {case} {status}")
-
-
-def _parse_penalty_micros(text: str, digit_count: int) -> int:
-    try:
-        micros = Decimal(text).scaleb(digit_count)
-        if 0 <= micros <= MAX_PENALTY * 10**6 and micros == int(micros):
-            return int(micros)
-    except ArithmeticError:
-        pass
-    raise InputError(f"--penalty is {text!r}; expected an amount with at most {digit_count} decimals")

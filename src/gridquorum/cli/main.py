@@ -17,6 +17,7 @@ from gridquorum.cli import (
     genesis,
     member,
     meter,
+    payments,
     read,
     scenario,
     serve,
@@ -96,6 +97,8 @@ app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.run_simulate)
 app.command("audit")(audit.run_audit)
 app.command("statement")(statement.run_statement)
+app.command("account")(payments.run_account)
+app.command("payment")(payments.run_payment)
 app.command("dispute")(cases.run_dispute)
 app.command("ruling")(cases.run_ruling)
 app.command("read")(read.run_read)

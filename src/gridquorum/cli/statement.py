@@ -1,7 +1,7 @@
 """`gridquorum statement`."""
 
 import sys
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -20,6 +20,10 @@ from gridquorum.cli.times import parse_interval
 from gridquorum.config.csv_files import write_csv
 from gridquorum.protocol.errors import InputError, ServiceError
 
+if TYPE_CHECKING:
+    from gridquorum.config.client_config import Credentials
+    from gridquorum.protocol.members import Members
+
 MAX_INTERVAL = 1 << 40
 _TIME_HELP = "an ISO 8601 time with an offset, or a date in UTC"
 
@@ -35,7 +39,6 @@ def run_statement(
     """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
     from gridquorum.audit.statement.collection import Collector
     from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement, describe_flag
-    from gridquorum.protocol.access import find_own_site
     from gridquorum.protocol.rules import describe_rules
 
     period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
@@ -43,11 +46,7 @@ def run_statement(
         raise InputError(f"no interval begins between --from {start} and --until {end}")
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     members = read_members(district_path, credentials)
-    site = find_own_site(credentials.key.public_key, members.sites)
-    if site is None:
-        raise InputError("a statement needs a site's owner or bidding key as --key or, for a run, --site")
-    if site_id not in (None, members.sites[site].site_id):
-        raise InputError(f"--key belongs to site {members.sites[site].site_id!r}, not to --site {site_id!r}")
+    site = identify_site(members, credentials, site_id)
     reader = create_reader(district_path, credentials)
     reader.members = members
     with show_progress("Reading") as on_progress:
@@ -63,7 +62,7 @@ def run_statement(
     )
     if bill := statement.last_bill:
         held, deposit = map(unit.format_micros, (bill.held_micros, bill.deposit_micros))
-        summary += f", {held} held, {deposit} deposited"
+        summary += f", {unit.format_micros(statement.paid_micros)} paid, {held} held, {deposit} deposited"
     if statement.partly_recomputed_count:
         rules = describe_rules(records.earlier_rules_version)
         summary += (
@@ -73,3 +72,14 @@ def run_statement(
     typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:
         raise ServiceError(f"{statement.differing_row_count:,} rows differ from their recomputed values")
+
+
+def identify_site(members: "Members", credentials: "Credentials", site_id: str | None) -> int:
+    from gridquorum.protocol.access import find_own_site
+
+    site = find_own_site(credentials.key.public_key, members.sites)
+    if site is None:
+        raise InputError("a site's bills need its owner or bidding key as --key or, for a run, --site")
+    if site_id not in (None, members.sites[site].site_id):
+        raise InputError(f"--key belongs to site {members.sites[site].site_id!r}, not to --site {site_id!r}")
+    return site

@@ -8,7 +8,6 @@ from msgspec import structs
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
-from gridquorum.market.credit.conduct import Conduct, create_conduct
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Schedule
@@ -32,7 +31,6 @@ class State(Record, frozen=True):
     # The first interval of the latest roll solve's plan.
     rolled_interval: int
     accounts: Accounts
-    conduct: Conduct
     time_ms: int = 0
     checkpoint_height: int = 0
     flag_height: int = 0
@@ -59,7 +57,6 @@ def create_state(genesis: Genesis) -> State:
         np.ones(len(genesis.sites), np.bool_),
         rolled_interval=genesis.first_interval - 1,
         accounts=create_accounts(roster.topology),
-        conduct=create_conduct(len(genesis.sites)),
     )
 
 

@@ -5,9 +5,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from gridquorum.market.block import BlockInput, Findings, IndexedEntry
-from gridquorum.market.credit.cases import Cases, list_changes, quarantine_equivocators
-from gridquorum.market.credit.conduct import record_deliveries, record_signers
-from gridquorum.market.credit.penalties import charge_violations
+from gridquorum.market.credit.cases import Cases, list_changes
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
 from gridquorum.market.exchange.update import get_starting_prices
 from gridquorum.market.members.membership import apply_changes, list_change_times_ms
@@ -18,7 +16,12 @@ from gridquorum.market.settlement.account_entries import (
     apply_account_entries,
     is_account_entry_pending,
 )
-from gridquorum.market.settlement.accounts import Accounts, advance_drift_interval, book_plan
+from gridquorum.market.settlement.accounts import (
+    Accounts,
+    advance_drift_interval,
+    book_plan,
+    record_bid_flags,
+)
 from gridquorum.market.settlement.interval_end import get_settlement_due_ms, settle_due_interval
 from gridquorum.market.solve.admission import Submission
 from gridquorum.market.solve.lifecycle import advance_solve
@@ -51,15 +54,12 @@ class OpenRound(NamedTuple):
 def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings = Findings()
-    parent_cases, parent_solve = state.accounts.cases, state.solve
+    parent_cases = state.accounts.cases
     state = _confirm_schedule(state, block.time_ms)
     submissions, declarations, account_entries = _sort_entries(state.roster, block, findings)
     state = apply_declarations(state, declarations, findings, block.time_ms)
     state = advance_solve(state, block, submissions, findings)
-    state = charge_violations(state, parent_solve, findings, block.time_ms)
-    accounts = _advance_accounts(state, block, account_entries, findings)
-    conduct = record_deliveries(state.roster.topology, state.conduct, accounts.history)
-    state = structs.replace(state, accounts=accounts, conduct=conduct)
+    state = structs.replace(state, accounts=_advance_accounts(state, block, account_entries, findings))
     if state.solve is None and findings.solve_end is None:
         state = apply_changes(state, block, findings)
         if not _borders_upgrade(state, findings):
@@ -115,10 +115,7 @@ def _confirm_schedule(state: State, time_ms: int) -> State:
     schedule = confirm_schedule(state.schedule, time_ms)
     binding_interval = schedule.reference.binding_interval or schedule.plan.first_interval
     accounts = book_plan(state.roster.topology, state.accounts, schedule.plan, binding_interval)
-    conduct = state.conduct
-    if binding_interval == schedule.plan.first_interval:
-        conduct = record_signers(conduct, schedule.plan)
-    return structs.replace(state, schedule=schedule, accounts=accounts, conduct=conduct)
+    return structs.replace(state, schedule=schedule, accounts=accounts)
 
 
 def _advance_accounts(
@@ -129,8 +126,7 @@ def _advance_accounts(
     accounts, rejections = apply_account_entries(topology, accounts, entries, block.time_ms, block.height)
     findings.rejections += rejections
     if findings.flags:
-        cases = quarantine_equivocators(accounts.cases, findings.flags, block.height)
-        accounts = structs.replace(accounts, cases=cases)
+        accounts = record_bid_flags(topology, accounts, findings.flags, block.time_ms, block.height)
     # Bills can wait for the solve, whose rounds are the critical path.
     if state.solve is None and findings.solve_end is None:
         accounts, bills = settle_due_interval(topology, accounts, block.time_ms, block.height)
@@ -216,5 +212,6 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         roster,
         findings.handover,
         state.flag_height,
+        state.accounts.clearing.batch_number,
         RULES_VERSION,
     )

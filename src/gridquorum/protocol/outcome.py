@@ -54,6 +54,10 @@ class Reason(IntEnum):
     INVALID_CHANGE = 20
     # A meter's first reading is dated before the intervals that are not settled yet.
     STALE_READING = 21
+    # An earlier batch of payments has not taken effect.
+    WRONG_BATCH = 30
+    # A payout exceeds what has been collected for its site.
+    NOT_PAYABLE = 31
 
 
 class FailureCause(IntEnum):
@@ -164,6 +168,8 @@ class Outcome(Record, frozen=True):
     handover: Handover | None = None
     # The latest earlier block with flags or closed cases, so that a reader need not scan for them; or 0.
     previous_flag_height: Counter = 0
+    # Of the last PaymentBatch that has taken effect.
+    payment_batch_number: Counter = 0
     # The rules that produced this block. Its position is permanent, so that any release can read it.
     rules_version: Index = FIRST_RULES_VERSION
 

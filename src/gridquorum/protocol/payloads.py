@@ -8,6 +8,7 @@ from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Counter, Digest, Index, Record, Vector32
 from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.payments import PaymentBatch, Tariff
 from gridquorum.protocol.votes import Vote
 
 REGISTER_MODULUS = 1 << 32
@@ -25,7 +26,7 @@ class Bid(Record, frozen=True, tag=1):
     solve: Counter
     round: Counter
     power_w: Vector32
-    # The site announces that it exceeds its metered history, and pledges its deposit for the excess.
+    # The site declares that the vector exceeds its metered range, and so draws on its credit.
     has_notice: bool = False
 
 
@@ -90,4 +91,6 @@ Payload = (
     | Dispute
     | Ruling
     | Proposal
+    | PaymentBatch
+    | Tariff
 )

@@ -13,33 +13,32 @@ from gridquorum.market.credit.cases import Cases
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import add_spans, create_usage, settle_usage
 from gridquorum.market.schedule import Plan
-from gridquorum.market.settlement.positions import Position, trade_plan
-from gridquorum.market.settlement.settlement import (
-    LOSS_RATE_MARKETS,
-    Delivery,
-    SettlementInput,
-    compute_share_micros,
-    create_empty_position,
-    create_funds,
-    list_deliveries,
-    settle_interval,
-)
+from gridquorum.market.settlement.amounts import compute_values
+from gridquorum.market.settlement.bills import LOSS_RATE_MARKETS, LineKey, compute_energy_lines, compute_weights
+from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
 from gridquorum.protocol.stored_parameters import store_parameters
-from gridquorum.protocol.units import HORIZON, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
-# The other kinds follow from a flag or a case, so only an audit recomputes them.
-RECOMPUTED_KINDS: Final = frozenset(LineKind) - {LineKind.HELD, LineKind.RESTITUTION, LineKind.PENALTY}
+# The other kinds follow from a case or from other sites' data, so only an audit recomputes them.
+RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
+    LineKind.HELD,
+    LineKind.RESTITUTION,
+    LineKind.PENALTY,
+    LineKind.DEFAULT,
+    LineKind.FAILED_SOLVE,
+}
 
 
 def recompute_bills(members: Members, site: int, records: Records) -> Iterator[Bill]:
     """Yield one bill for each of `records.intervals`. One that precedes the period may lack its readings."""
     change_heights = [applied.height for applied in members.changes]
     topology, change_count = _isolate_site(members, site), len(change_heights)
-    funds, trades = create_funds(topology), deque(records.trades)
+    trades, is_member = deque(records.trades), not topology.grid_sites
+    caps_by_interval = {item.bill.interval: item.summary.price_caps_micros_per_kwh for item in records.intervals}
     feeder = Topology(members, quorum=1).site_feeders[site]
     positions: dict[int, Position] = {}
     usage, base, base_service_count = create_usage(1, 0), None, 0
@@ -50,7 +49,8 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             usage = create_usage(1, bill.interval)
         while trades and trades[0].summary.first_interval <= bill.interval:
             trade = trades.popleft()
-            positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval)
+            caps = _stack_caps(caps_by_interval, trade.summary.first_interval)
+            positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval, caps, {})
         for service_count, reading in readings:
             if service_count != base_service_count:
                 base, base_service_count = None, service_count
@@ -59,35 +59,23 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             if base is None or reading.time_ms > base.time_ms:
                 base = reading
         planned = positions.pop(bill.interval, None)
-        position = planned or create_empty_position(topology, summary.prices_micros_per_kwh)
-        has_left = bill.interval >= members.final_intervals.get(site, bill.interval + 1)
+        position = planned or create_empty_position(1, summary.prices_micros_per_kwh)
         is_present = bill.interval < members.unmetered_intervals.get(site, bill.interval + 1)
         usage, deliveries = settle_usage(
             usage, bill.interval, position.power_w, position.prices_micros_per_kwh, np.array([is_present])
         )
-        (delivery,) = list_deliveries(deliveries)
         if index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             # This bill is exact, although its first reading was not read.
             usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
-        inputs = SettlementInput(
-            interval=bill.interval,
-            position=position,
-            deliveries=[delivery],
-            undecided_feeders=(),
-            cases=Cases({}, {}),
-            previous_height=0,
-            penalties_micros={},
-        )
-        recomputed = settle_interval(topology, funds, inputs)[2][0]
-        lines = recomputed.lines
-        if has_left:
-            # Whether a case still claims the deposit is not known here.
-            lines = (Line(LineKind.DEPOSIT, None, bill.deposit_micros - funds.deposits_micros[0]),)
-        elif not members.sites[site].is_grid_connection:
-            lines += _compute_shares(summary, feeder, delivery)
-        funds = structs.replace(funds, deposits_micros=(bill.deposit_micros,))
+        adder = topology.parameters.deviation_adder_micros_per_kwh * (is_member and position.row_count > 0)
+        amounts = compute_energy_lines(position, deliveries, np.array([adder]))
+        if is_present:
+            amounts |= _compute_shares(summary, feeder, is_member, deliveries.gross_wh)
         yield structs.replace(
-            recomputed, site=site, lines=tuple(line for line in lines if line.amount_micros)
+            bill,
+            scheduled_w=tuple(position.power_w[0].tolist()),
+            metered_wh=tuple(deliveries.net_wh[0].tolist()),
+            lines=tuple(Line(*key, int(amount[0])) for key, amount in amounts.items() if amount[0]),
         )
 
 
@@ -116,16 +104,24 @@ def _isolate_site(members: Members, site: int) -> Topology:
     return Topology(Members(genesis), quorum=1)
 
 
-def _compute_shares(summary: BillsSummary, feeder: int | None, delivery: Delivery) -> tuple[Line, ...]:
-    rates: list[tuple[LineKind, int | None, int]] = [
-        (LineKind.BALANCING, None, summary.balancing_rate_micros_per_kwh)
-    ]
+def _stack_caps(caps_by_interval: dict[int, tuple[int, ...]], first_interval: int) -> Int64Array:
+    caps = np.zeros((MARKET_COUNT, HORIZON), np.int64)
+    for column in range(HORIZON):
+        caps[:, column] = caps_by_interval.get(first_interval + column) or 0
+    return caps
+
+
+def _compute_shares(
+    summary: BillsSummary, feeder: int | None, is_member: bool, gross_wh: Int64Array
+) -> dict[LineKey, Int64Array]:
+    rates: dict[LineKey, int] = {}
+    if is_member:
+        rates[LineKind.BALANCING, None] = summary.balancing_rate_micros_per_kwh
+        rates[LineKind.RENT, None] = summary.rent_rate_micros_per_kwh
     if feeder is not None:
-        pairs = zip(LOSS_RATE_MARKETS, summary.loss_rates_micros_per_kwh[feeder], strict=True)
-        rates += [(LineKind.FEEDER_LOSS, market, rate) for market, rate in pairs]
-    return tuple(
-        Line(kind, market, compute_share_micros(rate, delivery, market)) for kind, market, rate in rates
-    )
+        for market, rate in zip(LOSS_RATE_MARKETS, summary.loss_rates_micros_per_kwh[feeder], strict=True):
+            rates[LineKind.FEEDER_LOSS, market] = rate
+    return {key: compute_values(compute_weights(gross_wh, key[1]), rate) for key, rate in rates.items()}
 
 
 def _create_plan(trade: Trade) -> Plan:

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from gridquorum.audit.formatting import escape_cell, format_decimal
 from gridquorum.audit.statement.collection import BilledInterval, RaisedFlag, Records
+from gridquorum.audit.statement.lines import LineDetail, describe_lines
 from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, list_recomputed_kinds, recompute_bills
 from gridquorum.config.times import format_offset_time
 from gridquorum.protocol.bills import Bill, Line, LineKind
@@ -31,6 +32,8 @@ COLUMN_NAMES: Final = (
     "amount",
     "recomputed_amount",
     "difference",
+    "energy_kwh",
+    "shadow_price_per_kwh",
 )
 
 
@@ -40,6 +43,8 @@ class Statement:
     interval_count: int = 0
     # Positive if the site pays.
     total_micros: int = 0
+    # Recorded payments, less payouts.
+    paid_micros: int = 0
     differing_row_count: int = 0
     last_bill: Bill | None = None
     # The intervals with amounts that only an earlier release can recompute.
@@ -53,8 +58,10 @@ def create_statement(members: Members, site: int, records: Records, period: rang
         interval = records.intervals[index]
         if interval.bill.interval in period:
             statement.partly_recomputed_count += kinds != RECOMPUTED_KINDS
+            previous = records.intervals[index - 1].bill if index else None
+            statement.differing_row_count += not _is_balance_continuous(previous, interval.bill)
+            statement.paid_micros += interval.bill.account.payment_micros if interval.bill.account else 0
             if not kinds:
-                previous = records.intervals[index - 1].bill if index else None
                 recomputed, kinds = _derive_escrow_lines(previous, interval.bill)
             statement.interval_count += 1
             statement.total_micros += interval.bill.total_micros
@@ -83,13 +90,27 @@ def describe_flag(raised: RaisedFlag) -> str:
     return "; ".join([*parts, f"case {flag.case}, {status}" if flag.case else status])
 
 
+def _is_balance_continuous(previous: Bill | None, bill: Bill) -> bool:
+    """What a site owes must change by exactly its bill less its payments."""
+    if previous is None or previous.account is None or bill.account is None:
+        return True
+    old_micros, new_micros = (
+        account.uninvoiced_micros + sum(invoice.amount_micros for invoice in account.invoices) - deposit_micros
+        for account, deposit_micros in (
+            (previous.account, previous.deposit_micros),
+            (bill.account, bill.deposit_micros),
+        )
+    )
+    return new_micros - old_micros == bill.total_micros - bill.account.payment_micros
+
+
 def _derive_escrow_lines(previous: Bill | None, bill: Bill) -> tuple[Bill, frozenset[LineKind]]:
     """Under any rules, the stored balances must follow from the lines."""
     if previous is None:
         return bill, frozenset()
     lines = (
         Line(LineKind.HELD, None, bill.held_micros - previous.held_micros),
-        Line(LineKind.DEPOSIT, None, bill.deposit_micros - previous.deposit_micros),
+        Line(LineKind.DEPOSIT, None, 0 if bill.account else bill.deposit_micros - previous.deposit_micros),
     )
     changed_lines = tuple(line for line in lines if line.amount_micros)
     return structs.replace(bill, lines=changed_lines), frozenset(line.kind for line in lines)
@@ -98,35 +119,33 @@ def _derive_escrow_lines(previous: Bill | None, bill: Bill) -> tuple[Bill, froze
 def _create_rows(
     interval: BilledInterval, recomputed: Bill, kinds: frozenset[LineKind], unit: AccountUnit
 ) -> Iterator[dict[str, str]]:
-    bill = interval.bill
-    amounts, expected_amounts = _sum_lines(bill), _sum_lines(recomputed)
-    # The deviation's row shows the energy, so a market with any has that row even if its amount is 0.
-    energies = zip(bill.scheduled_w, bill.metered_wh, recomputed.metered_wh, strict=True)
-    energy_keys = [(LineKind.DEVIATION, market) for market, values in enumerate(energies) if any(values)]
-    for kind, market in dict.fromkeys([*amounts, *expected_amounts, *energy_keys]):
-        amount, expected_amount = amounts[kind, market], expected_amounts[kind, market]
+    bill, summary = interval.bill, interval.summary
+    details = {item[:2]: item for item in describe_lines(bill, summary)}
+    expected_amounts = {item[:2]: item.amount_micros for item in describe_lines(recomputed, summary)}
+    for kind, market in dict.fromkeys([*details, *expected_amounts]):
+        detail = details.get((kind, market)) or LineDetail(kind, market, None, None, 0)
         row = {
             "interval_start": format_offset_time(bill.interval * INTERVAL_MS),
             "height": str(interval.height),
             "line": kind.name.lower(),
             "market": "" if market is None else MARKETS[market],
-            "amount": unit.format_micros(amount),
+            "is_estimated": str(bill.is_estimated).lower(),
+            "amount": unit.format_micros(detail.amount_micros),
         }
-        if kind in kinds:
+        if detail.energy_qwh is not None:
+            row["energy_kwh"] = format_decimal(25 * detail.energy_qwh, 5)
+        if detail.price_micros_per_kwh is not None:
+            row["price_per_kwh"] = unit.format_micros(detail.price_micros_per_kwh)
+        # The rent that a grid connection pays depends on its tariffs, which a statement does not read.
+        if kind in kinds and (kind != LineKind.RENT or market is None):
+            expected_amount = expected_amounts.get((kind, market), 0)
             row["recomputed_amount"] = unit.format_micros(expected_amount)
-            row["difference"] = unit.format_micros(amount - expected_amount)
+            row["difference"] = unit.format_micros(detail.amount_micros - expected_amount)
         if kind == LineKind.DEVIATION and market is not None:
             row["scheduled_kwh"] = format_decimal(25 * bill.scheduled_w[market], 5)
             row["metered_kwh"] = format_decimal(bill.metered_wh[market], 3)
             if kind in kinds:
                 row["recomputed_metered_kwh"] = format_decimal(recomputed.metered_wh[market], 3)
-            row["is_estimated"] = str(bill.is_estimated).lower()
-            row["price_per_kwh"] = unit.format_micros(interval.summary.prices_micros_per_kwh[market])
+            if summary.shadow_prices_micros_per_kwh and not summary.is_unplanned:
+                row["shadow_price_per_kwh"] = unit.format_micros(summary.shadow_prices_micros_per_kwh[market])
         yield row
-
-
-def _sum_lines(bill: Bill) -> Counter[tuple[LineKind, int | None]]:
-    amounts: Counter[tuple[LineKind, int | None]] = Counter()
-    for line in bill.lines:
-        amounts[line.kind, line.market] += line.amount_micros
-    return amounts

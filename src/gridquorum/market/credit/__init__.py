@@ -1,1 +1,1 @@
-"""What a site's violations and broken promises cost it: cases, penalties and trading limits."""
+"""What a site may bid, and the cases and claims that may cost it money."""

@@ -9,6 +9,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.cases import Approval, Dispute, MeterService, Ruling, Verdict
 from gridquorum.protocol.encoding import PublicKey, Record, hash_record
 from gridquorum.protocol.outcome import Clearance, Flag, Reason
+from gridquorum.protocol.payments import PaymentBatch
 
 RULE_QUARANTINE: Final = "quarantine"
 
@@ -130,7 +131,7 @@ def apply_ruling(
 
 
 def add_approval(
-    approvals: Approvals, signer: PublicKey, proposal: MeterService | Ruling
+    approvals: Approvals, signer: PublicKey, proposal: MeterService | Ruling | PaymentBatch
 ) -> Approvals | Reason:
     approval = Approval(proposal.sequence, hash_record(b"proposal", replace(proposal, sequence=0)))
     previous = approvals.get(signer)

@@ -4,6 +4,8 @@ from msgspec.structs import replace
 
 from gridquorum.market.columns import Axis, append_rows
 from gridquorum.market.metering.metering import insert_meter
+from gridquorum.market.settlement.accounts import update_clearing
+from gridquorum.market.settlement.clearing import post_opening_collateral
 from gridquorum.market.standing import Standing
 from gridquorum.market.state import State
 from gridquorum.protocol.genesis import SiteCard
@@ -13,7 +15,9 @@ def add_site(state: State, card: SiteCard, metering_start_ms: int) -> State:
     """`state.roster` has the site already. Only readings after `metering_start_ms` count."""
     site = state.roster.topology.site_count - 1
     state = _insert_meter(append_rows(state, Axis.SITE, site), site, metering_start_ms)
-    return replace(state, standings=(*state.standings, Standing(card.bounds)))
+    clearing = post_opening_collateral(state.roster.topology, state.accounts.clearing, site)
+    accounts = update_clearing(state.accounts, clearing)
+    return replace(state, standings=(*state.standings, Standing(card.bounds)), accounts=accounts)
 
 
 def add_feeder(state: State, metering_start_ms: int) -> State:

@@ -1,1 +1,1 @@
-"""The accounts: each site's traded positions, and the settlement of an interval."""
+"""The accounts: traded positions, each interval's bills, invoices, payments and defaults."""

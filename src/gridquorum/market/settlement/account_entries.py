@@ -1,4 +1,4 @@
-"""Applies a block's readings, service records, disputes, rulings and approvals of proposals."""
+"""Applies a block's readings, service records, disputes, rulings, approvals, payments and tariffs."""
 
 from collections.abc import Sequence
 from typing import Final
@@ -11,15 +11,18 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.gap_checks import record_ruling
 from gridquorum.market.metering.metering import apply_readings, apply_service, create_meter_flag
 from gridquorum.market.metering.readings import Violation, apply_reading
-from gridquorum.market.settlement.accounts import Accounts
+from gridquorum.market.settlement.accounts import Accounts, update_clearing
+from gridquorum.market.settlement.clearing import apply_payment_batch
+from gridquorum.market.settlement.rent import apply_tariff
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Reason, Rejection
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.payments import PaymentBatch, Tariff
 
-ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling, Proposal)
+ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling, Proposal, PaymentBatch, Tariff)
 RULE_FORGERY: Final = "meter_forgery"
 # Each record grows the roster document, so further ones for a meter need a quorum of validator owners.
 MAX_OWNER_SERVICE_COUNT: Final = 32
@@ -44,6 +47,12 @@ def apply_account_entries(
                 topology, accounts.proposals, accounts.unproven_keys, signer, payload, time_ms
             )
             result = proposals if isinstance(proposals, Reason) else replace(accounts, proposals=proposals)
+        elif isinstance(payload, PaymentBatch):
+            clearing = apply_payment_batch(topology, accounts.clearing, signer, payload, time_ms)
+            result = clearing if isinstance(clearing, Reason) else update_clearing(accounts, clearing)
+        elif isinstance(payload, Tariff):
+            tariffs = apply_tariff(topology, accounts.tariffs, signer, payload)
+            result = tariffs if isinstance(tariffs, Reason) else replace(accounts, tariffs=tariffs)
         if isinstance(result, Reason):
             rejections.append(Rejection(index, topology.site_by_key.get(signer), result))
         else:

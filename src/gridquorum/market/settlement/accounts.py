@@ -3,22 +3,38 @@
 Its dictionaries are never modified in place, and their order is the same on every replica.
 """
 
+from collections.abc import Sequence
+from typing import Annotated
+
+import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR
-from gridquorum.market.credit.cases import Approvals, Cases
-from gridquorum.market.credit.history import MeterHistory, create_history
+from gridquorum.market.columns import Axis, Column
+from gridquorum.market.credit.cases import Approvals, Cases, get_quarantined_sites, quarantine_equivocators
+from gridquorum.market.credit.claims import Claim, record_claim
+from gridquorum.market.credit.ranges import Credit, create_credit, suspend_credit
 from gridquorum.market.members.proposals import OpenProposals
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering.drift import Drift
 from gridquorum.market.metering.metering import Metering, create_metering
 from gridquorum.market.schedule import Plan
-from gridquorum.market.settlement.positions import Position, trade_plan
-from gridquorum.market.settlement.settlement import Funds, create_funds
+from gridquorum.market.settlement.bills import Funds, create_funds
+from gridquorum.market.settlement.clearing import (
+    Clearing,
+    compute_credit,
+    create_clearing,
+    get_base_collateral,
+)
+from gridquorum.market.settlement.penalties import Penalties, charge_plan, charge_violations, list_violators
+from gridquorum.market.settlement.positions import Position, assess_trades, compute_billed_prices, trade_plan
+from gridquorum.market.settlement.prices import PriceHistory, choose_caps, convert_prices
+from gridquorum.market.settlement.rent import Tariffs, get_import_prices
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.outcome import Flag, SolveFailure
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int32Array, Int64Array
 
 
 class Accounts(Record, frozen=True):
@@ -31,20 +47,23 @@ class Accounts(Record, frozen=True):
     positions: dict[int, Position]
     cases: Cases
     funds: Funds
-    history: MeterHistory
-    # By site: what the next bills charge for violations.
-    penalties_micros: dict[int, int]
+    clearing: Clearing
+    credit: Credit
+    penalties: Penalties
+    tariffs: Tariffs
     unsettled_interval: int
     # When that interval is settled even if readings are missing; None until a block has seen its end.
     settlement_deadline_ms: int | None = None
-    # They also apply to an interval that no plan has covered.
-    settled_prices_micros_per_kwh: tuple[int, ...] = ZERO_PAIR
+    price_history: PriceHistory = PriceHistory()
+    # Of the failed solves whose intervals are not settled.
+    claims: tuple[Claim, ...] = ()
     bills: BillsReference | None = None
     # The keys that a meter exchange has named, and that have signed no reading since.
     unproven_keys: tuple[PublicKey, ...] = ()
 
 
 def create_accounts(topology: Topology) -> Accounts:
+    collateral_micros = get_base_collateral(topology)
     return Accounts(
         metering=create_metering(topology),
         services={},
@@ -52,8 +71,10 @@ def create_accounts(topology: Topology) -> Accounts:
         positions={},
         cases=Cases({}, {}),
         funds=create_funds(topology),
-        history=create_history(topology.site_count),
-        penalties_micros={},
+        clearing=create_clearing(collateral_micros, topology.genesis.first_interval),
+        credit=create_credit(collateral_micros),
+        penalties=Penalties({}),
+        tariffs={},
         unsettled_interval=topology.genesis.first_interval,
     )
 
@@ -74,9 +95,58 @@ def plan_target(topology: Topology, accounts: Accounts, time_ms: int) -> tuple[A
 
 
 def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interval: int) -> Accounts:
-    positions = trade_plan(topology, accounts.positions, plan, binding_interval)
+    old_positions, tariffs = accounts.positions, accounts.tariffs
+    current_tariffs = [item for site, item in tariffs.items() if site not in topology.members.final_intervals]
+    price_history, caps = choose_caps(
+        topology.members.parameters.billing,
+        accounts.price_history,
+        {interval: position.price_caps for interval, position in old_positions.items()},
+        plan.first_interval,
+        convert_prices(plan.prices),
+        get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
+    )
+    positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
+    quarantined_sites, prices = get_quarantined_sites(accounts.cases), compute_billed_prices(plan, caps)
+    losses_micros = np.zeros(topology.site_count, np.int64)
+    for position in positions.values():
+        losses_micros += assess_trades(position, position.power_w).undelivered_losses_micros
+    clearing = replace(accounts.clearing, open_losses_micros=losses_micros)
     drift = drift_rules.record_shifts(accounts.metering.drift, positions, plan.shift_w)
-    return _set_drift(replace(accounts, positions=positions), drift)
+    return replace(
+        _set_drift(update_clearing(accounts, clearing), drift),
+        positions=positions,
+        penalties=charge_plan(topology, accounts.penalties, quarantined_sites, old_positions, plan, prices),
+        price_history=price_history,
+    )
+
+
+def update_clearing(accounts: Accounts, clearing: Clearing) -> Accounts:
+    credit = replace(accounts.credit, available_micros=compute_credit(clearing))
+    return replace(accounts, clearing=clearing, credit=credit)
+
+
+def record_bid_flags(
+    topology: Topology, accounts: Accounts, flags: Sequence[Flag], time_ms: int, height: int
+) -> Accounts:
+    """Apply the flags that a block's bids and declarations have raised."""
+    return replace(
+        accounts,
+        cases=quarantine_equivocators(accounts.cases, flags, height),
+        credit=suspend_credit(accounts.credit, list_violators(flags), time_ms // INTERVAL_MS),
+        penalties=charge_violations(topology, accounts.penalties, flags),
+    )
+
+
+def record_failure(
+    accounts: Accounts, failure: SolveFailure, first_interval: int, power_w: Int32Array
+) -> Accounts:
+    """`power_w` has the last vectors of a solve that was infeasible, and is not retried."""
+    bids_w = power_w[:, failure.market, failure.interval - first_interval].astype(np.int64)
+    position = accounts.positions.get(failure.interval)
+    positions_w = position.power_w[:, failure.market] if position else np.zeros_like(bids_w)
+    return replace(
+        accounts, claims=record_claim(accounts.claims, failure, first_interval, bids_w, positions_w)
+    )
 
 
 def _set_drift(accounts: Accounts, drift: Drift) -> Accounts:

@@ -1,29 +1,40 @@
 """What each site has bought for each unsettled interval. Every published plan is a trade."""
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 
-from gridquorum.market.arithmetic import pack_array, unpack_array
+from gridquorum.market.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
 from gridquorum.market.columns import PackedBySite
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan, compute_draw_w
-from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
+from gridquorum.market.settlement.rent import Tariffs, compute_rent_micros
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_BITS, QWH_PER_KWH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, QWH_PER_KWH, Int64Array
 
 
 class Position(Record, frozen=True):
-    """One interval. Packed arrays are by site and market, tuples by market."""
+    """One interval. Packed arrays are by site and market, tuples by market. Prices are in micros per kWh."""
 
     packed_power_w: PackedBySite
     packed_traded_micros: PackedBySite
+    # The last plan's billed prices.
     prices_micros_per_kwh: tuple[int, ...]
-    shift_w: tuple[int, ...]
+    shadow_prices: tuple[int, ...]
+    # The extremes of the billed prices of all plans.
+    lowest_prices: tuple[int, ...]
+    highest_prices: tuple[int, ...]
+    # 0 until a price has been scarce.
+    price_caps: tuple[int, ...]
+    # By grid connection: the congestion rent in its trades.
+    rents_micros: dict[int, int]
+    shift_w: tuple[int, ...] = ZERO_PAIR
     # The sum of the sites' draw, without suppliers and the grid connection.
-    draw_w: tuple[int, ...]
+    draw_w: tuple[int, ...] = ZERO_PAIR
     # The grid connection's electricity in the last plan that did not shift this interval.
-    unshifted_grid_w: int
+    unshifted_grid_w: int = 0
     # The number of rows in the last plan. A site that joined after it has promised nothing.
     row_count: int = 0
 
@@ -36,35 +47,85 @@ class Position(Record, frozen=True):
         return unpack_array(self.packed_traded_micros, MARKET_COUNT)
 
 
-def convert_prices(prices: Int64Array) -> Int64Array:
-    """Return micros per kWh: at most 2^30, so that a product with a change of 2^32 W fits in 64 bits."""
-    return (prices * MICROS_PER_CURRENCY + (1 << PRICE_BITS - 1)) >> PRICE_BITS
+class TradingResults(NamedTuple):
+    """By site: what its trades have made, compared with buying its position at the last prices."""
+
+    gains_micros: Int64Array
+    # The losses that the site's delivered energy cannot account for.
+    undelivered_losses_micros: Int64Array
+    # The losses on energy that it drew, and had bought above the last price.
+    overpayments_micros: Int64Array
+
+
+def create_empty_position(site_count: int, prices: tuple[int, ...]) -> Position:
+    zeros = pack_zeros(site_count * MARKET_COUNT)
+    return Position(zeros, zeros, prices, prices, prices, prices, ZERO_PAIR, {})
+
+
+def compute_billed_prices(plan: Plan, caps: Int64Array) -> Int64Array:
+    """`caps` has the plan's shape, and 0 for none."""
+    limits = np.where(caps > 0, caps, MAX_PRICE_MICROS_PER_KWH)
+    return convert_prices(plan.prices).clip(-limits, limits)
 
 
 def trade_plan(
-    topology: Topology, positions: Mapping[int, Position], plan: Plan, first_open_interval: int
+    topology: Topology,
+    positions: Mapping[int, Position],
+    plan: Plan,
+    first_open_interval: int,
+    caps: Int64Array,
+    tariffs: Tariffs,
 ) -> dict[int, Position]:
-    """Return the positions after trading at the plan's prices. Intervals that have begun keep theirs."""
-    prices = convert_prices(plan.prices)
-    power_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1), np.int64)
-    grid_w = power_w[:, topology.grid_sites]
+    """Return the positions after trading at the billed prices. Intervals that have begun keep theirs."""
+    billed_prices = compute_billed_prices(plan, caps)
+    shadow_prices = convert_prices(plan.prices).T.tolist()
     draw_w = compute_draw_w(plan.power_w, topology.grid_sites).T.tolist()
-    grid_electricity_w = grid_w[:, :, ELECTRICITY].sum(axis=1).tolist()
+    grid_w = plan.power_w[topology.grid_sites, ELECTRICITY].sum(0, np.int64).tolist()
+    columns_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1))
     traded = dict(positions)
     for column in range(max(first_open_interval - plan.first_interval, 0), HORIZON):
-        previous = positions.get(plan.first_interval + column)
-        shift_w = tuple(plan.shift_w[:, column].tolist())
-        change_w = power_w[column] - (previous.power_w if previous else 0)
-        traded_micros = change_w * prices[:, column] // QWH_PER_KWH + (
-            previous.traded_micros if previous else 0
-        )
-        traded[plan.first_interval + column] = Position(
-            pack_array(power_w[column]),
-            pack_array(traded_micros),
-            tuple(prices[:, column].tolist()),
+        interval, power_w = plan.first_interval + column, columns_w[column].astype(np.int64)
+        prices, shift_w = tuple(billed_prices[:, column].tolist()), tuple(plan.shift_w[:, column].tolist())
+        old = positions.get(interval) or create_empty_position(len(power_w), prices)
+        old_w, rents_micros = old.power_w, dict(old.rents_micros)
+        for site, tariff in tariffs.items():
+            new_micros, old_micros = (
+                compute_rent_micros(tariff, interval, prices[ELECTRICITY], int(item_w[site, ELECTRICITY]))
+                for item_w in (power_w, old_w)
+            )
+            rents_micros[site] = rents_micros.get(site, 0) + new_micros - old_micros
+        traded[interval] = Position(
+            pack_array(power_w),
+            pack_array(old.traded_micros + (power_w - old_w) * billed_prices[:, column] // QWH_PER_KWH),
+            prices,
+            tuple(shadow_prices[column]),
+            tuple(map(min, old.lowest_prices, prices)),
+            tuple(map(max, old.highest_prices, prices)),
+            tuple(caps[:, column].tolist()),
+            rents_micros,
             shift_w,
             tuple(draw_w[column]),
-            previous.unshifted_grid_w if previous and shift_w[ELECTRICITY] else grid_electricity_w[column],
-            len(plan.power_w),
+            old.unshifted_grid_w if old.row_count and shift_w[ELECTRICITY] else grid_w[column],
+            len(power_w),
         )
     return traded
+
+
+def assess_trades(
+    position: Position, delivered_w: Int64Array, transfers_micros: Int64Array | int = 0
+) -> TradingResults:
+    """`transfers_micros` is what each site receives from other sites' trading gains."""
+    results_micros = np.zeros(len(delivered_w), np.int64) + transfers_micros
+    overpaid_micros, underpaid_micros = np.zeros((2, len(delivered_w)), np.int64)
+    for market, price in enumerate(position.prices_micros_per_kwh):
+        results_micros += position.power_w[:, market] * price // QWH_PER_KWH
+        results_micros -= position.traded_micros[:, market]
+        market_w = delivered_w[:, market]
+        overpaid_micros += np.maximum(market_w, 0) * (position.highest_prices[market] - price) // QWH_PER_KWH
+        underpaid_micros += np.minimum(market_w, 0) * (position.lowest_prices[market] - price) // QWH_PER_KWH
+    losses_micros = np.maximum(-results_micros, 0)
+    return TradingResults(
+        np.maximum(results_micros, 0),
+        np.maximum(losses_micros - overpaid_micros - underpaid_micros, 0),
+        np.minimum(losses_micros, overpaid_micros),
+    )

@@ -11,7 +11,7 @@ from msgspec import Struct, structs
 
 from gridquorum.market.arrays import Mask, find_extremes, find_out_of_bounds, stack_vectors
 from gridquorum.market.block import Findings
-from gridquorum.market.credit.trading_limits import TradingLimits
+from gridquorum.market.credit.ranges import BidRanges
 from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
 from gridquorum.market.exchange.update import Requests
 from gridquorum.market.solve.attendance import MAX_LATE_ROUND_COUNT
@@ -47,7 +47,7 @@ class Register(Struct, frozen=True):
     lower_w: Int64Array
     upper_w: Int64Array
     held_w: Int64Array
-    limits: TradingLimits
+    limits: BidRanges
     # The entry of the last accepted vector; None while the site is at its held vector.
     entries: tuple[Entry | None, ...]
     # The round that the last accepted vector answers, and the round whose block held it.
@@ -59,7 +59,7 @@ class Register(Struct, frozen=True):
 
     @classmethod
     def create(
-        cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: TradingLimits
+        cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: BidRanges
     ) -> "Register":
         zeros = np.zeros(len(held_w), np.int64)
         entries = (None,) * len(held_w)

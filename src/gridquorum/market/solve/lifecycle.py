@@ -7,14 +7,12 @@ from msgspec import structs
 
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.credit.cases import get_quarantined_sites
-from gridquorum.market.credit.conduct import record_commitments, record_suspects
-from gridquorum.market.credit.penalties import charge_quarantine, reclaim_price_gains
-from gridquorum.market.credit.suspects import Diagnosis, diagnose_failure, find_commitments
-from gridquorum.market.credit.trading_limits import clip_to_range, compute_limits
+from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
+from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
+from gridquorum.market.solve.failures import find_containable_excess, rank_sites
 from gridquorum.market.exchange.update import start_exchange
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
-from gridquorum.market.settlement.accounts import plan_target
+from gridquorum.market.settlement.accounts import plan_target, record_failure
 from gridquorum.market.solve.admission import Register, Submission
 from gridquorum.market.solve.attendance import Attendance
 from gridquorum.market.solve.solve import Solve, Task, advance_time, close_round, start_grace
@@ -67,23 +65,23 @@ def advance_solve(
 def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     parameters = state.roster.parameters
     lower_w, upper_w = stack_bounds([standing.bounds for standing in state.standings])
-    standing_w, suspects = _compute_standing_vectors(state, task), list(task.suspects)
+    standing_w, cases = _compute_standing_vectors(state, task), state.accounts.cases
     bounds_w = np.concatenate((-lower_w, upper_w), -1)
     # Unlike a fallback, a published row has been paid for.
     planned_w = standing_w if state.schedule is None else state.schedule.plan.power_w.astype(np.int64)
-    limits = compute_limits(
-        state.roster.topology, state.accounts, state.conduct, bounds_w, planned_w, task.first_interval - 1
+    topology, credit = state.roster.topology, state.accounts.credit
+    limits = compute_bid_ranges(
+        topology, credit, get_flagged_sites(cases), bounds_w, planned_w, task.first_interval - 1
     )
-    held_w = clip_to_range(standing_w, limits.held_w)
-    if task.held_w is not None:
-        held_w[suspects] = clip_to_range(task.held_w, limits.held_w)[suspects]
-    register = Register.create(lower_w, upper_w, held_w, limits)
+    if task.is_narrowed is not None:
+        limits = limits.remove_excess(task.is_narrowed)
+    register = Register.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
         is_cold=state.warm_start is None,
         exchange=start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval),
-        register=register.contain_sites(get_quarantined_sites(state.accounts.cases) + suspects),
+        register=register.contain_sites(get_quarantined_sites(cases)),
         attendance=Attendance.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
@@ -110,17 +108,12 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         plan, warm_start = result
         schedule, document = publish_plan(plan, block.height, state.roster.topology.grid_sites)
         findings.documents.insert(0, document)
-        conduct = record_commitments(state.conduct, plan, task.defaulters)
-        state = structs.replace(state, schedule=schedule, warm_start=warm_start, conduct=conduct)
-        state = charge_quarantine(reclaim_price_gains(state, solve, plan.prices))
+        state = structs.replace(state, schedule=schedule, warm_start=warm_start)
     elif solve.failure_cause != FailureCause.INTERRUPTED:
-        standing_w = _compute_standing_vectors(state, task)
         tolerance_w = state.roster.parameters.balance_tolerance_w
-        is_committed = find_commitments(state.conduct, state.standings, task.first_interval)
-        diagnosis = diagnose_failure(solve, state.conduct, standing_w, is_committed, tolerance_w)
-        named_sites = diagnosis.named_sites
+        named_sites = rank_sites(solve, _compute_standing_vectors(state, task), tolerance_w)
         if solve.failure_cause == FailureCause.INFEASIBLE:
-            state = _retry_infeasible(state, solve, diagnosis, block)
+            state = _retry_infeasible(state, solve, block)
     findings.solve_end = SolveEnd(
         solve.number,
         task.trigger,
@@ -133,20 +126,17 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     return state
 
 
-def _retry_infeasible(state: State, solve: Solve, diagnosis: Diagnosis, block: BlockInput) -> State:
+def _retry_infeasible(state: State, solve: Solve, block: BlockInput) -> State:
     """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
     task = solve.task
-    if diagnosis.is_containable:
-        conduct = record_suspects(state.conduct, diagnosis.is_implausible, task.first_interval - 1)
-        task = structs.replace(
-            task,
-            suspects=(*task.suspects, *diagnosis.held_sites),
-            held_w=diagnosis.held_w,
-            defaulters=(*task.defaulters, *diagnosis.defaulters),
-        )
-        return _open_solve(structs.replace(state, conduct=conduct), block, task)
+    is_narrowed = find_containable_excess(solve, state.roster.parameters.balance_tolerance_w)
+    if task.is_narrowed is None and is_narrowed.any():
+        return _open_solve(state, block, structs.replace(task, is_narrowed=is_narrowed))
     if task.shift_w.any():
         return _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))
+    if failure := solve.describe_failure():
+        accounts = record_failure(state.accounts, failure, task.first_interval, solve.register.answers.power_w)
+        state = structs.replace(state, accounts=accounts)
     return state
 
 

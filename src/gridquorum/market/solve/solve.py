@@ -67,11 +67,8 @@ class Task(Struct, frozen=True):
     first_interval: int
     shift_w: Int64Array
     deadline_ms: int
-    # The sites that are contained without a violation, and an array by site with their vectors in a retry.
-    suspects: tuple[int, ...] = ()
-    held_w: Int64Array | None = None
-    # The suspects that are defaulters. See containment/suspects.py.
-    defaulters: tuple[int, ...] = ()
+    # In a retry, by market and direction: where the sites may bid only their metered ranges.
+    is_narrowed: Mask | None = None
 
 
 class Grace(Struct, frozen=True):
@@ -114,8 +111,6 @@ class Solve(Struct, frozen=True, dict=True):
     # Set when the vectors balance and the solve ends.
     final_prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
-    # Each site's first accepted answer, by which a failed solve finds a slow drift from any convex cost.
-    first_answers: Answers | None = None
 
     @property
     def is_closing(self) -> bool:
@@ -278,17 +273,9 @@ def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     return structs.replace(
         solve,
         register=register,
-        first_answers=_keep_first_answers(solve, register),
         attendance=solve.attendance.record_bids(heard_rounds, solve.round),
         submission_count=solve.submission_count + accepted_count,
     )
-
-
-def _keep_first_answers(solve: Solve, register: Register) -> Answers:
-    if solve.first_answers is None:
-        return register.answers
-    is_first = (solve.register.accepted_rounds == 0) & (register.accepted_rounds > 0)
-    return solve.first_answers.replace_sites(is_first, register.answers)
 
 
 def _observe_round(solve: Solve, previous: Register) -> Observation:
@@ -362,10 +349,9 @@ def _pause_closing(solve: Solve) -> Solve:
         solve = structs.replace(solve, unpaused_prices=solve.closing.get_prices())
     if solve.paused_round_count < MAX_PAUSED_ROUND_COUNT or solve.is_in_grace:
         return structs.replace(solve, paused_round_count=solve.paused_round_count + 1)
-    # As suspects and not as violators, because a leader or the network may be at fault.
+    # Without a flag, because a leader or the network may be at fault.
     sites = np.flatnonzero(_find_away(solve)).tolist()
-    task = structs.replace(solve.task, suspects=(*solve.task.suspects, *sites))
-    return structs.replace(solve, task=task, register=solve.register.contain_sites(sites))
+    return structs.replace(solve, register=solve.register.contain_sites(sites))
 
 
 def _is_level_answered(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:

@@ -25,5 +25,4 @@ def migrate_state(genesis: Genesis, data: bytes) -> State:
         roster=roster,
         accounts=accounts,
         **solve.migrate_state_fields(old, roster),
-        **money.migrate_state_fields(old, roster),
     )

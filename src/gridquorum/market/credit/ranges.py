@@ -1,0 +1,164 @@
+"""The credit rule: a site may bid its metered range, plus a declared excess that its credit covers.
+
+A range is an array by site, market and direction, of powers that are at least 0: supply, then draw.
+Every request carries its site's ranges, so a site that runs the agent never violates them.
+"""
+
+from collections.abc import Collection, Sequence
+from functools import cached_property
+from typing import Annotated, Final
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_SITE
+from gridquorum.market.members.topology import Topology
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.outcome import SiteLimits
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int32Array, Int64Array
+
+SUPPLY, DRAW = range(2)
+
+# A shorter history has not seen every time of day, so the last row supplements it.
+MIN_HISTORY_INTERVAL_COUNT: Final = HORIZON
+# A metered range is widened by a share of itself and a share of the connection.
+MARGIN_PERCENT: Final = 25
+MARGIN_PERCENT_OF_CONNECTION: Final = 1
+# Credit covers the excess whose deviation adder it could pay for a whole plan.
+PLAN_HOURS: Final = 24
+# Smaller rows are not tested: forecast errors can outweigh a net power near 0.
+MIN_TESTED_PERCENT_OF_CONNECTION: Final = 10
+# A row of which less than half is delivered adds MISS_SCORE, and any other interval subtracts 1. Above the
+# first limit a site has no excess in that market and direction. At the second, its metered range restarts.
+MISS_SCORE: Final = 8
+EXCESS_SCORE_LIMIT: Final = 2 * MISS_SCORE
+RESTART_SCORE: Final = 24 * MISS_SCORE
+# After a violation, a site has no excess for this long.
+SUSPENSION_INTERVAL_COUNT: Final = HORIZON
+
+
+class Credit(Record, frozen=True):
+    # Collateral less the losses on undelivered trades. Settlement keeps it up to date.
+    available_micros: Annotated[Int64Array, BY_SITE]
+    # The range of the measured intervals, and their number. An estimate is no evidence.
+    envelope_w: Annotated[Int64Array, BY_SITE]
+    measured_counts: Annotated[Int64Array, BY_SITE]
+    # The range of the last measured interval.
+    delivered_w: Annotated[Int64Array, BY_SITE]
+    miss_scores: Annotated[Int64Array, BY_SITE]
+    suspension_end_intervals: Annotated[Int64Array, BY_SITE]
+
+
+class BidRanges(Struct, frozen=True, dict=True):
+    # No bid may exceed `allowed_w`, and one beyond `metered_w` must declare that with `has_notice`.
+    allowed_w: Int64Array
+    metered_w: Int64Array
+    # The most at which a silent or contained site is held.
+    held_w: Int64Array
+    # The sites whose history is too short to contradict a bid. They need no declaration.
+    is_new: Mask
+
+    @cached_property
+    def by_site(self) -> list[SiteLimits]:
+        undeclared_w = np.where(self.is_new[:, None, None], self.allowed_w, self.metered_w)
+        return list(map(SiteLimits, _list_bounds(self.allowed_w), _list_bounds(undeclared_w)))
+
+    def find_violations(self, power_w: Int32Array, has_notice: Mask) -> tuple[Mask, Mask]:
+        """Return the vectors that exceed their allowed range, and those with an undeclared excess."""
+        range_w = measure_range(power_w.astype(np.int64))
+        is_undeclared = ~(has_notice | self.is_new) & (range_w > self.metered_w).any((1, 2))
+        return np.asarray((range_w > self.allowed_w).any((1, 2))), is_undeclared
+
+    def remove_excess(self, is_removed: Mask) -> "BidRanges":
+        """`is_removed` is by market and direction."""
+        allowed_w = np.where(is_removed, self.metered_w, self.allowed_w)
+        return replace(self, allowed_w=allowed_w, held_w=np.minimum(self.held_w, allowed_w))
+
+
+def create_credit(collateral_micros: Int64Array) -> Credit:
+    by_site = np.zeros_like(collateral_micros)
+    by_direction = np.zeros((len(by_site), MARKET_COUNT, 2), np.int64)
+    return Credit(collateral_micros, by_direction, by_site, by_direction, by_direction, by_site)
+
+
+def compute_bid_ranges(
+    topology: Topology,
+    credit: Credit,
+    flagged_sites: Collection[int],
+    bounds_w: Int64Array,
+    planned_w: Int64Array,
+    interval: int,
+) -> BidRanges:
+    """`bounds_w` is the signed range, and `planned_w` has the last rows. `interval` is the current one."""
+    is_new = credit.measured_counts < MIN_HISTORY_INTERVAL_COUNT
+    is_failing = credit.miss_scores > EXCESS_SCORE_LIMIT
+    envelope_w = credit.envelope_w
+    if is_new.any():
+        is_supplemented = is_new[:, None, None] & ~is_failing
+        envelope_w = np.maximum(envelope_w, measure_range(planned_w) * is_supplemented)
+    metered_w = np.minimum(add_margin(topology, envelope_w), bounds_w)
+    # The grid connection's meter shows the other sites' deviations.
+    metered_w[topology.grid_sites] = bounds_w[topology.grid_sites]
+
+    available_micros = credit.available_micros.clip(0) * (credit.suspension_end_intervals <= interval)
+    available_micros[sorted(flagged_sites)] = 0
+    micros_per_w = max(topology.parameters.deviation_adder_micros_per_kwh * PLAN_HOURS // 1000, 1)
+    connection_w = topology.connections_w.max(2).sum(1).clip(1)
+    covered_ppm = np.minimum(available_micros // micros_per_w, connection_w) * PPM // connection_w
+    excess_w = topology.connections_w * covered_ppm[:, None, None] // PPM * ~is_failing
+    allowed_w = np.minimum(metered_w + excess_w, bounds_w)
+    held_w = np.where(is_failing, np.minimum(add_margin(topology, credit.delivered_w), allowed_w), allowed_w)
+    return BidRanges(allowed_w, metered_w, held_w, is_new)
+
+
+def record_deliveries(
+    topology: Topology, credit: Credit, scheduled_w: Int64Array, metered_w: Int64Array, is_measured: Mask
+) -> Credit:
+    """Add a settled interval. The powers are by site and market."""
+    promised_w, delivered_w = measure_range(scheduled_w[..., None]), measure_range(metered_w[..., None])
+    is_known = is_measured[:, None, None]
+    is_missed = (
+        is_known
+        & (2 * delivered_w < promised_w)
+        & (100 * promised_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w)
+        & (promised_w > topology.members.parameters.balance_tolerance_w)
+    )
+    # A factory may stop unforeseen, and must be able to plan its restart.
+    is_missed[..., DRAW] &= (promised_w > add_margin(topology, credit.envelope_w))[..., DRAW]
+    is_missed[topology.grid_sites] = False
+    miss_scores = (credit.miss_scores + np.where(is_missed, MISS_SCORE, -1)).clip(0, RESTART_SCORE)
+    return replace(
+        credit,
+        envelope_w=np.maximum(credit.envelope_w * (miss_scores < RESTART_SCORE), delivered_w * is_known),
+        measured_counts=credit.measured_counts + is_measured,
+        delivered_w=np.where(is_known, delivered_w, credit.delivered_w),
+        miss_scores=miss_scores,
+    )
+
+
+def suspend_credit(credit: Credit, sites: Sequence[int], interval: int) -> Credit:
+    end_intervals = credit.suspension_end_intervals.copy()
+    end_intervals[list(sites)] = interval + 1 + SUSPENSION_INTERVAL_COUNT
+    return replace(credit, suspension_end_intervals=end_intervals)
+
+
+def measure_range(power_w: Int64Array) -> Int64Array:
+    """Return the range of vectors whose last axis is the interval."""
+    return np.stack((-power_w.min(-1), power_w.max(-1)), -1).clip(0)
+
+
+def add_margin(topology: Topology, range_w: Int64Array) -> Int64Array:
+    return range_w + (range_w * MARGIN_PERCENT + topology.connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
+
+
+def clip_to_range(power_w: Int64Array, range_w: Int64Array) -> Int64Array:
+    return power_w.clip(-range_w[..., SUPPLY, None], range_w[..., DRAW, None])
+
+
+def _list_bounds(range_w: Int64Array) -> list[tuple[Bounds, Bounds]]:
+    bounds = list(map(Bounds, range_w[..., DRAW].ravel().tolist(), range_w[..., SUPPLY].ravel().tolist()))
+    return list(zip(bounds[::MARKET_COUNT], bounds[1::MARKET_COUNT], strict=True))

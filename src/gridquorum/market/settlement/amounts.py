@@ -1,0 +1,46 @@
+"""Products and shares of amounts whose intermediate values would exceed int64."""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.arithmetic import clip_magnitude
+from gridquorum.protocol.units import QWH_PER_KWH, Int64Array
+
+MAX_RATE_MICROS_PER_KWH: Final = 1 << 60
+_FRACTION_BITS: Final = 31
+
+
+def compute_values(energy_qwh: Int64Array, prices_micros_per_kwh: Int64Array | int) -> Int64Array:
+    """Return energy times price in micros, rounded down exactly."""
+    quotients, remainders = np.divmod(prices_micros_per_kwh, QWH_PER_KWH)
+    values: Int64Array = energy_qwh * quotients + energy_qwh * remainders // QWH_PER_KWH
+    return values
+
+
+def compute_rate(amount_micros: int, weight_qwh: int) -> int:
+    """Return the price per kWh at which `weight_qwh` pays `amount_micros`; 0 without any weight."""
+    if not weight_qwh:
+        return 0
+    rate = (amount_micros * QWH_PER_KWH + weight_qwh // 2) // weight_qwh
+    return clip_magnitude(rate, MAX_RATE_MICROS_PER_KWH)
+
+
+def share_amount(amount_micros: int, weights_qwh: Int64Array) -> Int64Array:
+    return compute_values(weights_qwh, compute_rate(amount_micros, sum_amounts(weights_qwh)))
+
+
+def scale_amounts(amounts: Int64Array, numerator: int, denominator: int) -> Int64Array:
+    """Multiply by a fraction of at most 1. The fraction, and then each product, is rounded down."""
+    if numerator >= denominator:
+        return amounts
+    fraction = (numerator << _FRACTION_BITS) // denominator
+    low_bits = amounts & (1 << _FRACTION_BITS) - 1
+    scaled: Int64Array = (amounts >> _FRACTION_BITS) * fraction + (low_bits * fraction >> _FRACTION_BITS)
+    return scaled
+
+
+def sum_amounts(amounts: Int64Array) -> int:
+    """Exact for up to 2^31 values."""
+    low_bits = amounts & (1 << _FRACTION_BITS) - 1
+    return (int((amounts >> _FRACTION_BITS).sum()) << _FRACTION_BITS) + int(low_bits.sum())

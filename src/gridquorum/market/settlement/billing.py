@@ -1,0 +1,142 @@
+"""Bills one measured interval, in the order in which its money moves, and updates each site's credit."""
+
+from collections import Counter
+from collections.abc import Collection, Sequence
+from itertools import repeat
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.credit.claims import find_liable_power
+from gridquorum.market.credit.ranges import record_deliveries
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.settlement import clearing as clearing_rules
+from gridquorum.market.settlement.accounts import Accounts, update_clearing
+from gridquorum.market.settlement.amounts import sum_amounts
+from gridquorum.market.metering.usage import Deliveries
+from gridquorum.market.settlement.bills import Draft
+from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.penalties import compute_fee_micros
+from gridquorum.market.settlement.positions import Position, assess_trades, create_empty_position
+from gridquorum.market.settlement.prices import get_usual_prices, record_prices
+from gridquorum.market.settlement.waterfall import record_results
+from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
+from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH, Int64Array
+
+
+def get_position(topology: Topology, accounts: Accounts) -> Position:
+    """Return the position of the oldest unsettled interval; an empty one if no plan has covered it."""
+    interval = accounts.unsettled_interval
+    return accounts.positions.get(interval) or create_empty_position(
+        topology.site_count, get_usual_prices(topology.members.parameters, accounts.price_history, interval)
+    )
+
+
+def bill_interval(
+    topology: Topology,
+    accounts: Accounts,
+    position: Position,
+    deliveries: Deliveries,
+    undecided_feeders: Collection[int | None],
+    salts: Sequence[bytes],
+) -> tuple[Accounts, BillsSummary, list[Bill]]:
+    """Bill `accounts.unsettled_interval`. The gaps of `undecided_feeders` wait; None is the district."""
+    interval, cases, sites = accounts.unsettled_interval, accounts.cases, slice(topology.site_count)
+    parameters, is_planned = topology.members.parameters.billing, interval in accounts.positions
+    metered_w, is_measured = QWH_PER_WH * deliveries.net_wh[sites], ~deliveries.is_estimated[sites]
+
+    draft = Draft(topology, accounts.funds, interval, position, deliveries)
+    transfers_micros = draft.collect_rent(accounts.tariffs)
+    draft.add_charges(LineKind.PENALTY, accounts.penalties.due_micros)
+    draft.add_charges(LineKind.FAILED_SOLVE, _charge_claims(topology, accounts, metered_w, deliveries))
+    loss_rates = draft.bill_gaps(cases, undecided_feeders)
+    draft.apply_rulings(cases)
+    balancing_rate, rent_rate = draft.pay_out_accounts()
+    draft.hold_money(cases)
+
+    clearing = _record_trades(accounts.clearing, position, metered_w, transfers_micros)
+    clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
+    clearing, default_micros = clearing_rules.clear_period(parameters, clearing)
+    draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
+    clearing = clearing_rules.book_bills(
+        topology, clearing, interval, draft.sum_lines(), draft.weights_qwh, draft.find_released_sites(cases)
+    )
+
+    old, funds = accounts.funds, draft.compute_funds()
+    summary = BillsSummary(
+        interval,
+        accounts.bills.height if accounts.bills else 0,
+        position.prices_micros_per_kwh,
+        tuple((funds.unexplained_micros - old.unexplained_micros).tolist()),
+        sum_amounts(old.held_micros - funds.held_micros),
+        old.balancing_micros - funds.balancing_micros,
+        position.draw_w,
+        tuple(deliveries.net_wh[topology.member_sites].clip(0).sum(0).tolist()),
+        position.shift_w,
+        loss_rates,
+        balancing_rate,
+        position.shadow_prices,
+        tuple(cap or parameters.price_cap_micros_per_kwh for cap in position.price_caps),
+        not is_planned,
+        rent_rate,
+        clearing.batch_number,
+    )
+    bills = map(
+        Bill,
+        range(topology.site_count),
+        repeat(interval),
+        *(
+            map(tuple, item[sites].tolist())
+            for item in (position.power_w, deliveries.net_wh, deliveries.correction_wh)
+        ),
+        (~is_measured).tolist(),
+        draft.list_lines(),
+        funds.held_micros.tolist(),
+        clearing.deposits_micros.tolist(),
+        salts,
+        clearing_rules.list_accounts(clearing),
+    )
+    price_history = accounts.price_history
+    if is_planned:
+        price_history = record_prices(parameters, price_history, interval, position.shadow_prices)
+    accounts = replace(
+        accounts,
+        positions={key: item for key, item in accounts.positions.items() if key != interval},
+        cases=replace(cases, resolutions=()),
+        funds=funds,
+        credit=record_deliveries(topology, accounts.credit, position.power_w, metered_w, is_measured),
+        penalties=replace(accounts.penalties, due_micros={}),
+        price_history=price_history,
+        claims=tuple(claim for claim in accounts.claims if claim.interval > interval),
+    )
+    clearing = replace(clearing, payments_micros=np.zeros_like(clearing.payments_micros))
+    return update_clearing(accounts, clearing), summary, list(bills)
+
+
+def _charge_claims(
+    topology: Topology, accounts: Accounts, metered_w: Int64Array, deliveries: Deliveries
+) -> Counter[int]:
+    """Each failed solve costs its missing energy at the price cap, and at least a violation's fee."""
+    cap = topology.members.parameters.billing.price_cap_micros_per_kwh
+    charges_micros, is_measured = Counter[int](), ~deliveries.is_estimated[: topology.site_count]
+    for claim in accounts.claims:
+        if claim.interval == accounts.unsettled_interval:
+            for site, power_w in find_liable_power(topology, claim, metered_w, is_measured).items():
+                charges_micros[site] += max(power_w * cap // QWH_PER_KWH, compute_fee_micros(topology, site))
+    return charges_micros
+
+
+def _record_trades(
+    clearing: Clearing, position: Position, metered_w: Int64Array, transfers_micros: Int64Array
+) -> Clearing:
+    """Move the interval's undelivered losses from the open positions to the billing period."""
+    period, open_micros = (
+        clearing.open_period,
+        assess_trades(position, position.power_w).undelivered_losses_micros,
+    )
+    exposure = record_results(period.exposure, assess_trades(position, metered_w, transfers_micros))
+    return replace(
+        clearing,
+        open_period=replace(period, exposure=exposure),
+        open_losses_micros=clearing.open_losses_micros - open_micros,
+    )

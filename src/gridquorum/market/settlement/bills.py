@@ -1,0 +1,252 @@
+"""The lines of one interval's bills. Amounts are in micros, in arrays by site.
+
+Every line has one of the district's accounts as its counterparty, so the payments sum to zero. The balancing
+and rent accounts pay their balances back to the sites by their energy. Shared amounts are billed at published
+rates, so that a site can recompute its share; the rounding stays in the balancing account.
+"""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import Annotated, Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_FEEDER, BY_SITE
+from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.usage import Deliveries
+from gridquorum.market.settlement.amounts import compute_rate, compute_values, share_amount, sum_amounts
+from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.rent import Tariffs, compute_rent_micros
+from gridquorum.protocol.bills import Line, LineKind
+from gridquorum.protocol.cases import Verdict
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, QWH_PER_WH, Int64Array
+
+# The balancing account first has to buy back the drift that it was paid for, so it pays out gradually.
+BALANCING_PAYOUT_INTERVAL_COUNT: Final = 16
+# A refund within the congested hours would cancel the price that relieves them.
+RENT_PAYOUT_INTERVAL_COUNT: Final = HORIZON
+# Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
+MIN_PENALTIES_PER_DEPOSIT: Final = 128
+# The markets of a feeder's rates. None stands for both.
+LOSS_RATE_MARKETS: Final = (*range(MARKET_COUNT), None)
+
+LineKey = tuple[LineKind, int | None]
+
+
+class Funds(Record, frozen=True):
+    """The balances of the district's accounts."""
+
+    held_micros: Annotated[Int64Array, BY_SITE]
+    # The value of unexplained energy that no site has been charged for.
+    unexplained_micros: Annotated[Int64Array, BY_FEEDER]
+    balancing_micros: int = 0
+    # The value of the district's gap that is in doubt. The balancing account has paid it, and does not share
+    # it out yet.
+    district_gap_micros: int = 0
+    # The part of the balancing account that is congestion rent.
+    rent_micros: int = 0
+
+
+def create_funds(topology: Topology) -> Funds:
+    return Funds(np.zeros(topology.site_count, np.int64), np.zeros(len(topology.feeder_sites), np.int64))
+
+
+def compute_energy_lines(
+    position: Position, deliveries: Deliveries, adders_micros_per_kwh: Int64Array
+) -> dict[LineKey, Int64Array]:
+    """Return the lines that follow from a site's own trades and meter. `deliveries` begins with the sites."""
+    lines: dict[LineKey, Int64Array] = {}
+    sites = slice(len(adders_micros_per_kwh))
+    for market, price in enumerate(position.prices_micros_per_kwh):
+        deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites, market] - position.power_w[:, market]
+        correction_qwh = QWH_PER_WH * deliveries.correction_wh[sites, market]
+        unplanned_qwh = np.abs(deviation_qwh) + np.abs(correction_qwh)
+        lines[LineKind.TRADE, market] = position.traded_micros[:, market]
+        lines[LineKind.DEVIATION, market] = compute_values(deviation_qwh, price)
+        lines[LineKind.DEVIATION_ADDER, market] = compute_values(unplanned_qwh, adders_micros_per_kwh)
+        lines[LineKind.CORRECTION, market] = _value_corrections(deliveries)[sites, market]
+    return lines
+
+
+def compute_weights(gross_wh: Int64Array, market: int | None) -> Int64Array:
+    """Return the energy by which sites share an amount: at least 1, so that sites without any can."""
+    return np.maximum(QWH_PER_WH * (gross_wh.sum(1) if market is None else gross_wh[:, market]), 1)
+
+
+class Draft:
+    """The bills and the district's balances while they are computed."""
+
+    def __init__(
+        self, topology: Topology, funds: Funds, interval: int, position: Position, deliveries: Deliveries
+    ) -> None:
+        self._topology, self._funds, self._interval = topology, funds, interval
+        self._position, self._deliveries = position, deliveries
+        site_count, feeder_count = topology.site_count, len(topology.feeder_sites)
+        self._gross_wh = deliveries.gross_wh[:site_count]
+        self._is_present = ~_create_mask(site_count, topology.get_departed_sites(interval))
+        self._is_member = ~_create_mask(site_count, topology.grid_sites)
+        # A site without a feeder has the index after the last.
+        self._feeders = np.array([feeder_count if item is None else item for item in topology.site_feeders])
+        self._held, self._unexplained = funds.held_micros, funds.unexplained_micros.copy()
+        self._district_gap, self._rent = funds.district_gap_micros, funds.rent_micros
+        self.weights_qwh = compute_weights(self._gross_wh, None) * (self._is_present & self._is_member)
+        # Without a row there is no promise, and so no adder.
+        has_row = self._is_member & (np.arange(site_count) < position.row_count)
+        adders = topology.parameters.deviation_adder_micros_per_kwh * has_row
+        self._lines = compute_energy_lines(position, deliveries, adders)
+
+    def add_line(self, kind: LineKind, market: int | None, amounts: Int64Array) -> None:
+        self._lines[kind, market] = self._lines.get((kind, market), 0) + amounts
+
+    def add_charges(self, kind: LineKind, amount_by_site: Mapping[int, int]) -> None:
+        amounts = np.zeros(self._topology.site_count, np.int64)
+        amounts[list(amount_by_site)] = list(amount_by_site.values())
+        self.add_line(kind, None, amounts)
+
+    def sum_lines(self) -> Int64Array:
+        totals: Int64Array = np.sum(list(self._lines.values()), 0)
+        return totals
+
+    def collect_rent(self, tariffs: Tariffs) -> Int64Array:
+        """Return what each site receives of the rent that earlier prices, and not the last, have caused."""
+        position, price = self._position, self._position.prices_micros_per_kwh[ELECTRICITY]
+        rents, trading_rents = np.zeros((2, self._topology.site_count), np.int64)
+        for site, tariff in tariffs.items():
+            metered_w = QWH_PER_WH * int(self._deliveries.net_wh[site, ELECTRICITY])
+            metered, scheduled = (
+                compute_rent_micros(tariff, self._interval, price, power_w)
+                for power_w in (metered_w, int(position.power_w[site, ELECTRICITY]))
+            )
+            # Never negative, or a false tariff could draw on the members.
+            rents[site] = max(position.rents_micros.get(site, 0) + metered - scheduled, 0)
+            trading_rents[site] = rents[site] - metered
+        self.add_line(LineKind.RENT, ELECTRICITY, rents)
+        self._rent += sum_amounts(rents)
+        return share_amount(sum_amounts(trading_rents), self.weights_qwh) - trading_rents
+
+    def pay_out_accounts(self) -> tuple[int, int]:
+        """Return the rates of the balancing account and of the rent."""
+        funds, weight_qwh = self._funds, sum_amounts(self.weights_qwh)
+        balance = funds.balancing_micros + funds.district_gap_micros - funds.rent_micros
+        balancing_rate = compute_rate(-(balance // BALANCING_PAYOUT_INTERVAL_COUNT), weight_qwh)
+        rent_rate = compute_rate(-(self._rent // RENT_PAYOUT_INTERVAL_COUNT), weight_qwh)
+        refunds = compute_values(self.weights_qwh, rent_rate)
+        self.add_line(LineKind.BALANCING, None, compute_values(self.weights_qwh, balancing_rate))
+        self.add_line(LineKind.RENT, None, refunds)
+        self._rent += sum_amounts(refunds)
+        return balancing_rate, rent_rate
+
+    def bill_gaps(
+        self, cases: Cases, undecided_feeders: Collection[int | None]
+    ) -> tuple[tuple[int, ...], ...]:
+        """Charge each feeder's sites its gap, or while in doubt the expected losses. Return the rates."""
+        topology, deliveries = self._topology, self._deliveries
+        # A ruling also covers the interval that it is settled with.
+        flags = [*list_flags(cases), *(resolution.flag for resolution in cases.resolutions)]
+        in_doubt = {flag.feeder for flag in flags if has_gap_account(flag)} | set(undecided_feeders)
+        is_in_doubt = _create_mask(len(self._unexplained), (item for item in in_doubt if item is not None))
+        is_in_doubt |= self._sum_by_feeder(self._is_present.astype(np.int64)) == 0
+        prices = np.array(self._position.prices_micros_per_kwh, np.int64)
+        values = compute_values(QWH_PER_WH * deliveries.net_wh, prices) + _value_corrections(deliveries)
+        gaps = values[topology.site_count :] - self._sum_by_feeder(values[: topology.site_count])
+        expected_wh = self._sum_by_feeder(self._gross_wh) * topology.parameters.feeder_loss_ppm // PPM
+        charges = np.where(is_in_doubt[:, None], compute_values(QWH_PER_WH * expected_wh, prices), gaps)
+        unexplained = self._unexplained + (gaps - charges).sum(1)
+        self._unexplained = unexplained * is_in_doubt
+        if None in in_doubt and topology.grid_sites:
+            meters = topology.district_meters + topology.grid_sites
+            self._district_gap -= sum_amounts(values[meters, ELECTRICITY])
+        else:
+            self._district_gap = 0
+        amounts = (*charges.T, unexplained - self._unexplained)
+        return tuple(zip(*map(self._share_by_feeder, LOSS_RATE_MARKETS, amounts), strict=True))
+
+    def apply_rulings(self, cases: Cases) -> None:
+        for resolution in cases.resolutions:
+            flag, ruling, site = resolution.flag, resolution.ruling, resolution.ruling.liable_site
+            if has_gap_account(flag) and ruling.verdict != Verdict.DISMISSED:
+                if site is not None and ruling.verdict == Verdict.SITE_LIABLE:
+                    self.add_charges(LineKind.RESTITUTION, {site: self._get_unexplained(flag.feeder)})
+                if flag.feeder is None:
+                    self._district_gap = 0
+                else:
+                    self._unexplained[flag.feeder] = 0
+            if site is not None:
+                limit = self._topology.required_deposits_micros[site]
+                penalty = min(max(ruling.penalty_micros, limit // MIN_PENALTIES_PER_DEPOSIT), limit)
+                self.add_charges(LineKind.PENALTY, {site: penalty})
+
+    def hold_money(self, cases: Cases) -> None:
+        """A flagged site is paid nothing. It and each suspect cover the unexplained energy of their case."""
+        flags, disputed = list_flags(cases), np.zeros_like(self._held)
+        gap_flags = [flag for flag in flags if has_gap_account(flag)]
+        for case in cases.open_cases.values():
+            flag, unexplained = case.flag, self._get_unexplained(case.flag.feeder)
+            for site in case.suspects:
+                # A suspect may be honest, and the false meter decides how large the gap grows.
+                amount = min(unexplained, self._topology.required_deposits_micros[site])
+                disputed[site] = max(disputed[site], amount)
+            if flag.site is not None and has_gap_account(flag):
+                site_count = len({other.site for other in gap_flags if other.feeder == flag.feeder} - {None})
+                disputed[flag.site] = max(disputed[flag.site], unexplained // site_count)
+        is_flagged = _create_mask(len(disputed), (flag.site for flag in flags if flag.site is not None))
+        amounts = disputed - self._held
+        amounts = np.where(is_flagged, np.maximum(amounts, -self.sum_lines()).clip(0), amounts)
+        self.add_line(LineKind.HELD, None, amounts)
+        self._held = self._held + amounts
+
+    def find_released_sites(self, cases: Cases) -> Mask:
+        """Return the sites that have left, and whose collateral no open case can claim."""
+        is_released = ~self._is_present
+        for flag in list_flags(cases) if is_released.any() else ():
+            if flag.site is not None:
+                is_released[flag.site] = False
+            if has_gap_account(flag):
+                is_released[
+                    self._feeders == (len(self._unexplained) if flag.feeder is None else flag.feeder)
+                ] = False
+        return is_released
+
+    def compute_funds(self) -> Funds:
+        """Return the balances after the lines so far. The balancing account takes what the others do not."""
+        old = self._funds
+        surplus = sum_amounts(self.sum_lines()) - sum_amounts(self._held - old.held_micros)
+        balancing = old.balancing_micros + surplus + sum_amounts(self._unexplained - old.unexplained_micros)
+        return Funds(self._held, self._unexplained, balancing, self._district_gap, self._rent)
+
+    def list_lines(self) -> list[tuple[Line, ...]]:
+        """Return each site's lines, without those of amount 0."""
+        amounts = np.stack(list(self._lines.values()), 1)
+        is_billed = amounts != 0
+        kinds, markets = np.array(list(self._lines), object)[is_billed.nonzero()[1]].T.tolist()
+        lines = tuple(map(Line, kinds, markets, amounts[is_billed].tolist()))
+        ends = is_billed.sum(1).cumsum().tolist()
+        return [lines[start:end] for start, end in zip([0, *ends], ends, strict=False)]
+
+    def _share_by_feeder(self, market: int | None, amounts: Int64Array) -> list[int]:
+        weights_qwh = compute_weights(self._gross_wh, market) * self._is_present
+        rates = list(map(compute_rate, amounts.tolist(), self._sum_by_feeder(weights_qwh).tolist()))
+        site_rates = np.array([*rates, 0], np.int64)[self._feeders]
+        self.add_line(LineKind.FEEDER_LOSS, market, compute_values(weights_qwh, site_rates))
+        return rates
+
+    def _sum_by_feeder(self, values: Int64Array) -> Int64Array:
+        sums = np.zeros((len(self._unexplained) + 1, *values.shape[1:]), np.int64)
+        np.add.at(sums, self._feeders, values)
+        return sums[:-1]
+
+    def _get_unexplained(self, feeder: int | None) -> int:
+        return self._district_gap if feeder is None else int(self._unexplained[feeder])
+
+
+def _value_corrections(deliveries: Deliveries) -> Int64Array:
+    return compute_values(QWH_PER_WH * deliveries.correction_wh, deliveries.correction_prices_micros_per_kwh)
+
+
+def _create_mask(length: int, indexes: Iterable[int]) -> Mask:
+    mask = np.zeros(length, np.bool_)
+    mask[list(indexes)] = True
+    return mask

@@ -1,0 +1,262 @@
+"""Billing periods, invoices and payments. Amounts are in micros.
+
+A site has one deposit, which is its collateral: payments add to it, and clearing a period debits or credits
+its invoice. The deposits and the reserve are never negative, and they sum to the money that was paid in. So
+nobody can be paid what was not collected.
+"""
+
+from typing import Annotated, Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_SITE
+from gridquorum.market.credit.cases import Approvals, add_approval, list_supporters
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.settlement.amounts import scale_amounts, share_amount, sum_amounts
+from gridquorum.market.settlement.waterfall import Exposure, allocate_default, merge_exposures
+from gridquorum.protocol.bills import Account, Invoice
+from gridquorum.protocol.encoding import PublicKey, Record
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.parameters import BillingParameters
+from gridquorum.protocol.payments import PaymentBatch
+from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS, Int64Array
+
+# A further period is merged into the newest one.
+MAX_CLOSED_PERIOD_COUNT: Final = 8
+# Keeps a deposit, and sums with it, within int64.
+MAX_DEPOSIT_MICROS: Final = 1 << 60
+
+
+class Period(Record, frozen=True):
+    first_interval: int
+    amounts_micros: Annotated[Int64Array, BY_SITE]
+    # Draw plus supply; 0 for the grid connection.
+    energy_qwh: Annotated[Int64Array, BY_SITE]
+    exposure: Exposure
+    # 0 while the period is open.
+    end_interval: int = 0
+    due_ms: int = 0
+
+
+class Clearing(Record, frozen=True):
+    deposits_micros: Annotated[Int64Array, BY_SITE]
+    # The collateral that the site's connection requires, or what it owes during one payment term if more.
+    required_micros: Annotated[Int64Array, BY_SITE]
+    term_debts_micros: Annotated[Int64Array, BY_SITE]
+    arrears_micros: Annotated[Int64Array, BY_SITE]
+    # Since the last bills.
+    payments_micros: Annotated[Int64Array, BY_SITE]
+    # On undelivered trades for the unsettled intervals.
+    open_losses_micros: Annotated[Int64Array, BY_SITE]
+    open_period: Period
+    # Of the next batch of payments, by signer.
+    approvals: Approvals
+    closed_periods: tuple[Period, ...] = ()
+    # Collected, and not credited to any site.
+    reserve_micros: int = 0
+    batch_number: int = 0
+    complete_until_ms: int = 0
+
+
+def get_base_collateral(topology: Topology) -> Int64Array:
+    """The grid connection needs none, because it has no excess to cover and is the district's creditor."""
+    collateral_micros = np.array(topology.required_deposits_micros, np.int64)
+    collateral_micros[topology.grid_sites] = 0
+    return collateral_micros
+
+
+def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clearing:
+    """The founders attest with the genesis that each has paid `collateral_micros`."""
+    zeros = np.zeros_like(collateral_micros)
+    period = _create_period(first_interval, zeros)
+    return Clearing(collateral_micros, collateral_micros, zeros, zeros, zeros, zeros, period, {})
+
+
+def post_opening_collateral(topology: Topology, clearing: Clearing, site: int) -> Clearing:
+    """The owners who approve a site's joining attest that it has paid."""
+    amounts_micros = get_base_collateral(topology) * (np.arange(topology.site_count) == site)
+    return replace(
+        clearing,
+        deposits_micros=clearing.deposits_micros + amounts_micros,
+        required_micros=clearing.required_micros + amounts_micros,
+    )
+
+
+def compute_credit(clearing: Clearing) -> Int64Array:
+    """A payment towards an invoice is no collateral, and an invoice that is not yet cleared takes none."""
+    surplus_micros = (clearing.deposits_micros - clearing.required_micros).clip(0)
+    collateral_micros = clearing.deposits_micros - np.minimum(surplus_micros, _sum_invoices(clearing))
+    losses_micros = clearing.open_period.exposure.losses_micros + clearing.open_losses_micros
+    return np.asarray(collateral_micros - losses_micros)
+
+
+def compute_payable(clearing: Clearing) -> Int64Array:
+    """Return what each site may be paid out: its deposit beyond its collateral and all that it may owe."""
+    debts_micros = _sum_invoices(clearing) + clearing.open_period.amounts_micros.clip(0)
+    debts_micros += clearing.arrears_micros + clearing.open_losses_micros
+    return np.asarray(clearing.deposits_micros - clearing.required_micros - debts_micros).clip(0)
+
+
+def apply_payment_batch(
+    topology: Topology, clearing: Clearing, signer: PublicKey, batch: PaymentBatch, time_ms: int
+) -> Clearing | Reason:
+    owner_keys = topology.validator_owner_keys
+    if signer not in owner_keys:
+        return Reason.WRONG_KEY
+    if batch.number != clearing.batch_number + 1:
+        return Reason.REPLAY if batch.number <= clearing.batch_number else Reason.WRONG_BATCH
+    amounts_micros = np.zeros_like(clearing.deposits_micros)
+    for payment in batch.payments:
+        if payment.site >= topology.site_count:
+            return Reason.OUT_OF_BOUNDS
+        amounts_micros[payment.site] += payment.amount_micros
+    deposits_micros = clearing.deposits_micros + amounts_micros
+    if batch.complete_until_ms > time_ms or (deposits_micros[amounts_micros > 0] > MAX_DEPOSIT_MICROS).any():
+        return Reason.OUT_OF_BOUNDS
+    if (-amounts_micros > compute_payable(clearing)).any():
+        return Reason.NOT_PAYABLE
+    approvals = add_approval(clearing.approvals, signer, batch)
+    if isinstance(approvals, Reason):
+        return approvals
+    supporters = list_supporters(approvals, signer)
+    # A transfer is a fact and not a decision, so one honest witness suffices.
+    if sum(key in supporters for key in owner_keys) <= len(owner_keys) - topology.quorum:
+        return replace(clearing, approvals=approvals)
+    return replace(
+        clearing,
+        deposits_micros=deposits_micros,
+        payments_micros=clearing.payments_micros + amounts_micros,
+        approvals={},
+        batch_number=batch.number,
+        complete_until_ms=max(clearing.complete_until_ms, batch.complete_until_ms),
+    )
+
+
+def clear_period(parameters: BillingParameters, clearing: Clearing) -> tuple[Clearing, Int64Array]:
+    """Clear the oldest period once it is paid or in default. Return the DEFAULT lines, still to be booked."""
+    deposits_micros = clearing.deposits_micros
+    if not clearing.closed_periods or not _is_clearable(parameters, clearing, clearing.closed_periods[0]):
+        return clearing, np.zeros_like(deposits_micros)
+    period = clearing.closed_periods[0]
+    allocation = allocate_default(period.exposure, period.amounts_micros - deposits_micros, period.energy_qwh)
+    lines_micros = allocation.charges_micros - allocation.write_offs_micros
+    owed_micros = period.amounts_micros + lines_micros
+    debits_micros, claims_micros = owed_micros.clip(0, deposits_micros), (-owed_micros).clip(0)
+    reserve_micros = clearing.reserve_micros + sum_amounts(debits_micros)
+    credits_micros = scale_amounts(claims_micros, reserve_micros, sum_amounts(claims_micros))
+    # What could not be collected or credited moves to the next invoice.
+    clearing = _add_amounts(clearing, period.amounts_micros - debits_micros + credits_micros)
+    return replace(
+        clearing,
+        deposits_micros=deposits_micros - debits_micros + credits_micros,
+        arrears_micros=clearing.arrears_micros + allocation.write_offs_micros,
+        closed_periods=clearing.closed_periods[1:],
+        reserve_micros=reserve_micros - sum_amounts(credits_micros),
+    ), lines_micros
+
+
+def recover_arrears(clearing: Clearing) -> tuple[Clearing, Int64Array]:
+    """Take arrears from new deposits, and credit them to the other sites. Return the DEFAULT lines."""
+    recovered_micros = np.minimum(clearing.arrears_micros, clearing.deposits_micros)
+    if not (total_micros := sum_amounts(recovered_micros)):
+        return clearing, recovered_micros
+    periods = (*clearing.closed_periods, clearing.open_period)
+    weights_qwh = sum(period.energy_qwh for period in periods) * (clearing.arrears_micros == 0)
+    return replace(
+        _add_amounts(clearing, -recovered_micros),
+        deposits_micros=clearing.deposits_micros - recovered_micros,
+        arrears_micros=clearing.arrears_micros - recovered_micros,
+        reserve_micros=clearing.reserve_micros + total_micros,
+    ), recovered_micros - share_amount(total_micros, weights_qwh)
+
+
+def book_bills(
+    topology: Topology,
+    clearing: Clearing,
+    interval: int,
+    totals_micros: Int64Array,
+    energy_qwh: Int64Array,
+    is_released: Mask,
+) -> Clearing:
+    """Add an interval's bills to the open period, and close it if it ends. Released sites have left."""
+    parameters, clearing = topology.members.parameters.billing, _add_amounts(clearing, totals_micros)
+    period = replace(clearing.open_period, energy_qwh=clearing.open_period.energy_qwh + energy_qwh)
+    clearing = replace(clearing, open_period=period)
+    if interval + 1 >= period.first_interval + parameters.period_day_count * HORIZON:
+        clearing = _close_period(parameters, clearing, interval + 1)
+    required_micros = np.maximum(get_base_collateral(topology), clearing.term_debts_micros) * ~is_released
+    return replace(clearing, required_micros=required_micros)
+
+
+def list_accounts(clearing: Clearing) -> list[Account]:
+    invoices = [
+        [
+            Invoice(period.first_interval, period.end_interval, period.due_ms, amount_micros)
+            for amount_micros in period.amounts_micros.tolist()
+        ]
+        for period in clearing.closed_periods
+    ]
+    return list(
+        map(
+            Account,
+            clearing.open_period.amounts_micros.tolist(),
+            zip(*invoices, strict=True) if invoices else [()] * len(clearing.deposits_micros),
+            clearing.required_micros.tolist(),
+            clearing.arrears_micros.tolist(),
+            clearing.payments_micros.tolist(),
+            compute_payable(clearing).tolist(),
+        )
+    )
+
+
+def _create_period(first_interval: int, zeros: Int64Array) -> Period:
+    return Period(first_interval, zeros, zeros, Exposure(zeros, {}))
+
+
+def _add_amounts(clearing: Clearing, amounts_micros: Int64Array) -> Clearing:
+    period = clearing.open_period
+    return replace(
+        clearing, open_period=replace(period, amounts_micros=period.amounts_micros + amounts_micros)
+    )
+
+
+def _sum_invoices(clearing: Clearing) -> Int64Array:
+    """Return the debts in the closed periods. A credit is not collected yet, so it offsets none."""
+    debts_micros = np.zeros_like(clearing.deposits_micros)
+    for period in clearing.closed_periods:
+        debts_micros += period.amounts_micros.clip(0)
+    return debts_micros
+
+
+def _is_clearable(parameters: BillingParameters, clearing: Clearing, period: Period) -> bool:
+    """Only a record that is complete past the grace period shows that an invoice is unpaid."""
+    if clearing.complete_until_ms >= period.due_ms + parameters.payment_grace_day_count * DAY_MS:
+        return True
+    surplus_micros = (clearing.deposits_micros - clearing.required_micros).clip(0)
+    return bool((period.amounts_micros <= surplus_micros).all())
+
+
+def _close_period(parameters: BillingParameters, clearing: Clearing, end_interval: int) -> Clearing:
+    due_ms = end_interval * INTERVAL_MS + parameters.payment_term_day_count * DAY_MS
+    period = replace(clearing.open_period, end_interval=end_interval, due_ms=due_ms)
+    # A site goes on drawing until its default is known, so its collateral has to cover that time.
+    term_day_count = parameters.payment_term_day_count + parameters.payment_grace_day_count
+    term_debts_micros = period.amounts_micros.clip(0) // parameters.period_day_count * term_day_count
+    periods = clearing.closed_periods
+    if len(periods) == MAX_CLOSED_PERIOD_COUNT:
+        periods, last = periods[:-1], periods[-1]
+        period = replace(
+            period,
+            first_interval=last.first_interval,
+            amounts_micros=last.amounts_micros + period.amounts_micros,
+            energy_qwh=last.energy_qwh + period.energy_qwh,
+            exposure=merge_exposures(last.exposure, period.exposure),
+        )
+    return replace(
+        clearing,
+        term_debts_micros=term_debts_micros,
+        open_period=_create_period(end_interval, np.zeros_like(term_debts_micros)),
+        closed_periods=(*periods, period),
+    )

@@ -1,0 +1,84 @@
+"""What a proven violation costs. A violation is a fresh, correctly signed entry that breaks a rule.
+
+Containing a large site moves the prices at which that site itself trades, so a fee alone would not do.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.schedule import Plan
+from gridquorum.market.settlement.amounts import compute_values, sum_amounts
+from gridquorum.market.settlement.positions import Position
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.outcome import Flag, Reason
+from gridquorum.protocol.units import HORIZON, Int64Array
+
+# A violation's fee is this fraction of the collateral that the site's connection requires.
+FEES_PER_DEPOSIT: Final = 256
+_VIOLATION_RULES: Final = frozenset(
+    reason.name.lower()
+    for reason in (
+        Reason.BEYOND_LIMIT,
+        Reason.MISSING_NOTICE,
+        Reason.OUT_OF_BOUNDS,
+        Reason.NON_CONVEX,
+        Reason.EQUIVOCATION,
+    )
+)
+
+
+class Penalties(Record, frozen=True):
+    # By site: what the next bills charge.
+    due_micros: dict[int, int]
+    # The sites that were flagged for a bid since the last plan was traded.
+    flagged_sites: tuple[int, ...] = ()
+    # By market and interval modulo HORIZON: the billed prices of the last plan without such a site.
+    clean_prices: Int64Array | None = None
+
+
+def compute_fee_micros(topology: Topology, site: int) -> int:
+    return topology.required_deposits_micros[site] // FEES_PER_DEPOSIT
+
+
+def list_violators(flags: Sequence[Flag]) -> list[int]:
+    return [flag.site for flag in flags if flag.site is not None and flag.rule in _VIOLATION_RULES]
+
+
+def charge_violations(topology: Topology, penalties: Penalties, flags: Sequence[Flag]) -> Penalties:
+    due_micros = Counter(penalties.due_micros)
+    for site in list_violators(flags):
+        due_micros[site] += compute_fee_micros(topology, site)
+    flagged_sites = {*penalties.flagged_sites, *(flag.site for flag in flags if flag.site is not None)}
+    return replace(penalties, due_micros=dict(due_micros), flagged_sites=tuple(sorted(flagged_sites)))
+
+
+def charge_plan(
+    topology: Topology,
+    penalties: Penalties,
+    quarantined_sites: Collection[int],
+    positions: Mapping[int, Position],
+    plan: Plan,
+    prices: Int64Array,
+) -> Penalties:
+    """Charge each flagged site what its trades at the billed `prices` gain it over the last clean ones.
+
+    A quarantined site commits no further violation but stays held, so it also pays a fee for each plan.
+    """
+    sites = sorted({*penalties.flagged_sites, *quarantined_sites})
+    if not sites or penalties.clean_prices is None:
+        return Penalties(penalties.due_micros, (), np.roll(prices, plan.first_interval % HORIZON, -1))
+    change_w = plan.power_w[sites].astype(np.int64)
+    for column in range(HORIZON):
+        if position := positions.get(plan.first_interval + column):
+            change_w[:, :, column] -= position.power_w[sites]
+    discounts = np.roll(penalties.clean_prices, -plan.first_interval % HORIZON, -1) - prices
+    due_micros = Counter(penalties.due_micros)
+    for site, gains_micros in zip(sites, compute_values(change_w, discounts), strict=True):
+        due_micros[site] += max(sum_amounts(gains_micros), 0)
+        due_micros[site] += compute_fee_micros(topology, site) if site in quarantined_sites else 0
+    return Penalties(dict(due_micros), (), penalties.clean_prices)

@@ -1,0 +1,119 @@
+"""Who bears an unpaid invoice: its site's deposit, then those who gained from its trades, then everyone.
+
+A loss on trades that were never delivered is some other sites' gain in the same interval, and any of them may
+be the defaulter's partner. So each gives back its gain, up to the whole unpaid loss. That may collect more
+than is missing, and the rest refunds the sites that overpaid for their energy in that interval. A coalition
+therefore keeps no more by defaulting than by paying, unless honest sites lost on undelivered trades too.
+"""
+
+from typing import Annotated, Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.market.columns import BY_SITE
+from gridquorum.market.settlement.amounts import scale_amounts, share_amount, sum_amounts
+from gridquorum.market.settlement.positions import TradingResults
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.units import Int64Array
+
+# The sites with the largest losses have an unwind of their own, and the others share the one under POOL_KEY.
+TRACKED_SITE_COUNT: Final = 16
+POOL_KEY: Final = -1
+# A site that cannot pay its charge has its own losses unwound in the next pass.
+MAX_PASS_COUNT: Final = 64
+
+
+class Unwind(Record, frozen=True):
+    """What each site is charged if `loss_micros` of undelivered losses is not paid."""
+
+    loss_micros: int
+    charges_micros: Annotated[Int64Array, BY_SITE]
+
+
+class Exposure(Record, frozen=True):
+    """A billing period's losses on undelivered trades."""
+
+    losses_micros: Annotated[Int64Array, BY_SITE]
+    # By losing site.
+    unwinds: dict[int, Unwind]
+
+
+class Allocation(NamedTuple):
+    """By site. The two have the same sum, apart from rounding."""
+
+    write_offs_micros: Int64Array
+    charges_micros: Int64Array
+
+
+def record_results(exposure: Exposure, results: TradingResults) -> Exposure:
+    """Add one settled interval."""
+    losses_micros = results.undelivered_losses_micros
+    if not (loss_micros := sum_amounts(losses_micros)):
+        return exposure
+    gains_micros = np.minimum(results.gains_micros, loss_micros)
+    gain_micros, overpaid_micros = sum_amounts(gains_micros), sum_amounts(results.overpayments_micros)
+    charges_micros = scale_amounts(gains_micros, loss_micros + overpaid_micros, gain_micros)
+    if gain_micros > loss_micros:
+        refunds_micros = scale_amounts(
+            results.overpayments_micros, gain_micros - loss_micros, overpaid_micros
+        )
+        charges_micros = charges_micros - refunds_micros
+    parts = {
+        site: int(losses_micros[site]) for site in _select_tracked(exposure.losses_micros + losses_micros)
+    }
+    parts[POOL_KEY] = loss_micros - sum(parts.values())
+    unwinds = {
+        key: Unwind(part, scale_amounts(charges_micros, part, loss_micros))
+        for key, part in parts.items()
+        if part
+    }
+    return merge_exposures(exposure, Exposure(losses_micros, unwinds))
+
+
+def merge_exposures(first: Exposure, second: Exposure) -> Exposure:
+    losses_micros = first.losses_micros + second.losses_micros
+    tracked_sites = _select_tracked(losses_micros)
+    unwinds: dict[int, Unwind] = {}
+    for site, unwind in (*first.unwinds.items(), *second.unwinds.items()):
+        key = site if site in tracked_sites else POOL_KEY
+        if other := unwinds.get(key):
+            unwind = Unwind(
+                other.loss_micros + unwind.loss_micros, other.charges_micros + unwind.charges_micros
+            )
+        unwinds[key] = unwind
+    return Exposure(losses_micros, unwinds)
+
+
+def allocate_default(exposure: Exposure, shortfalls_micros: Int64Array, energy_qwh: Int64Array) -> Allocation:
+    """`shortfalls_micros` is each invoice less its site's deposit. `energy_qwh` weighs the last step."""
+    unwound_micros = charges_micros = np.zeros_like(shortfalls_micros)
+    for _ in range(MAX_PASS_COUNT):
+        target_micros = (shortfalls_micros + charges_micros).clip(unwound_micros, exposure.losses_micros)
+        if np.array_equal(target_micros, unwound_micros):
+            break
+        unwound_micros, charges_micros = target_micros, _compute_charges(exposure, target_micros)
+    # A site that covered its own invoice owes the rest of its charge with its next one.
+    is_defaulter = shortfalls_micros > 0
+    write_offs_micros = np.maximum((shortfalls_micros + charges_micros) * is_defaulter, unwound_micros)
+    rest_micros = sum_amounts(write_offs_micros) - sum_amounts(charges_micros)
+    return Allocation(
+        write_offs_micros, charges_micros + share_amount(rest_micros, energy_qwh * ~is_defaulter)
+    )
+
+
+def _compute_charges(exposure: Exposure, unpaid_micros: Int64Array) -> Int64Array:
+    parts = {
+        site: min(int(unpaid_micros[site]), unwind.loss_micros)
+        for site, unwind in exposure.unwinds.items()
+        if site != POOL_KEY
+    }
+    parts[POOL_KEY] = sum_amounts(unpaid_micros) - sum(parts.values())
+    charges_micros = np.zeros_like(unpaid_micros)
+    for key, unwind in exposure.unwinds.items():
+        charges_micros += scale_amounts(unwind.charges_micros, parts[key], unwind.loss_micros)
+    return charges_micros
+
+
+def _select_tracked(losses_micros: Int64Array) -> list[int]:
+    sites: list[int] = np.argsort(-losses_micros, kind="stable")[:TRACKED_SITE_COUNT].tolist()
+    return sites

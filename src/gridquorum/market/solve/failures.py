@@ -1,0 +1,52 @@
+"""What a failed solve's last vectors show: whether a retry can help, and which sites to name."""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.credit.ranges import clip_to_range
+from gridquorum.market.exchange.weights import SCARCITY_PRICE
+from gridquorum.market.solve.solve import Solve
+from gridquorum.protocol.units import Int64Array
+
+# Bounds the size of the block's header.
+MAX_NAMED_SITE_COUNT: Final = 64
+
+
+def find_containable_excess(solve: Solve, tolerance_w: int) -> Mask:
+    """Return the markets and directions in which a retry should allow only the metered ranges.
+
+    There are none if that could not restore the balance, or if dropping the demand-response shift could.
+    """
+    signs, imbalance_w = _find_failing_signs(solve, tolerance_w), solve.imbalance_w
+    can_balance = _compute_excess(solve, signs).sum() >= (imbalance_w * signs - tolerance_w).clip(0).sum()
+    exceeds_shift = ((imbalance_w + solve.task.shift_w) * signs > tolerance_w).any()
+    return np.stack(((signs < 0).any(1), (signs > 0).any(1)), -1) & bool(can_balance and exceeds_shift)
+
+
+def rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:
+    """Return the violators and the sites beyond their metered ranges, then those that moved towards the
+    imbalance from `standing_w`, then the silent ones."""
+    register, signs = solve.register, _find_failing_signs(solve, tolerance_w)
+    movement_w = ((register.answers.power_w - standing_w) * signs).clip(0).sum((1, 2))
+    is_implicated = (register.violation_counts > 0) | _compute_excess(solve, signs).any((1, 2))
+    is_named = is_implicated | (register.accepted_rounds == 0) | (movement_w > tolerance_w)
+    order = np.lexsort((-movement_w, ~is_implicated))
+    return tuple(order[is_named[order]][:MAX_NAMED_SITE_COUNT].tolist())
+
+
+def _compute_excess(solve: Solve, signs: Int64Array) -> Int64Array:
+    """Return what each site adds to the imbalance beyond its metered range."""
+    power_w = solve.register.answers.power_w.astype(np.int64)
+    return ((power_w - clip_to_range(power_w, solve.register.limits.metered_w)) * signs).clip(0)
+
+
+def _find_failing_signs(solve: Solve, tolerance_w: int) -> Int64Array:
+    """Return the imbalance's sign by market and interval, or 0 where it does not cause the failure.
+
+    A solve fails as soon as one price is exhausted, when intervals at ordinary prices have not yet converged.
+    """
+    signs: Int64Array = np.sign(solve.imbalance_w) * (np.abs(solve.imbalance_w) > tolerance_w)
+    is_scarce = solve.exchange.requests.prices * signs >= SCARCITY_PRICE
+    return signs * is_scarce if is_scarce.any() else signs
