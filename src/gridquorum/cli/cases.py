@@ -1,6 +1,5 @@
 """`gridquorum dispute` and `gridquorum ruling`."""
 
-from decimal import Decimal
 from pathlib import Path
 from typing import Annotated, Final, Literal
 

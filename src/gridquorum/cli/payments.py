@@ -40,7 +40,10 @@ Transfers = list[str] | None
 
 
 def run_account(
-    district_path: DistrictPath, key_path: KeyPath = None, site_id: SiteId = None, fingerprint: Fingerprint = None
+    district_path: DistrictPath,
+    key_path: KeyPath = None,
+    site_id: SiteId = None,
+    fingerprint: Fingerprint = None,
 ) -> None:
     """Show what a site owes, its invoices and its collateral, from its latest verified bill."""
     from gridquorum.config.times import format_time
@@ -98,7 +101,9 @@ def run_payment(
     payments.sort(key=lambda payment: (payment.site, payment.amount_micros))
     batch = PaymentBatch(get_time_ms(), number, tuple(payments), until_ms)
     header = submit_payload(district_path, credentials, batch, _CAUSE_BY_REASON)
-    status = "has taken effect" if header.outcome.payment_batch_number >= number else "awaits more equal records"
+    status = (
+        "has taken effect" if header.outcome.payment_batch_number >= number else "awaits more equal records"
+    )
     typer.echo(f"The record is saved at height {header.context.height}; batch {number} {status}")
 
 
@@ -109,7 +114,9 @@ def _parse_payment(members: "Members", option: str, text: str, sign: int) -> "Pa
     if not separator:
         raise InputError(f"{option} is {text!r}; expected SITE=AMOUNT, such as hospital=1250.40")
     site, digit_count = find_site(members.sites, site_id.strip()), members.parameters.account_unit.digit_count
-    return Payment(site, sign * parse_amount_micros(f"{option} {site_id}", amount, digit_count, MAX_PAYMENT_MICROS))
+    return Payment(
+        site, sign * parse_amount_micros(f"{option} {site_id}", amount, digit_count, MAX_PAYMENT_MICROS)
+    )
 
 
 def _list_balances(bill: "Bill", account: "Account") -> Iterator[tuple[str, int]]:
@@ -119,7 +126,9 @@ def _list_balances(bill: "Bill", account: "Account") -> Iterator[tuple[str, int]
     yield "to pay now", bill.due_micros
     yield "can be paid out", account.payable_micros
     for invoice in account.invoices:
-        start, end = (format_time(item * INTERVAL_MS) for item in (invoice.first_interval, invoice.end_interval))
+        start, end = (
+            format_time(item * INTERVAL_MS) for item in (invoice.first_interval, invoice.end_interval)
+        )
         yield f"invoice for {start} to {end}, due {format_time(invoice.due_ms)}", invoice.amount_micros
     yield "billed since the last invoice", account.uninvoiced_micros
     yield "deposited", bill.deposit_micros

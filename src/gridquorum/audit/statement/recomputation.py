@@ -9,12 +9,16 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records, Trade
-from gridquorum.market.credit.cases import Cases
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import add_spans, create_usage, settle_usage
 from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values
-from gridquorum.market.settlement.bills import LOSS_RATE_MARKETS, LineKey, compute_energy_lines, compute_weights
+from gridquorum.market.settlement.bills import (
+    LOSS_RATE_MARKETS,
+    LineKey,
+    compute_energy_lines,
+    compute_weights,
+)
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
@@ -38,7 +42,9 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     change_heights = [applied.height for applied in members.changes]
     topology, change_count = _isolate_site(members, site), len(change_heights)
     trades, is_member = deque(records.trades), not topology.grid_sites
-    caps_by_interval = {item.bill.interval: item.summary.price_caps_micros_per_kwh for item in records.intervals}
+    caps_by_interval = {
+        item.bill.interval: item.summary.price_caps_micros_per_kwh for item in records.intervals
+    }
     feeder = Topology(members, quorum=1).site_feeders[site]
     positions: dict[int, Position] = {}
     usage, base, base_service_count = create_usage(1, 0), None, 0

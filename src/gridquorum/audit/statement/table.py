@@ -1,6 +1,5 @@
 """A statement's rows: each billed line beside its recomputed amount."""
 
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -95,7 +94,9 @@ def _is_balance_continuous(previous: Bill | None, bill: Bill) -> bool:
     if previous is None or previous.account is None or bill.account is None:
         return True
     old_micros, new_micros = (
-        account.uninvoiced_micros + sum(invoice.amount_micros for invoice in account.invoices) - deposit_micros
+        account.uninvoiced_micros
+        + sum(invoice.amount_micros for invoice in account.invoices)
+        - deposit_micros
         for account, deposit_micros in (
             (previous.account, previous.deposit_micros),
             (bill.account, bill.deposit_micros),

@@ -4,13 +4,10 @@ Its dictionaries are never modified in place, and their order is the same on eve
 """
 
 from collections.abc import Sequence
-from typing import Annotated
 
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.arithmetic import ZERO_PAIR
-from gridquorum.market.columns import Axis, Column
 from gridquorum.market.credit.cases import Approvals, Cases, get_quarantined_sites, quarantine_equivocators
 from gridquorum.market.credit.claims import Claim, record_claim
 from gridquorum.market.credit.ranges import Credit, create_credit, suspend_credit
@@ -34,7 +31,7 @@ from gridquorum.market.settlement.rent import Tariffs, get_import_prices
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Flag, SolveFailure
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int32Array, Int64Array
 
 
 class Accounts(Record, frozen=True):

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from gridquorum.market.credit.claims import find_liable_power
 from gridquorum.market.credit.ranges import record_deliveries
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.amounts import sum_amounts
-from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.penalties import compute_fee_micros

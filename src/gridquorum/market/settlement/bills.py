@@ -6,7 +6,7 @@ rates, so that a site can recompute its share; the rounding stays in the balanci
 """
 
 from collections.abc import Collection, Iterable, Mapping
-from typing import Annotated, Final, NamedTuple
+from typing import Annotated, Final
 
 import numpy as np
 

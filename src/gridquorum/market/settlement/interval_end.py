@@ -2,7 +2,6 @@
 
 from typing import Final
 
-import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.credit.meter_cases import record_findings
@@ -13,7 +12,7 @@ from gridquorum.market.settlement.billing import bill_interval, get_position
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.merkle import Document, derive_salt
-from gridquorum.protocol.units import INTERVAL_MS, QWH_PER_WH
+from gridquorum.protocol.units import INTERVAL_MS
 
 # Counted from the first block after the interval's end, so that meters can catch up after a halt.
 READING_TIMEOUT_MS: Final = 120_000
@@ -43,7 +42,9 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
     metering, measured = measure_interval(topology, accounts.metering, interval, position, height)
     cases = record_findings(topology, accounts.cases, metering, measured.findings)
     # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
-    salts = [derive_salt(encode((meter.secret, interval))) for meter in metering.meters[: topology.site_count]]
+    salts = [
+        derive_salt(encode((meter.secret, interval))) for meter in metering.meters[: topology.site_count]
+    ]
     accounts = replace(accounts, metering=metering, cases=cases)
     accounts, summary, bills = bill_interval(
         topology, accounts, position, measured.deliveries, measured.undecided_feeders, salts

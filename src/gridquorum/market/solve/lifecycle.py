@@ -9,12 +9,12 @@ from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
-from gridquorum.market.solve.failures import find_containable_excess, rank_sites
 from gridquorum.market.exchange.update import start_exchange
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import plan_target, record_failure
 from gridquorum.market.solve.admission import Register, Submission
 from gridquorum.market.solve.attendance import Attendance
+from gridquorum.market.solve.failures import find_containable_excess, rank_sites
 from gridquorum.market.solve.solve import Solve, Task, advance_time, close_round, start_grace
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
@@ -135,7 +135,9 @@ def _retry_infeasible(state: State, solve: Solve, block: BlockInput) -> State:
     if task.shift_w.any():
         return _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))
     if failure := solve.describe_failure():
-        accounts = record_failure(state.accounts, failure, task.first_interval, solve.register.answers.power_w)
+        accounts = record_failure(
+            state.accounts, failure, task.first_interval, solve.register.answers.power_w
+        )
         state = structs.replace(state, accounts=accounts)
     return state
 

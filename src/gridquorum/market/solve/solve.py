@@ -9,7 +9,6 @@ from msgspec import Struct, structs
 
 from gridquorum.market.arrays import Mask, split_rows
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Observation, WarmStart, observe_round, update_exchange
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Plan
