@@ -6,7 +6,7 @@ import numpy as np
 
 from gridquorum import market
 from gridquorum.market.credit.cases import list_flags
-from gridquorum.market.credit.trading_limits import clip_to_range
+from gridquorum.market.credit.ranges import clip_to_range
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY, LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.entries import sign_entry
@@ -99,14 +99,14 @@ class ObservedDistrict(InProcessDistrict):
         for interval, position in accounts.positions.items():
             value += position.power_w @ prices[interval] * KWH_PER_W_INTERVAL
             paid_micros += position.traded_micros.sum(1)
-        for site, amount_micros in accounts.penalties_micros.items():
+        for site, amount_micros in accounts.penalties.due_micros.items():
             paid_micros[site] += amount_micros
         # Later bills would share out the common accounts by energy.
         topology = self.state.roster.topology
         balances = [
             (
                 topology.member_sites,
-                -accounts.funds.balancing_micros - sum(accounts.penalties_micros.values()),
+                -accounts.funds.balancing_micros - sum(accounts.penalties.due_micros.values()),
             )
         ]
         for sites, amount_micros in [
@@ -142,8 +142,6 @@ class ObservedDistrict(InProcessDistrict):
             return
         record = self._record
         record.round_count += end.round_count
-        is_suspect = transition.state.conduct.suspect_end_intervals > self.time_ms // INTERVAL_MS
-        record.suspects.update(np.flatnonzero(is_suspect.any((1, 2))).tolist())
         if end.is_retried:
             record.retry_count += 1
             return
@@ -169,7 +167,7 @@ class ObservedDistrict(InProcessDistrict):
         self.tainted_round_count += outcome.prices != transition.outcome.prices
 
     def _describe_contained_inputs(self, solve):
-        contained_w = clip_to_range(solve.register.held_w, solve.register.limits.plausible_w)
+        contained_w = clip_to_range(solve.register.held_w, solve.register.limits.metered_w)
         sites = self.scenario.sites
         return PlanInputs(
             solve.task.first_interval,

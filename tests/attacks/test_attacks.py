@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from gridquorum.market.credit import trading_limits
+from gridquorum.market.credit import ranges
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import HEAT, INTERVAL_MS, PRICE_SCALE
@@ -40,7 +40,7 @@ def scenario(tmp_path_factory):
 
 @pytest.fixture(autouse=True)
 def shorten_history(monkeypatch):
-    monkeypatch.setattr(trading_limits, "MIN_HISTORY_INTERVAL_COUNT", HISTORY_INTERVAL_COUNT)
+    monkeypatch.setattr(ranges, "MIN_HISTORY_INTERVAL_COUNT", HISTORY_INTERVAL_COUNT)
 
 
 def play(scenario, mode, attackers=(CENTRE,), interval_count=ATTACK_INTERVAL_COUNT):
@@ -79,7 +79,7 @@ def test_pausing_closing_neither_moves_the_prices_nor_prolongs_a_solve_for_long(
     assert np.abs(prices - honest_prices).max() < 0.02
     assert district.solves[-1].failure is None
     assert district.solves[-1].round_count < 100
-    assert district.state.accounts.penalties_micros == {}
+    assert district.state.accounts.penalties.due_micros == {}
 
 
 def test_lying_check_meter_names_no_site(scenario):
@@ -132,7 +132,7 @@ def test_restart_and_first_standby_run_cost_no_round_and_change_no_schedule(scen
         return district, noticing_sites
 
     district, noticing_sites = run()
-    monkeypatch.setattr(trading_limits, "MIN_HISTORY_INTERVAL_COUNT", 1000)
+    monkeypatch.setattr(ranges, "MIN_HISTORY_INTERVAL_COUNT", 1000)
     unlimited, no_sites = run()
     assert noticing_sites >= {RESTARTING_FACTORY, SITE_COUNT + STANDBY_HOST}
     assert (no_sites, district.flags) == (set(), [])

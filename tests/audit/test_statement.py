@@ -53,8 +53,8 @@ def list_bills(site):
     ("site", "line_names"),
     [
         (GRID, {"trade", "deviation"}),
-        (PLANT, {"trade", "deviation", "deviation_adder", "correction", "deposit", "balancing"}),
-        (OFFICE, {"trade", "deviation", "deviation_adder", "deposit", "balancing"}),
+        (PLANT, {"trade", "deviation", "deviation_adder", "correction", "balancing"}),
+        (OFFICE, {"trade", "deviation", "deviation_adder", "balancing"}),
     ],
 )
 def test_recomputed_bill_equals_the_ledgers(directory, site, line_names):
@@ -89,7 +89,8 @@ def test_wrong_amount_and_wrong_energy_are_shown(directory):
     bill = alter(records.intervals[2].bill, ("lines", 0, "amount_micros"), lambda micros: micros + 1_500_000)
     records.intervals[2] = records.intervals[2]._replace(bill=alter(bill, ("metered_wh", 0), change_value))
     statement = create_statement(Members(get_ledger().genesis), OFFICE, records, ALL_INTERVALS)
-    assert statement.differing_row_count == 2
+    # The amount, the energy, and the account's balance, which no longer follows from the lines.
+    assert statement.differing_row_count == 3
     differing = [
         (row["line"], row["difference"]) for row in statement.rows if Decimal(row.get("difference", 0))
     ]

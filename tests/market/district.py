@@ -3,6 +3,7 @@
 import numpy as np
 
 from gridquorum import market
+from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.solve.lifecycle import start_solve
 from gridquorum.protocol.encoding import decode, decode_vector32, decode_vector64, encode_vector32
 from gridquorum.protocol.entries import sign_entry
@@ -114,7 +115,9 @@ class District:
             self.demand_w[site] / self.slope_w[site] - prices + decode_vector32(request.reference_w) / step_w
         )
         power_w = pull / (1 / self.slope_w[site] + 1 / step_w)
-        return np.rint(power_w.clip(self.lower_w[site], self.upper_w[site])).astype(np.int64)
+        power_w = power_w.clip(self.lower_w[site], self.upper_w[site])
+        lower_w, upper_w = stack_bounds([request.limits.allowed])
+        return np.rint(power_w.clip(lower_w[0], upper_w[0])).astype(np.int64)
 
     def sign(self, payload, site):
         return sign_entry(payload, self.keys[site], self.genesis.fingerprint)

@@ -94,4 +94,4 @@ def test_omitted_site_is_contained_only_after_the_pauses_and_the_grace_period(gr
         district.commit(district.create_bids([VICTIM, 1]))
     assert district.state.solve.register.is_contained[VICTIM] == is_contained
     assert district.run_solve().failure is None
-    assert district.state.accounts.penalties_micros == {}
+    assert district.state.accounts.penalties.due_micros == {}

@@ -31,20 +31,17 @@ def check_money_is_conserved(district):
         assert sum(bill.total_micros for bill in bills) + other_micros + summary.balancing_payment_micros == 0
     funds = district.accounts.funds
     paid_micros = sum(bill.total_micros for bills in district.bills for bill in bills)
-    escrow_micros = sum(funds.held_micros) + sum(funds.deposits_micros)
+    escrow_micros = sum(funds.held_micros)
     assert paid_micros == escrow_micros + funds.balancing_micros - sum(funds.unexplained_micros)
-    assert min(funds.held_micros) >= 0 and min(funds.deposits_micros) >= 0
+    assert min(funds.held_micros) >= 0
 
 
-def test_site_on_schedule_pays_its_plan_and_one_deposit():
+def test_site_on_schedule_pays_its_plan():
     district = MeteredDistrict(create_scenario([400, 100]))
     district.publish(price=0.2)
     district.run(2)
     amounts = [[(line.kind, line.amount_micros) for line in bills[0].lines] for bills in district.bills]
-    assert amounts == [
-        [(LineKind.TRADE, 20_000_000), (LineKind.DEPOSIT, 800_000_000)],
-        [(LineKind.TRADE, 20_000_000)],
-    ]
+    assert amounts == [[(LineKind.TRADE, 20_000_000)]] * 2
     assert district.sum_lines(2) == -50_000_000
     assert district.accounts.funds.balancing_micros == 0
 
@@ -89,16 +86,15 @@ def test_losses_are_shared_by_energy():
     assert losses_micros == pytest.approx([400_000, 100_000, 0], abs=400)
 
 
-def test_history_has_promise_delivery_and_envelope():
+def test_credit_has_the_envelope_and_the_misses_of_measured_intervals():
     district = MeteredDistrict(create_scenario([400, 100]))
     district.publish(create_power_w(-200, 100))
     district.physics.start_event(LoadStep(sites=("site-0",), market="electricity", delta_kw=120, at_minute=0))
     district.run(9)
     district.run(1, lost_meters=[0])
-    history = district.accounts.history
-    assert [record.is_measured[0] for record in history.recent] == [True] * 7 + [False]
-    assert (history.recent[0].promised_w[0, 0], history.recent[0].delivered_w[0, 0]) == (-200_000, -80_000)
-    assert (history.lowest_w[0, 0], history.highest_w[0, 0], history.measured_counts[0]) == (-80_000, 0, 9)
+    credit = district.accounts.credit
+    assert credit.envelope_w[0, 0].tolist() == credit.delivered_w[0, 0].tolist() == [80_000, 0]
+    assert (credit.measured_counts[0], credit.miss_scores[0, 0].tolist()) == (9, [9 * 8 - 1, 0])
 
 
 def test_site_proves_its_own_bill():

@@ -12,7 +12,6 @@ from gridquorum.audit.statement.collection import Collector
 from gridquorum.audit.statement.table import create_statement
 from gridquorum.client import ReadError, Verifier
 from gridquorum.market.members.proposals import MAX_OPEN_APPROVALS_PER_OWNER
-from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
 from gridquorum.protocol.changes import KeyReplacement, SeatReplacement, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
@@ -142,12 +141,13 @@ def test_deposit_of_a_site_that_has_left_waits_for_its_case():
     district.run_solve()
     district.run_intervals(HORIZON + 2)
     bill = district.bills[-1][1]
-    assert (bill.interval, bill.deposit_micros) == (district.members.final_intervals[1], 2000 * 1_000_000)
+    assert bill.interval == district.members.final_intervals[1]
+    assert (bill.account.required_collateral_micros, bill.account.payable_micros) == (2000 * 1_000_000, 0)
     del district.meters[1]
     district.commit([district.sign_with(Ruling(1, 1, Verdict.DISMISSED), "holder", i) for i in range(3)])
     district.run_intervals(1)
     bill = district.bills[-1][1]
-    assert (bill.held_micros, bill.deposit_micros) == (0, 0)
+    assert (bill.held_micros, bill.account.required_collateral_micros) == (0, 0)
     assert bill.salt != derive_salt(encode((b"", bill.interval)))
 
 
@@ -197,7 +197,7 @@ def test_restored_snapshot_continues_with_the_same_roots():
     assert restored.rows_w[NEW_SITE].any()
 
 
-def test_bills_sum_to_zero_and_the_final_one_returns_the_deposit():
+def test_bills_sum_to_zero_and_the_final_one_releases_the_collateral():
     district = run_all_changes()
     for summary, bills in zip(district.summaries, district.bills, strict=True):
         accounts_micros = summary.escrow_payment_micros + summary.balancing_payment_micros
@@ -209,9 +209,13 @@ def test_bills_sum_to_zero_and_the_final_one_returns_the_deposit():
     bills = {bills[1].interval: bills[1] for bills in district.bills}
     final_interval = district.members.final_intervals[1]
     final = bills[final_interval]
-    assert bills[final_interval - 1].deposit_micros == 2000 * 1_000_000
-    assert [line.amount_micros for line in final.lines if line.kind == LineKind.DEPOSIT] == [-2000_000_000]
-    assert (final.held_micros, final.deposit_micros, bills[final_interval + 1].lines) == (0, 0, ())
+    assert bills[final_interval - 1].account.required_collateral_micros == 2000 * 1_000_000
+    assert final.account.payable_micros == 2000 * 1_000_000 - max(final.account.uninvoiced_micros, 0) > 0
+    assert (final.held_micros, final.account.required_collateral_micros, bills[final_interval + 1].lines) == (
+        0,
+        0,
+        (),
+    )
     assert district.state.accounts.cases.open_cases == {}
 
 

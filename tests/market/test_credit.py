@@ -1,0 +1,228 @@
+"""The credit rule, the retry of an infeasible solve, and the penalties."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.market.credit.ranges import compute_bid_ranges, record_deliveries
+from gridquorum.market.settlement.accounts import update_clearing
+from gridquorum.protocol.encoding import encode_vector32
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.outcome import FailureCause, Reason
+from gridquorum.protocol.payloads import BoundsChange, Fallback
+from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
+from tests.market.district import FIRST_INTERVAL, LIMIT_W, District
+
+SITE = 1
+# 100 kW, a quarter more, and 1% of the connection.
+METERED_W, PLAUSIBLE_W = 100_000, 135_000
+DEPOSIT_MICROS = 2_000_000_000
+
+
+def give_history(district, deposit_micros=DEPOSIT_MICROS):
+    """SITE has drawn METERED_W for a day. The others have no history."""
+    accounts, power_w = district.state.accounts, np.full((len(district.sites), 2), METERED_W)
+    credit, is_measured = accounts.credit, np.arange(len(district.sites)) == SITE
+    for _ in range(HORIZON):
+        credit = record_deliveries(district.state.roster.topology, credit, power_w, power_w, is_measured)
+    deposits_micros = np.where(is_measured, deposit_micros, accounts.clearing.deposits_micros)
+    clearing = replace(accounts.clearing, deposits_micros=deposits_micros)
+    district.state = replace(
+        district.state, accounts=update_clearing(replace(accounts, credit=credit), clearing)
+    )
+
+
+def bid_once(district, power_w, has_notice):
+    district.open_solve()
+    bid = replace(district.create_bid(SITE, power_w).payload, has_notice=has_notice)
+    return district.commit([*district.create_bids(excluded=[SITE]), district.sign(bid, SITE)])
+
+
+@pytest.mark.parametrize(
+    ("deposit_micros", "power_w", "has_notice", "expected_reasons"),
+    [
+        (DEPOSIT_MICROS, PLAUSIBLE_W, False, []),
+        (DEPOSIT_MICROS, PLAUSIBLE_W + 1, False, [Reason.MISSING_NOTICE]),
+        (DEPOSIT_MICROS, -10_001, False, [Reason.MISSING_NOTICE]),
+        (DEPOSIT_MICROS, LIMIT_W, True, []),
+        # 144 pays the adder on 100 kW in each of two markets for 24 hours.
+        (144_000_000, PLAUSIBLE_W + 100_000, True, []),
+        (144_000_000, PLAUSIBLE_W + 100_001, True, [Reason.BEYOND_LIMIT]),
+    ],
+)
+def test_bid_beyond_the_history_needs_a_covered_notice(deposit_micros, power_w, has_notice, expected_reasons):
+    district = District()
+    give_history(district, deposit_micros)
+    outcome = bid_once(district, power_w, has_notice)
+    assert [rejection.reason for rejection in outcome.rejections] == expected_reasons
+    assert [flag.rule for flag in outcome.flags] == [reason.name.lower() for reason in expected_reasons]
+
+
+def test_new_district_needs_no_notice():
+    assert bid_once(District(), LIMIT_W, False).rejections == ()
+
+
+def test_rejected_value_changes_no_price_and_costs_a_fee():
+    districts = [District() for _ in range(3)]
+    for district in districts:
+        give_history(district)
+    first, second = bid_once(districts[0], 500_000, False), bid_once(districts[1], -LIMIT_W, False)
+    districts[2].open_solve()
+    assert first.prices == second.prices == districts[2].commit(districts[2].create_bids([SITE])).prices
+    assert districts[0].state.accounts.penalties.due_micros == {SITE: DEPOSIT_MICROS // 256}
+
+
+def test_violator_gets_no_cover_in_later_solves():
+    district = District()
+    give_history(district)
+    bid_once(district, LIMIT_W, False)
+    district.run_solve(lambda: district.create_bids(excluded=[SITE]))
+    district.open_solve()
+    assert district.get_request(SITE).limits.allowed == (Bounds(PLAUSIBLE_W, 10_000),) * 2
+
+
+def compute_ranges(deliveries_w):
+    """Every site has supplied 400 kW for a day, and then delivers `deliveries_w` of that row."""
+    state = District().state
+    topology, credit = state.roster.topology, state.accounts.credit
+    is_measured, ones = np.ones(topology.site_count, bool), np.ones((topology.site_count, 2), np.int64)
+    for delivered_w in [400_000] * HORIZON + deliveries_w:
+        credit = record_deliveries(topology, credit, -400_000 * ones, -delivered_w * ones, is_measured)
+    planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
+    return compute_bid_ranges(topology, credit, (), topology.connections_w, planned_w, 0)
+
+
+@pytest.mark.parametrize(
+    ("deliveries_w", "expected_allowed_w", "expected_held_w"),
+    [
+        ([199_000] * 2, LIMIT_W, LIMIT_W),
+        ([200_000] * 8, LIMIT_W, LIMIT_W),
+        # The metered range stays, but a silent site is held near its last delivery.
+        ([199_000] * 3, 510_000, 258_750),
+        ([0, *[400_000] * 5, 0, 0], 510_000, 10_000),
+        ([0, *[400_000] * 8, 0, 0], LIMIT_W, LIMIT_W),
+        ([0] * 3 + [400_000] * 8, LIMIT_W, LIMIT_W),
+        ([0] * 23, 510_000, 10_000),
+        # Six hours of meter readings contradict the earlier range.
+        ([0] * 24, 10_000, 10_000),
+    ],
+)
+def test_site_that_keeps_missing_its_rows_loses_its_excess(deliveries_w, expected_allowed_w, expected_held_w):
+    ranges = compute_ranges(deliveries_w)
+    assert ranges.allowed_w[SITE, 0].tolist() == [expected_allowed_w, LIMIT_W]
+    assert ranges.held_w[SITE, 0].tolist() == [expected_held_w, LIMIT_W]
+    assert ranges.allowed_w[0, 0].tolist() == [LIMIT_W, LIMIT_W], "the grid connection is exempt"
+
+
+def create_tight_district():
+    """After one honest solve. Each site can supply 150 kW, so the others cannot balance LIMIT_W."""
+    district = District()
+    district.lower_w = district.lower_w.clip(-150_000)
+    assert district.run_solve().failure is None
+    return district
+
+
+def run_with_firm_bid(district, power_w):
+    return district.run_solve(lambda: [*district.create_bids([SITE]), district.create_bid(SITE, power_w)])
+
+
+def test_infeasible_solve_is_retried_at_the_metered_range():
+    district = create_tight_district()
+    last_row_w = district.get_schedule_w()[SITE]
+    district.open_solve()
+    deadline_ms = district.state.solve.task.deadline_ms
+    end = run_with_firm_bid(district, LIMIT_W)
+    assert (end.failure.cause, end.failure.sites[0], end.is_retried) == (FailureCause.INFEASIBLE, SITE, True)
+    assert district.state.solve.task.deadline_ms == deadline_ms
+    plausible_w = last_row_w[0].max() * 5 // 4 + 10_000
+    assert district.get_request(SITE).limits.allowed[0] == Bounds(plausible_w, LIMIT_W)
+    assert district.get_request(2).limits.allowed[0].max_supply_w == LIMIT_W, "standby plant stays available"
+    assert district.state.accounts.penalties.due_micros == {}
+
+    # Now the same bid is a violation, which suspends the site's credit, so the next solve needs no retry.
+    assert run_with_firm_bid(district, LIMIT_W).failure is None
+    assert np.array_equal(district.get_schedule_w()[SITE], np.roll(last_row_w, -1, axis=1))
+    assert bid_once(district, LIMIT_W, True).flags[0].rule == "beyond_limit"
+    assert run_with_firm_bid(district, LIMIT_W).failure is None
+
+
+def create_radial_district():
+    """Site 2 supplies at most 330 kW, and SITE draws 300 kW of it."""
+    district = District()
+    district.lower_w[:] = district.upper_w[:] = 0
+    district.lower_w[2, 0] = -330_000
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 300_000
+    assert district.run_solve().failure is None
+    return district
+
+
+def test_solve_is_retried_only_once_and_holds_no_responsive_site():
+    district = create_radial_district()
+    assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
+    end = run_with_firm_bid(district, [[385_000], [0]])
+    assert (end.failure.sites[0], end.is_retried, district.state.schedule.plan.solve) == (SITE, False, 1)
+    assert district.state.accounts.penalties.due_micros == {}
+
+
+def test_violator_does_not_make_a_retry_restore_withdrawn_supply():
+    district = create_radial_district()
+    district.lower_w[2] = 0
+    district.request_solve(2)
+    end = district.run_solve(lambda: [*district.create_bids([3]), district.create_bid(3, LIMIT_W + 1)])
+    assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
+
+
+def test_real_shortage_is_not_retried_and_names_the_site_that_moved():
+    district = create_radial_district()
+    district.lower_w[2] = 0
+    for _ in range(12):
+        end = district.run_solve()
+        assert (end.failure.sites, end.is_retried, district.outcome.flags) == ((2,), False, ())
+
+
+@pytest.mark.parametrize(
+    ("site", "intervals", "power_w"),
+    [(2, slice(-1, None), 0), (SITE, slice(-4, None), 370_000)],
+    ids=["supply that was never sold", "a peak in demand"],
+)
+def test_shortage_that_enters_the_horizon_is_not_retried(site, intervals, power_w):
+    district = create_radial_district()
+    district.lower_w[site, 0, intervals] = district.upper_w[site, 0, intervals] = power_w
+    end = district.run_solve()
+    assert (end.failure.cause, end.is_retried) == (FailureCause.INFEASIBLE, False)
+
+
+def test_contained_seller_does_not_gain_from_the_price_that_it_raises():
+    district = District()
+    district.demand_w[SITE] -= 600_000
+    district.run_solve()
+    clean_plan = district.state.schedule.plan
+    district.demand_w[2:] += 100_000
+    district.run_solve(lambda: [*district.create_bids([SITE]), district.create_bid(SITE, LIMIT_W + 1)])
+    district.commit()
+    plan = district.state.schedule.plan
+    # Only the new last interval is traded, and its clean price is that of a day earlier.
+    rise_per_kwh = (plan.prices[:, -1] - clean_plan.prices[:, 0]) / 2**24
+    gain_micros = -plan.power_w[SITE, :, -1] @ rise_per_kwh * 250
+    assert gain_micros > 1_000_000
+    expected_micros = gain_micros + 3 * (DEPOSIT_MICROS // 256)
+    assert district.state.accounts.penalties.due_micros == {SITE: pytest.approx(expected_micros, abs=1000)}
+
+
+def test_quarantined_site_pays_a_fee_for_each_published_solve():
+    district = District()
+    district.open_solve()
+    district.commit([*district.create_bids(), district.create_bid(SITE, 0)])
+    assert district.run_solve().failure is None
+    district.commit()
+    # One for the equivocation, and one for the solve.
+    assert district.state.accounts.penalties.due_micros == {SITE: 2 * (DEPOSIT_MICROS // 256)}
+
+
+def test_fallback_that_a_bounds_change_overtakes_is_no_violation():
+    district = District()
+    fallback = Fallback(SITE, 1, FIRST_INTERVAL, encode_vector32(np.full(VECTOR_SHAPE, 5000, np.int32)))
+    change = BoundsChange(SITE, 1, (Bounds(1000, 0), Bounds(1000, 0)))
+    assert district.commit([district.sign(change, SITE), district.sign(fallback, SITE)]).flags == ()
+    district.run_solve(lambda: district.create_bids([SITE]))
+    assert (district.get_schedule_w()[SITE] == 1000).all()
