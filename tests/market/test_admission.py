@@ -174,7 +174,8 @@ def test_narrowed_bounds_apply_from_the_next_solve_and_clip_the_held_row(distric
     district.run_solve()
     assert np.abs(district.get_schedule_w()[2]).max() > 2000
     district.open_solve()
-    assert get_reasons(district.commit(district.create_bids())) == [Reason.OUT_OF_BOUNDS]
+    bids = [*district.create_bids(excluded=[2]), district.create_bid(2, 1001)]
+    assert get_reasons(district.commit(bids)) == [Reason.OUT_OF_BOUNDS]
     district.run_solve(lambda: district.create_bids(excluded=[2]))
     power_w = decode_vector32(district.get_rows()[2].power_w)
     assert (power_w.min(), power_w.max()) == (-2000, 1000)

@@ -43,5 +43,9 @@ def read_charter(path: Path) -> Charter:
     if file.typical_price_per_kwh is not None:
         if values.get("account_unit_exponent"):
             raise InputError(f"{path}: set `typical_price_per_kwh` or `account_unit_exponent`, not both")
-        values["account_unit_exponent"] = AccountUnit.from_typical_price(file.typical_price_per_kwh).exponent
+        unit = AccountUnit.from_typical_price(file.typical_price_per_kwh)
+        values["account_unit_exponent"] = unit.exponent
+        values.setdefault(
+            "billing.price_cap_micros_per_kwh", unit.compute_price_cap(file.typical_price_per_kwh)
+        )
     return Charter(file.name, first_interval, values)

@@ -15,6 +15,8 @@ from gridquorum.protocol.units import PRICE_SCALE, FloatArray
 MAX_EXPONENT: Final = 6
 # A typical kWh costs between this and ten times this, in units of account.
 MIN_TYPICAL_PRICE: Final = 0.06
+# The default cap on billed prices is this multiple of the typical price.
+PRICE_CAP_FACTOR: Final = 25
 _MICROS_DIGIT_COUNT: Final = 6
 
 
@@ -36,6 +38,10 @@ class AccountUnit(NamedTuple):
     def digit_count(self) -> int:
         """The decimal places of an amount in the currency."""
         return _MICROS_DIGIT_COUNT - self.exponent
+
+    def compute_price_cap(self, typical_price_per_kwh: float) -> int:
+        """Return micros per kWh, within the parameter's range."""
+        return min(max(round(PRICE_CAP_FACTOR * typical_price_per_kwh * 10**self.digit_count), 1000), 1 << 30)
 
     def format_micros(self, micros: int) -> str:
         return f"{Decimal(micros).scaleb(-self.digit_count):f}"

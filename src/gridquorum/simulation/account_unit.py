@@ -11,17 +11,20 @@ from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Grid,
 MAX_CLEARING_PRICE = 600
 
 
-def choose_account_unit(scenario: Scenario) -> AccountUnit:
+def find_typical_price(scenario: Scenario) -> float | None:
     """Use the import tariff or, without one, the costs of generation and then of curtailment."""
-    for prices in _list_prices(scenario):
-        if prices.any():
-            unit = AccountUnit.from_typical_price(float(np.median(prices[prices > 0])))
-            # A unit more than ten times too large would cost accuracy in every ordinary solve.
-            is_exceeded = (
-                MAX_CLEARING_PRICE < find_highest_price(scenario) / unit.value <= 10 * MAX_CLEARING_PRICE
-            )
-            return AccountUnit(min(unit.exponent + is_exceeded, MAX_EXPONENT))
-    return AccountUnit()
+    return next(
+        (float(np.median(prices[prices > 0])) for prices in _list_prices(scenario) if prices.any()), None
+    )
+
+
+def choose_account_unit(scenario: Scenario) -> AccountUnit:
+    if (typical_price := find_typical_price(scenario)) is None:
+        return AccountUnit()
+    unit = AccountUnit.from_typical_price(typical_price)
+    # A unit more than ten times too large would cost accuracy in every ordinary solve.
+    is_exceeded = MAX_CLEARING_PRICE < find_highest_price(scenario) / unit.value <= 10 * MAX_CLEARING_PRICE
+    return AccountUnit(min(unit.exponent + is_exceeded, MAX_EXPONENT))
 
 
 def find_highest_price(scenario: Scenario) -> float:

@@ -14,7 +14,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64Array
-from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price
+from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price, find_typical_price
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.inputs.device_file import create_site_card, is_grid_connection
@@ -104,8 +104,12 @@ def _fit_parameters(parameters: MarketParameters, scenario: Scenario) -> MarketP
     tolerance_w = round(scenario.balance_tolerance_kw * 1000)
     unit = choose_account_unit(scenario)
     infeasible_price = min(round(2 * PRICE_SCALE * find_highest_price(scenario) / unit.value), MAX_PRICE)
+    billing, typical_price = parameters.billing, find_typical_price(scenario)
+    if typical_price is not None and billing == MarketParameters().billing:
+        billing = structs.replace(billing, price_cap_micros_per_kwh=unit.compute_price_cap(typical_price))
     return structs.replace(
         parameters,
+        billing=billing,
         balance_tolerance_w=tolerance_w,
         metering=metering,
         infeasible_price=max(parameters.infeasible_price, infeasible_price),

@@ -146,7 +146,7 @@ class InProcessDistrict:
             entries = [agent.request_solve(header), agent.update_fallback() if is_adopted else None]
             request = None if requests is None else decode(requests.leaves[site], Request)
             if request is not None:
-                entries += agent.answer_request(header, request)
+                entries += [*agent.answer_request(header, request), agent.update_tariff()]
             for entry in filter(None, entries):
                 for item in agent.apply_faults(entry, header, request):
                     self.submit(*item)

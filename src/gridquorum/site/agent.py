@@ -113,6 +113,8 @@ class SiteAgent:
         if not self._is_closed:
             for entry in self.core.answer_request(*request):
                 self.submit_bid(entry, request)
+            if (tariff := self.core.update_tariff()) is not None:
+                self.submit_entry(tariff)
 
     def _finish_record(self, recording: asyncio.Future[None]) -> None:
         recording.result()  # After an error `_is_recording` stays set, so no further bid is signed.

@@ -4,6 +4,7 @@ import logging
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.network.clock import Clock
@@ -14,6 +15,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
+from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array, Int64Array
 from gridquorum.site.agent_history import SolveHistory, StepInput
@@ -22,6 +24,7 @@ from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.records import Commitment
 from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.planner import LocalPlan, LocalProblem, rotate_profile
+from gridquorum.site.tariff import create_tariff
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
 # connection's width.
@@ -63,6 +66,8 @@ class AgentCore:
         self._sequence = 0
         self._fallback: Fallback | None = None
         self._fallback_review_interval = 0
+        self._tariff: Tariff | None = None
+        self._tariff_solve = 0
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = False
         self._held_request_times_ms: list[int] = []
@@ -178,6 +183,17 @@ class AgentCore:
                 return None
         self._fallback = Fallback(self.site, self.take_sequence(), first_interval, encode_vector32(power_w))
         return self.sign_payload(self._fallback)
+
+    def update_tariff(self) -> Entry | None:
+        """Return a grid connection's tariff if the open solve has a new one. Call after `answer_request`."""
+        if self._history is None or self._history.solve == self._tariff_solve:
+            return None
+        self._tariff_solve = self._history.solve
+        tariff = create_tariff(self.planner, self.site, self._history.problem.first_interval)
+        if tariff is None or tariff == self._tariff:
+            return None
+        self._tariff = tariff
+        return self.sign_payload(replace(tariff, sequence=self.take_sequence()))
 
     def prepare_roll(self) -> None:
         """Build the problem of the next roll, to shorten its first round."""

@@ -46,7 +46,7 @@ def bill_interval(
     metered_w, is_measured = QWH_PER_WH * deliveries.net_wh[sites], ~deliveries.is_estimated[sites]
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries)
-    transfers_micros = draft.collect_rent(accounts.tariffs)
+    transfers_micros = draft.collect_rent()
     draft.add_charges(LineKind.PENALTY, accounts.penalties.due_micros)
     draft.add_charges(LineKind.FAILED_SOLVE, _charge_claims(topology, accounts, metered_w, deliveries))
     loss_rates = draft.bill_gaps(cases, undecided_feeders)

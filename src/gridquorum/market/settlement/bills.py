@@ -18,7 +18,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement.amounts import compute_rate, compute_values, share_amount, sum_amounts
 from gridquorum.market.settlement.positions import Position
-from gridquorum.market.settlement.rent import Tariffs, compute_rent_micros
+from gridquorum.market.settlement.rent import compute_rent_micros
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record
@@ -82,7 +82,7 @@ class Draft:
     def __init__(
         self, topology: Topology, funds: Funds, interval: int, position: Position, deliveries: Deliveries
     ) -> None:
-        self._topology, self._funds, self._interval = topology, funds, interval
+        self._topology, self._funds = topology, funds
         self._position, self._deliveries = position, deliveries
         site_count, feeder_count = topology.site_count, len(topology.feeder_sites)
         self._gross_wh = deliveries.gross_wh[:site_count]
@@ -110,18 +110,18 @@ class Draft:
         totals: Int64Array = np.sum(list(self._lines.values()), 0)
         return totals
 
-    def collect_rent(self, tariffs: Tariffs) -> Int64Array:
+    def collect_rent(self) -> Int64Array:
         """Return what each site receives of the rent that earlier prices, and not the last, have caused."""
         position, price = self._position, self._position.prices_micros_per_kwh[ELECTRICITY]
         rents, trading_rents = np.zeros((2, self._topology.site_count), np.int64)
-        for site, tariff in tariffs.items():
+        for site, rent in position.rents.items():
             metered_w = QWH_PER_WH * int(self._deliveries.net_wh[site, ELECTRICITY])
             metered, scheduled = (
-                compute_rent_micros(tariff, self._interval, price, power_w)
+                compute_rent_micros(rent.terms, price, power_w)
                 for power_w in (metered_w, int(position.power_w[site, ELECTRICITY]))
             )
             # Never negative, or a false tariff could draw on the members.
-            rents[site] = max(position.rents_micros.get(site, 0) + metered - scheduled, 0)
+            rents[site] = max(rent.amount_micros + metered - scheduled, 0)
             trading_rents[site] = rents[site] - metered
         self.add_line(LineKind.RENT, ELECTRICITY, rents)
         self._rent += sum_amounts(rents)

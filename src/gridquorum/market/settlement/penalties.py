@@ -70,15 +70,16 @@ def charge_plan(
     A quarantined site commits no further violation but stays held, so it also pays a fee for each plan.
     """
     sites = sorted({*penalties.flagged_sites, *quarantined_sites})
-    if not sites or penalties.clean_prices is None:
-        return Penalties(penalties.due_micros, (), np.roll(prices, plan.first_interval % HORIZON, -1))
+    clean_prices = penalties.clean_prices
+    if not sites or clean_prices is None:
+        clean_prices = np.roll(prices, plan.first_interval % HORIZON, -1)
     change_w = plan.power_w[sites].astype(np.int64)
     for column in range(HORIZON):
         if position := positions.get(plan.first_interval + column):
             change_w[:, :, column] -= position.power_w[sites]
-    discounts = np.roll(penalties.clean_prices, -plan.first_interval % HORIZON, -1) - prices
+    discounts = np.roll(clean_prices, -plan.first_interval % HORIZON, -1) - prices
     due_micros = Counter(penalties.due_micros)
     for site, gains_micros in zip(sites, compute_values(change_w, discounts), strict=True):
         due_micros[site] += max(sum_amounts(gains_micros), 0)
         due_micros[site] += compute_fee_micros(topology, site) if site in quarantined_sites else 0
-    return Penalties(dict(due_micros), (), penalties.clean_prices)
+    return Penalties(dict(due_micros), (), clean_prices)

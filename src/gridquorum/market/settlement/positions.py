@@ -10,7 +10,7 @@ from gridquorum.market.columns import PackedBySite
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
-from gridquorum.market.settlement.rent import Tariffs, compute_rent_micros
+from gridquorum.market.settlement.rent import Rent, Tariffs, compute_rent_micros, get_terms
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, QWH_PER_KWH, Int64Array
 
@@ -28,8 +28,8 @@ class Position(Record, frozen=True):
     highest_prices: tuple[int, ...]
     # 0 until a price has been scarce.
     price_caps: tuple[int, ...]
-    # By grid connection: the congestion rent in its trades.
-    rents_micros: dict[int, int]
+    # By grid connection.
+    rents: dict[int, Rent]
     shift_w: tuple[int, ...] = ZERO_PAIR
     # The sum of the sites' draw, without suppliers and the grid connection.
     draw_w: tuple[int, ...] = ZERO_PAIR
@@ -87,13 +87,17 @@ def trade_plan(
         interval, power_w = plan.first_interval + column, columns_w[column].astype(np.int64)
         prices, shift_w = tuple(billed_prices[:, column].tolist()), tuple(plan.shift_w[:, column].tolist())
         old = positions.get(interval) or create_empty_position(len(power_w), prices)
-        old_w, rents_micros = old.power_w, dict(old.rents_micros)
+        old_w, rents = old.power_w, {}
         for site, tariff in tariffs.items():
+            terms, earlier_micros = (
+                get_terms(tariff, interval),
+                old.rents[site].amount_micros if site in old.rents else 0,
+            )
             new_micros, old_micros = (
-                compute_rent_micros(tariff, interval, prices[ELECTRICITY], int(item_w[site, ELECTRICITY]))
+                compute_rent_micros(terms, prices[ELECTRICITY], int(item_w[site, ELECTRICITY]))
                 for item_w in (power_w, old_w)
             )
-            rents_micros[site] = rents_micros.get(site, 0) + new_micros - old_micros
+            rents[site] = Rent(earlier_micros + new_micros - old_micros, terms)
         traded[interval] = Position(
             pack_array(power_w),
             pack_array(old.traded_micros + (power_w - old_w) * billed_prices[:, column] // QWH_PER_KWH),
@@ -102,7 +106,7 @@ def trade_plan(
             tuple(map(min, old.lowest_prices, prices)),
             tuple(map(max, old.highest_prices, prices)),
             tuple(caps[:, column].tolist()),
-            rents_micros,
+            rents,
             shift_w,
             tuple(draw_w[column]),
             old.unshifted_grid_w if old.row_count and shift_w[ELECTRICITY] else grid_w[column],

@@ -6,17 +6,32 @@ from typing import Final
 import numpy as np
 
 from gridquorum.market.members.topology import Topology
-from gridquorum.protocol.encoding import PublicKey, decode_vector32
+from gridquorum.protocol.encoding import PublicKey, Record, decode_vector32
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, QWH_PER_KWH, Int64Array
 
-IMPORT, EXPORT = range(2)
 # A price within this fraction of the tariff differs from it only by the solve's accuracy.
 TARIFF_TOLERANCE_DIVISOR: Final = 64
 
 # By grid connection: its latest.
 Tariffs = dict[int, Tariff]
+
+
+class GridTerms(Record, frozen=True):
+    """One interval of a tariff. Prices are in micros per kWh."""
+
+    import_price: int
+    export_price: int
+    max_import_w: int
+    max_export_w: int
+
+
+class Rent(Record, frozen=True):
+    """The rent in a grid connection's trades for one interval, and the terms of the last one."""
+
+    amount_micros: int
+    terms: GridTerms
 
 
 def apply_tariff(topology: Topology, tariffs: Tariffs, signer: PublicKey, tariff: Tariff) -> Tariffs | Reason:
@@ -33,18 +48,22 @@ def get_import_prices(tariffs: Iterable[Tariff], intervals: range) -> Int64Array
     prices = np.zeros(len(intervals), np.int64)
     for tariff in tariffs:
         columns = (np.array(intervals, np.int64) - tariff.first_interval) % HORIZON
-        prices = np.maximum(prices, decode_vector32(tariff.prices_micros_per_kwh)[IMPORT, columns])
+        prices = np.maximum(prices, decode_vector32(tariff.prices_micros_per_kwh)[0, columns])
     return prices
 
 
-def compute_rent_micros(tariff: Tariff, interval: int, price_micros_per_kwh: int, power_w: int) -> int:
-    """Return the rent in `power_w` of the connection's electricity, traded at the given price."""
+def get_terms(tariff: Tariff, interval: int) -> GridTerms:
     column = (interval - tariff.first_interval) % HORIZON
-    prices: list[int] = decode_vector32(tariff.prices_micros_per_kwh)[:, column].tolist()
+    import_price, export_price = decode_vector32(tariff.prices_micros_per_kwh)[:, column].tolist()
+    return GridTerms(import_price, export_price, tariff.max_import_w, tariff.max_export_w)
+
+
+def compute_rent_micros(terms: GridTerms, price_micros_per_kwh: int, power_w: int) -> int:
+    """Return the rent in `power_w` of the connection's electricity, traded at the given price."""
     if power_w < 0:
-        tariff_price, energy_qwh = prices[IMPORT], min(-power_w, tariff.max_import_w)
+        tariff_price, energy_qwh = terms.import_price, min(-power_w, terms.max_import_w)
         margin = price_micros_per_kwh - tariff_price
     else:
-        tariff_price, energy_qwh = prices[EXPORT], min(power_w, tariff.max_export_w)
+        tariff_price, energy_qwh = terms.export_price, min(power_w, terms.max_export_w)
         margin = tariff_price - price_micros_per_kwh
     return energy_qwh * margin // QWH_PER_KWH if TARIFF_TOLERANCE_DIVISOR * margin > abs(tariff_price) else 0

@@ -58,7 +58,7 @@ def _migrate_position(old: layout.Position) -> Position:
         lowest_prices=prices,
         highest_prices=prices,
         price_caps=(MAX_PRICE_MICROS_PER_KWH,) * MARKET_COUNT,
-        rents_micros={},
+        rents={},
     )
 
 

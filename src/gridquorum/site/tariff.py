@@ -1,0 +1,46 @@
+"""The utility's tariff, which a grid connection declares so that the ledger can return congestion rent.
+
+Uncongested prices equal it already, so it reveals nothing of the site's own costs.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.protocol.encoding import encode_vector32
+from gridquorum.protocol.payments import Tariff
+from gridquorum.protocol.units import HORIZON
+from gridquorum.site.planner import SitePlanner
+from gridquorum.site.specification import Grid
+
+_MAX_VALUE: Final = (1 << 31) - 1
+
+
+def create_tariff(planner: SitePlanner, site: int, first_interval: int) -> Tariff | None:
+    """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices."""
+    grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
+    if not grids:
+        return None
+    prices = np.array(
+        [
+            [
+                planner.forecast.get_series(item, first_interval, HORIZON)
+                for item in (grid.import_price, grid.export_price)
+            ]
+            for grid in grids
+        ]
+    )
+    micros = (
+        np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
+        * MICROS_PER_CURRENCY
+        / planner.account_unit_value
+    )
+    return Tariff(
+        site,
+        0,
+        first_interval,
+        encode_vector32(np.rint(micros).clip(-_MAX_VALUE, _MAX_VALUE).astype(np.int64)),
+        min(round(1000 * sum(grid.max_import_kw for grid in grids)), _MAX_VALUE),
+        min(round(1000 * sum(grid.max_export_kw for grid in grids)), _MAX_VALUE),
+    )
