@@ -51,7 +51,7 @@ def test_site_plans_without_a_failed_device_until_it_returns(tmp_path):
 
     report = district.simulate("--minutes", 25)
 
-    assert "drift" in [solve["trigger"] for solve in report["solves"] if 2 <= solve["start_minute"] < 3]
+    assert "request" in [solve["trigger"] for solve in report["solves"] if 2 <= solve["start_minute"] < 3]
     for solve in report["solves"]:
         states = district.read_json(f"states/solve-{solve['solve']:04}.json")["sites"][centre.id]
         pairs = zip(centre.devices, states, strict=True)

@@ -3,7 +3,8 @@
 A reading is compared with the meter's base, its last believed reading. Every register must have advanced,
 modulo 2^32, by no more than the meter's rating allows. Otherwise the reading is refused and the base kept:
 
-- A register that reads 0 is a known fault of meters, and has no further consequence.
+- A register that reads 0 is a known fault of meters, and has no further consequence. Nor has an advance
+  that a clock which was set back explains.
 - Other refused values were a glitch, such as a sum that lacked a phase, if a later reading continues the
   base.
 - They were a rollback if that reading continues them instead, if they keep falling, or if they last. The
@@ -31,6 +32,8 @@ ROUNDING_ALLOWANCE_WH: Final = 2
 RECENT_READING_COUNT: Final = 4
 # Whatever its card says. An interval's energy times any price then fits int64.
 MAX_RATING_W: Final = 1 << 32
+# The largest step back that a meter's clock follows at once.
+MAX_CLOCK_STEP_MS: Final = INTERVAL_MS + MINUTE_MS
 MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 # A sum of three phases can fall twice before it reads 0.
 MAX_GLITCH_FALL_COUNT: Final = 2
@@ -140,7 +143,8 @@ def _judge_registers(meter: Meter, sample: Sample) -> ReadingResult:
     if base is None:
         return ReadingResult(replace(meter, base=sample))
     if implausible := _list_implausible_registers(meter.card, base, sample):
-        if not any(sample.registers_wh[register] for register in implausible):
+        is_early = not _list_implausible_registers(meter.card, base, sample, MAX_CLOCK_STEP_MS)
+        if is_early or not any(sample.registers_wh[register] for register in implausible):
             return ReadingResult(meter, Reason.IMPLAUSIBLE_REGISTER)
         start_ms, last, fall_count = astuple(glitch or Glitch(sample.time_ms, base, 0))
         fall_count = (fall_count + 1) * (max(_compute_steps_wh(last, sample)) >= REGISTER_MODULUS // 2)
@@ -187,8 +191,10 @@ def _compute_steps_wh(earlier: Sample, later: Sample) -> tuple[int, ...]:
     return tuple([(new_wh - old_wh) % REGISTER_MODULUS for old_wh, new_wh in pairs])
 
 
-def _list_implausible_registers(card: MeterCard, earlier: Sample, later: Sample) -> list[int]:
-    elapsed_ms = later.time_ms - earlier.time_ms
+def _list_implausible_registers(
+    card: MeterCard, earlier: Sample, later: Sample, extra_ms: int = 0
+) -> list[int]:
+    elapsed_ms = later.time_ms - earlier.time_ms + extra_ms
     return [
         register
         for register, step_wh in enumerate(_compute_steps_wh(earlier, later))
