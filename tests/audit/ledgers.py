@@ -125,8 +125,13 @@ def get_ledger():
     with tempfile.TemporaryDirectory() as directory:
         run = ScriptedDistrict(create_scenario(Path(directory)))
     run.run_script()
+    return seal_run(run, run.inputs)
+
+
+def seal_run(run, inputs):
+    """`inputs` are those of all blocks of the in-process `run`."""
     contents = []
-    for block in run.inputs:
+    for block in inputs:
         entry_bytes = tuple(entry.data for entry in block.entries)
         batches = (Batch(block.height % 4, block.height, entry_bytes),) if entry_bytes else ()
         contents.append((block.time_ms, block.closes_round, batches))

@@ -3,23 +3,19 @@
 import os
 import re
 import signal
-import subprocess
-import threading
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from tests.district.support import (
-    COMMAND,
     District,
     Size,
     find_process,
     list_descendants,
-    read_until,
     wait_until,
 )
-from tests.gateway.support import Api, open_page
+from tests.gateway.support import load_dashboard, open_page, serve_simulation
 
 pytestmark = pytest.mark.district
 
@@ -29,25 +25,8 @@ ALERTS_PATH = Path(__file__).parents[2] / "deploy/prometheus/alerts.yml"
 @contextmanager
 def serve_live_district(directory):
     """The gateway starts after the second solve, so it has history to read."""
-    district = District(directory, Size(12, 4))
-    output, site_id = district.output_directory, district.scenario.sites[0].id
-    with district.start("--minutes", 1400) as launcher:
-        try:
-            read_until(launcher, "minute 15.")
-            threading.Thread(target=launcher.stdout.read, daemon=True).start()
-            command = [*COMMAND, "serve", str(output), "--site", site_id, "--port", "0"]
-            with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as gateway:
-                try:
-                    url = re.fullmatch(r"Dashboard: (http://127.0.0.1:\d+/)\n", gateway.stdout.readline())[1]
-                    yield (
-                        Api(url, (output / "gateway.token").read_text().strip()),
-                        list_descendants(launcher.pid),
-                    )
-                finally:
-                    gateway.terminate()
-            assert gateway.returncode == 0
-        finally:
-            launcher.terminate()
+    with serve_simulation(District(directory, Size(12, 4)), 1400, "minute 15.") as (api, launcher):
+        yield api, list_descendants(launcher.pid)
 
 
 @contextmanager
@@ -93,9 +72,14 @@ def test_gateway_follows_the_ledger_and_the_validators(tmp_path):
 
 def test_dashboard_shows_solves_and_a_failure_as_they_happen(tmp_path):
     with open_page() as page, serve_live_district(tmp_path) as (api, pids):
-        page.goto(f"{api.url}#token={api.token}")
+        load_dashboard(page, api)
         page.wait_for_selector("text=1 more may fail")
         page.wait_for_selector(r"#solve >> text=/Solve \d+: round \d+/")
         with pause_validator(pids, 2):
             page.wait_for_selector("text=None to spare")
             assert page.inner_text(".seat.unreachable") == "2"
+            with pause_validator(pids, 3):
+                page.wait_for_selector("main.stale")
+                page.wait_for_selector("#validators-figure >> text=2 of 4 are down")
+        page.wait_for_selector("#connection >> text=Live")
+        assert page.locator("main.stale").count() == 0

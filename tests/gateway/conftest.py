@@ -1,6 +1,7 @@
 import pytest
 
 from tests.audit.ledgers import OFFICE, get_ledger, write_copy
+from tests.gateway.incidents import create_incident_ledger
 from tests.gateway.support import serve_recording
 
 
@@ -18,4 +19,13 @@ def site_api(ledger_directory):
 @pytest.fixture(scope="session")
 def auditor_api(ledger_directory):
     with serve_recording(ledger_directory, get_ledger().district.keys.auditor) as api:
+        yield api
+
+
+@pytest.fixture(scope="session")
+def incident_api(tmp_path_factory):
+    ledger = create_incident_ledger(tmp_path_factory.mktemp("scenario"))
+    directory = write_copy(tmp_path_factory.mktemp("incidents"), ledger)
+    with serve_recording(directory, ledger.district.keys.sites[OFFICE].owner, genesis=ledger.genesis) as api:
+        api.ledger = ledger
         yield api

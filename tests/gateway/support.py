@@ -1,29 +1,46 @@
 """Gateways on a recorded ledger, requests to them, and a browser."""
 
 import json
+import re
 import shutil
+import signal
+import subprocess
+import threading
 import urllib.error
 import urllib.request
 from contextlib import closing, contextmanager
+from datetime import UTC, datetime, timedelta
+from ipaddress import ip_address
+from pathlib import Path
 
 import pytest
-from playwright.sync_api import sync_playwright
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from playwright.sync_api import expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
 from gridquorum.audit.copy_reader import CopyReader
-from gridquorum.client import Verifier
+from gridquorum.client import ReadError, Verifier
 from gridquorum.config.client_config import Credentials
 from gridquorum.gateway.background import BackgroundGateway
 from gridquorum.gateway.follower import Follower
 from gridquorum.gateway.replay import Recording
 from gridquorum.gateway.server import Binding
 from tests.audit.ledgers import get_ledger
-from tests.district.support import wait_until
+from tests.district.support import COMMAND, read_until, wait_until
 
 TOKEN = "a-token-for-the-tests"
 # Only guards against a hang.
 TIMEOUT_S = 120
 CHROMIUM_FLAGS = ("--disable-gpu", "--disable-quic", "--disable-background-networking")
+
+
+DESKTOP = {"viewport": {"width": 1440, "height": 1000}}
+PHONE = {"viewport": {"width": 360, "height": 800}, "has_touch": True, "is_mobile": True}
+
+expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
 class Api:
@@ -58,6 +75,61 @@ class Api:
         }
 
 
+class PrunedReader(CopyReader):
+    def __init__(self, directory, first_height=1):
+        ledger = get_ledger()
+        super().__init__(Verifier(ledger.genesis), ledger.district.keys.auditor, {0: directory})
+        self.first_height, self.reads = first_height, []
+
+    async def _request(self, validator, query, height):
+        if height < self.first_height:
+            raise ReadError("moved away")
+        self.reads.append((query, height))
+        return await super()._request(validator, query, height)
+
+
+def write_certificate(directory):
+    """Return the paths of a self-signed certificate for 127.0.0.1, and of its key."""
+    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
+    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "gateway")])
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(1), now + timedelta(1))
+    address = x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))])
+    certificate = builder.add_extension(address, critical=False).sign(key, hashes.SHA256())
+    (directory / "certificate.pem").write_bytes(certificate.public_bytes(Encoding.PEM))
+    (directory / "key.pem").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+    return directory / "certificate.pem", directory / "key.pem"
+
+
+@contextmanager
+def run_serve_command(district_path, *options):
+    command = [*COMMAND, "serve", str(district_path), "--port", "0", *map(str, options)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as gateway:
+        try:
+            url = re.fullmatch(r"Dashboard: (https?://127.0.0.1:\d+/)\n", gateway.stdout.readline())[1]
+            token_path = Path(gateway.stdout.readline().removeprefix("Token: in ").strip())
+            yield Api(url, token_path.read_text().strip())
+        finally:
+            gateway.terminate()
+    assert gateway.returncode == 0
+
+
+@contextmanager
+def serve_simulation(district, minute_count, start_text):
+    """Serve the first site once the launcher has printed `start_text`. The launcher waits meanwhile."""
+    with district.start("--minutes", minute_count) as launcher:
+        try:
+            read_until(launcher, start_text)
+            launcher.send_signal(signal.SIGSTOP)
+            threading.Thread(target=launcher.stdout.read, daemon=True).start()
+            with run_serve_command(district.output_directory, "--site", district.scenario.sites[0].id) as api:
+                assert api.get_json("v1/district")["is_live"]
+                launcher.send_signal(signal.SIGCONT)
+                yield api, launcher
+        finally:
+            launcher.send_signal(signal.SIGCONT)
+            launcher.terminate()
+
+
 @contextmanager
 def serve_follower(follower, tls_context):
     with closing(BackgroundGateway(follower, TOKEN, Binding(tls_context=tls_context))) as gateway:
@@ -67,14 +139,18 @@ def serve_follower(follower, tls_context):
 
 
 @contextmanager
-def serve_recording(directory, key, tls_context=None):
-    genesis = get_ledger().genesis
+def serve_recording(directory, key, tls_context=None, genesis=None):
+    genesis = genesis or get_ledger().genesis
     reader = CopyReader(Verifier(genesis), key, {0: directory})
     with serve_follower(
         Follower(Credentials(genesis, key), reader, lambda: Recording(reader)), tls_context
     ) as api:
         wait_until(lambda: api.follower.documents and api.follower.timeline.first_height == 1)
         yield api
+
+
+def is_local(url):
+    return url.startswith(("http://127.0.0.1:", "https://127.0.0.1:"))
 
 
 @contextmanager
@@ -89,7 +165,26 @@ def open_page(**options):
         page.set_default_timeout(TIMEOUT_S * 1000)
         page.on("pageerror", problems.append)
         page.on("console", lambda item: "Policy" in item.text and problems.append(item.text))
-        page.on("request", lambda item: item.url.startswith("http://127.0.0.1:") or problems.append(item.url))
+        page.on("request", lambda item: is_local(item.url) or problems.append(item.url))
         yield page
+        page.unroute_all(behavior="ignoreErrors")
         browser.close()
     assert problems == []
+
+
+def load_dashboard(page, api):
+    page.goto(f"{api.url}#token={api.token}")
+    page.wait_for_selector("#figures .figure")
+
+
+def read_table(page, selector):
+    return [row.split("\t") for row in page.locator(f"{selector} tr").all_inner_texts()]
+
+
+def list_overflowing_texts(page):
+    """Return the texts that leave their card or the viewport sideways."""
+    return page.evaluate("""() => [...document.querySelectorAll("body *")].filter((element) => {
+        const box = element.getBoundingClientRect();
+        const limit = (element.parentElement.closest(".card") ?? document.body).getBoundingClientRect();
+        return box.width && (box.left < limit.left - 1 || box.right > limit.right + 1);
+    }).map((element) => element.textContent)""")

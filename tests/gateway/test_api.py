@@ -14,6 +14,7 @@ from gridquorum.client import Schedule
 from gridquorum.config.genesis_file import write_genesis_file
 from gridquorum.config.key_files import KeyRole, write_key_file
 from gridquorum.gateway.endpoints import ROUTES
+from gridquorum.gateway.replay import CHECKPOINT_SPACING
 from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.encoding import decode, decode_vector32, decode_vector64
 from gridquorum.protocol.keys import SigningKey
@@ -175,3 +176,26 @@ def test_serve_refuses_an_unsafe_setup(tmp_path, monkeypatch, options, token, me
     (tmp_path / "gateway.token").write_text(token)
     result = CliRunner().invoke(app, ["serve", "genesis.json", "--key", "auditor.key", *options])
     assert result.exit_code == 2 and message in result.stderr
+
+
+@pytest.mark.parametrize("path", ["district", "plan", "solves", "failures", "validators", "cases", "site"])
+def test_replay_of_the_last_height_equals_the_latest_answer(incident_api, path):
+    height = len(incident_api.ledger.blocks)
+    # Seeks on both sides of a checkpoint must leave no trace.
+    for earlier_height in (CHECKPOINT_SPACING + 30, 1):
+        assert incident_api.get_json(f"v1/{path}?height={earlier_height}")["height"] == earlier_height
+    assert incident_api.get_json(f"v1/{path}?height={height}") == incident_api.get_json(f"v1/{path}")
+    assert f"expected 1 to {height}" in incident_api.get_json(f"v1/{path}?height={height + 1}", 404)["error"]
+
+
+def test_recurring_violations_stay_active_when_the_next_solve_opens(incident_api):
+    first_flag = [flag for flag in incident_api.get_json("v1/flags")["flags"] if flag["site_id"] == "shop"][
+        -1
+    ]
+    cases = incident_api.get_json(f"v1/cases?height={first_flag['closed_height']}")["cases"]
+    assert [case["is_active"] for case in cases if case["flag"]["site_id"] == "shop"] == [True]
+
+
+def test_violation_is_inactive_after_a_solve_without_one(site_api):
+    cases = {case["flag"]["rule"]: case["is_active"] for case in site_api.get_json("v1/cases")["cases"]}
+    assert cases["out_of_bounds"] is False

@@ -1,24 +1,14 @@
-import pytest
+import dataclasses
 
-from gridquorum.audit.copy_reader import CopyReader
-from gridquorum.client import ReadError, Verifier
+import pytest
+from msgspec import structs
+
+from gridquorum.client import ReadError
 from gridquorum.gateway.documents import DocumentLoader
 from gridquorum.protocol.client_messages import Query
 from tests.audit.ledgers import get_ledger
+from tests.gateway.support import PrunedReader
 from tests.network.support import run_in_loop
-
-
-class PrunedReader(CopyReader):
-    def __init__(self, directory, first_height=1):
-        ledger = get_ledger()
-        super().__init__(Verifier(ledger.genesis), ledger.district.keys.auditor, {0: directory})
-        self.first_height, self.reads = first_height, []
-
-    async def _request(self, validator, query, height):
-        if height < self.first_height:
-            raise ReadError("moved away")
-        self.reads.append((query, height))
-        return await super()._request(validator, query, height)
 
 
 @run_in_loop
@@ -30,6 +20,22 @@ async def test_each_schedule_and_bill_is_read_once(ledger_directory):
         documents = await loader.load(header, documents)
     heights = [height for query, height in reader.reads if query is not Query.HEADER]
     assert heights == [header.context.height for header in headers if header.document_roots]
+    assert Query.SCHEDULE not in dict(reader.reads)
+
+
+@run_in_loop
+async def test_totals_of_a_schedule_without_any_are_summed_from_its_rows(ledger_directory):
+    class OldReader(PrunedReader):
+        async def read_schedule_summary(self, height):
+            result = await super().read_schedule_summary(height)
+            return dataclasses.replace(result, value=structs.replace(result.value, totals=None))
+
+    genesis, header = get_ledger().genesis, get_ledger().blocks[-1].block.header
+    old, new = [
+        await DocumentLoader(genesis, reader_type(ledger_directory), None).load(header, None)
+        for reader_type in (OldReader, PrunedReader)
+    ]
+    assert old.schedule.totals == new.schedule.summary.totals is not None
 
 
 @run_in_loop

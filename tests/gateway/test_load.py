@@ -8,7 +8,10 @@ from itertools import islice
 import pytest
 
 from gridquorum.gateway.endpoints import MAX_PENDING_READ_COUNT, ROUTES
+from gridquorum.gateway.schedule_cache import ScheduleCache
 from gridquorum.gateway.throttle import Throttle
+from tests.audit.ledgers import get_ledger
+from tests.gateway.support import PrunedReader
 from tests.network.support import run_in_loop
 
 
@@ -55,3 +58,15 @@ async def test_throttle_spaces_reads_more_widely_in_a_solve(monkeypatch, is_solv
     throttle = Throttle(lambda: is_solve_open)
     await asyncio.gather(*(throttle.wait_for_turn() for _ in range(11)))
     assert (time_s, throttle.read_count) == (pytest.approx(expected_s), 11)
+
+
+@run_in_loop
+async def test_all_rows_are_read_once_per_schedule_and_outlast_the_validators(ledger_directory):
+    reader, cache = PrunedReader(ledger_directory), ScheduleCache()
+    references = (stored.block.header.outcome.schedule for stored in get_ledger().blocks)
+    first, second, *_ = {reference.solve: reference for reference in references if reference}.values()
+    answers = await asyncio.gather(*(cache.load_latest(reader, first.height, first.solve) for _ in range(20)))
+    assert len(reader.reads) == 1 and {answer.solve for answer in answers} == {first.solve}
+    reader.first_height = second.height + 1
+    answer = await cache.load_latest(reader, second.height, second.solve)
+    assert (answer.height, answer.solve) == (first.height, first.solve)

@@ -1,14 +1,8 @@
 import ssl
 from contextlib import aclosing
-from datetime import UTC, datetime, timedelta
-from ipaddress import ip_address
 
 import pytest
 from aiohttp import web
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes
-from cryptography.hazmat.primitives.asymmetric import ec
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from msgspec import structs
 
 from gridquorum.audit.statement.collection import Collector
@@ -21,7 +15,7 @@ from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.members import Members
 from tests.audit.ledgers import OFFICE, alter, change_value, get_ledger
 from tests.client.fake_ledger import forge_proof
-from tests.gateway.support import TOKEN, serve_recording
+from tests.gateway.support import TOKEN, serve_recording, write_certificate
 from tests.network.support import run_in_loop
 
 
@@ -29,18 +23,6 @@ def open_reader(url, token=TOKEN, tls_context=None):
     ledger = get_ledger()
     public_key = ledger.district.keys.sites[OFFICE].owner.public_key
     return aclosing(RemoteReader(Verifier(ledger.genesis), url, token, public_key, tls_context))
-
-
-def write_certificate(directory):
-    """Return the paths of a self-signed certificate for 127.0.0.1, and of its key."""
-    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.now(UTC)
-    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "gateway")])
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(1), now + timedelta(1))
-    address = x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))])
-    certificate = builder.add_extension(address, critical=False).sign(key, hashes.SHA256())
-    (directory / "certificate.pem").write_bytes(certificate.public_bytes(Encoding.PEM))
-    (directory / "key.pem").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
-    return directory / "certificate.pem", directory / "key.pem"
 
 
 @run_in_loop

@@ -1,19 +1,27 @@
 """Converts the timeline's flags to the API's answers."""
 
 from collections.abc import Iterator
-from typing import Final
+from typing import Final, NamedTuple
 
 from gridquorum.audit.statement.collection import RaisedFlag
 from gridquorum.gateway import models
-from gridquorum.gateway.flag_history import Violations
 from gridquorum.gateway.timeline import Timeline
 from gridquorum.gateway.views import convert_time
 from gridquorum.market.metering.readings import RULE_EQUIVOCATION, RULE_ROLLBACK
 from gridquorum.protocol.changes import MeterExchange
+from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
 
 MAX_CASE_COUNT: Final = 50
 _SUSPENDING_RULES: Final = (RULE_EQUIVOCATION, RULE_ROLLBACK)
+
+
+class _Case(NamedTuple):
+    latest: RaisedFlag
+    first_time_ms: int
+    counts_by_rule: dict[str, int]
+    is_active: bool
+    needs_service: bool = False
 
 
 def describe_flags(members: Members, timeline: Timeline) -> models.FlagsAnswer:
@@ -28,52 +36,48 @@ def describe_flags(members: Members, timeline: Timeline) -> models.FlagsAnswer:
 
 
 def describe_cases(members: Members, timeline: Timeline, own_site: int | None) -> models.CasesAnswer:
+    def get_rank(case: _Case) -> tuple[bool, bool, bool, int]:
+        is_own = own_site is not None and case.latest.flag.site == own_site
+        # By the first time, so that a card keeps its position while its violations recur.
+        return not case.is_active, not is_own, not case.latest.flag.case, -case.first_time_ms
+
+    cases = sorted(_list_cases(members, timeline), key=get_rank)
+    described = [
+        models.Case(
+            _describe_flag(members, case.latest),
+            case.is_active,
+            convert_time(case.first_time_ms),
+            case.counts_by_rule,
+            _get_meter(members, case.latest).serial if case.needs_service else None,
+        )
+        for case in cases[:MAX_CASE_COUNT]
+    ]
+    return models.CasesAnswer(timeline.height, len(cases), sum(case.is_active for case in cases), described)
+
+
+def _list_cases(members: Members, timeline: Timeline) -> Iterator[_Case]:
+    history = timeline.flags
     service_heights = {
         members.get_meter_index(change.meter): change.service_height
         for applied in members.changes
         if isinstance(change := applied.change, MeterExchange) and applied.height <= timeline.height
     }
+    for raised in (*history.open_cases.values(), *history.closed_cases):
+        if _is_party_known(members, raised):
+            is_serviced = service_heights.get(_get_meter_index(members, raised), 0) > raised.height
+            needs_service = raised.flag.rule in _SUSPENDING_RULES and not is_serviced
+            is_active = needs_service or raised.closed_height is None
+            yield _Case(raised, raised.time_ms, {raised.flag.rule: 1}, is_active, needs_service)
+    for item in history.violations.values():
+        if _is_party_known(members, item.latest):
+            yield _Case(item.latest, item.first_time_ms, dict(item.counts_by_rule), item.is_recurring)
 
-    def needs_service(raised: RaisedFlag) -> bool:
-        return (
-            raised.flag.rule in _SUSPENDING_RULES
-            and service_heights.get(_get_meter_index(members, raised), 0) <= raised.height
-        )
 
-    def is_active(raised: RaisedFlag) -> bool:
-        return raised.closed_height is None or needs_service(raised)
-
-    def get_rank(item: tuple[RaisedFlag, Violations | None]) -> tuple[bool, bool, bool, int]:
-        raised, violations = item
-        is_own = own_site is not None and raised.flag.site == own_site
-        # Violations keep their position while they recur, so that a reader's card does not move.
-        return not is_active(raised), not is_own, bool(violations), -_get_first_time_ms(raised, violations)
-
-    items = sorted(
-        (item for item in _list_cases(timeline) if _is_party_known(members, item[0])), key=get_rank
+def _get_meter(members: Members, raised: RaisedFlag) -> MeterCard:
+    flag = raised.flag
+    return (
+        members.feeders[flag.feeder or 0].check_meter if flag.site is None else members.sites[flag.site].meter
     )
-    meters = members.list_meters() if any(needs_service(raised) for raised, _ in items) else []
-    cases = [
-        models.Case(
-            _describe_flag(members, raised),
-            is_active(raised),
-            convert_time(_get_first_time_ms(raised, violations)),
-            dict(violations.counts_by_rule) if violations else {raised.flag.rule: 1},
-            meters[_get_meter_index(members, raised)].serial if needs_service(raised) else None,
-        )
-        for raised, violations in items[:MAX_CASE_COUNT]
-    ]
-    return models.CasesAnswer(timeline.height, len(items), sum(is_active(item[0]) for item in items), cases)
-
-
-def _list_cases(timeline: Timeline) -> Iterator[tuple[RaisedFlag, Violations | None]]:
-    history = timeline.flags
-    yield from ((raised, None) for raised in (*history.open_cases.values(), *history.closed_cases))
-    yield from ((violations.latest, violations) for violations in history.violations.values())
-
-
-def _get_first_time_ms(raised: RaisedFlag, violations: Violations | None) -> int:
-    return violations.first_time_ms if violations else raised.time_ms
 
 
 def _is_party_known(members: Members, raised: RaisedFlag) -> bool:

@@ -84,6 +84,7 @@ class Endpoints:
         """The district, its latest block and the gateway's site."""
         follower, genesis, recorded_run = self._follower, self._genesis, None
         timeline = (await self._load_snapshot(parameters)).timeline
+        status = follower.health.get_ledger_status()
         if follower.recording and follower.replay:
             heights = follower.replay.first_height, follower.timeline.height
             recorded_run = views.describe_recording(genesis, follower.recording, *heights)
@@ -97,6 +98,10 @@ class Endpoints:
             genesis.parameters.balance_tolerance_w / 1000,
             follower.is_live,
             recorded_run,
+            follower.members.parameters.currency,
+            views.convert_time(status.time_ms) if status else None,
+            follower.is_lagging,
+            list(map(views.describe_problem, follower.health.list_problems())),
         )
 
     async def get_prices(self, parameters: HeightParameters) -> models.PricesAnswer:

@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from typing import Final
 
 from gridquorum.audit.statement.collection import RaisedFlag
-from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import Header
 
 # Of each kind of record but open cases, whose number the market bounds.
@@ -19,6 +18,8 @@ class Violations:
     first_time_ms: int
     latest: RaisedFlag
     counts_by_rule: Counter[str] = field(default_factory=Counter)
+    # Until a whole solve has ended without another one.
+    is_recurring: bool = True
 
 
 class FlagHistory:
@@ -27,10 +28,13 @@ class FlagHistory:
         self.closed_cases: deque[RaisedFlag] = deque(maxlen=MAX_RECORD_COUNT)
         self.solve_flags: deque[RaisedFlag] = deque(maxlen=MAX_RECORD_COUNT)
         # By site and validator; the party that was flagged last is last.
-        self.violations: BoundedMap[tuple[int | None, int | None], Violations] = BoundedMap(MAX_RECORD_COUNT)
+        self.violations: dict[tuple[int | None, int | None], Violations] = {}
 
     def add_header(self, header: Header, opens_solve: bool) -> None:
         outcome, height = header.outcome, header.context.height
+        if outcome.solve_end:
+            for violations in self.violations.values():
+                violations.is_recurring = violations.latest.closed_height is None
         if opens_solve:
             for raised in (*self.solve_flags, *(item.latest for item in self.violations.values())):
                 raised.closed_height = raised.closed_height or height
@@ -52,6 +56,8 @@ class FlagHistory:
     def _count_violation(self, raised: RaisedFlag) -> None:
         party = raised.flag.site, raised.flag.validator
         violations = self.violations.pop(party, None) or Violations(raised.time_ms, raised)
-        violations.latest = raised
+        violations.latest, violations.is_recurring = raised, True
         violations.counts_by_rule[raised.flag.rule] += 1
-        self.violations.put(party, violations)
+        self.violations[party] = violations
+        if len(self.violations) > MAX_RECORD_COUNT:
+            del self.violations[next(iter(self.violations))]

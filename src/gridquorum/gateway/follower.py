@@ -20,6 +20,7 @@ from gridquorum.protocol.members import Members
 # About one day of solves and idle blocks.
 HISTORY_BLOCK_COUNT: Final = 50_000
 RETRY_DELAY_S: Final = 1.0
+MAX_LAG_S: Final = 5.0
 # Less than a poll of the validators, which stop as soon as a simulation has written its report.
 RECORDING_POLL_INTERVAL_S: Final = 0.1
 
@@ -50,6 +51,8 @@ class Follower:
         self.throttle = Throttle(self._is_solve_open)
         # Gets each header that is finalized from now on, with the solve that it ends.
         self.on_header: Callable[[Header, SolveRecord | None], None] | None = None
+        # The height that the validators had reached at least MAX_LAG_S ago.
+        self._overdue_height = 0
         self._has_new_header = asyncio.Event()
         self._has_header = asyncio.Event()
 
@@ -61,6 +64,12 @@ class Follower:
     @property
     def is_live(self) -> bool:
         return self.recording is None
+
+    @property
+    def is_lagging(self) -> bool:
+        return self.is_live and self._overdue_height > (
+            self.documents.header.context.height if self.documents else 0
+        )
 
     async def run(self) -> None:
         """Run until cancelled."""
@@ -83,6 +92,7 @@ class Follower:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._load_documents())
                 tasks.create_task(self._observe())
+                tasks.create_task(self._track_overdue_height())
                 for validator in range(self.verifier.committee.size):
                     tasks.create_task(self.health.poll_validator(self.reader, validator))
                 await self._has_header.wait()
@@ -103,6 +113,15 @@ class Follower:
     async def _observe(self) -> None:
         with closing(Observer(self.verifier, self._key, self._handle_header)):
             await asyncio.Future()
+
+    async def _track_overdue_height(self) -> None:
+        while True:
+            heights = sorted(
+                (item.report.height for item in self.health.validators if item.report), reverse=True
+            )
+            await asyncio.sleep(MAX_LAG_S)
+            # At least one of the f + 1 highest reports is honest.
+            self._overdue_height = max(heights[self.verifier.committee.max_faulty :], default=0)
 
     def _handle_header(self, header: Header) -> None:
         ended_solve = self.timeline.add_header(header)

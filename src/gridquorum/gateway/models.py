@@ -45,8 +45,21 @@ class RecordedRun(Struct):
     events: list[RecordedEvent]
 
 
+class Problem(Struct):
+    """`code` stays the same while the problem lasts."""
+
+    code: str
+    cause: str
+    remedy: str
+    since: datetime | None
+
+
 class DistrictAnswer(Answer):
-    """`time` is that of the block. `site_id` is null unless the gateway has a site's key."""
+    """`time` is that of the block. `site_id` is null unless the gateway has a site's key.
+
+    `is_live` is false for a recording. `ledger_time` and `problems` are what f + 1 validators claim, and
+    `is_lagging` is true while they report blocks that the gateway has failed to read for 5 s.
+    """
 
     time: datetime | None
     name: str
@@ -56,6 +69,10 @@ class DistrictAnswer(Answer):
     balance_tolerance_kw: float
     is_live: bool
     recording: RecordedRun | None
+    currency: str
+    ledger_time: datetime | None
+    is_lagging: bool
+    problems: list[Problem]
 
 
 class PricesAnswer(Answer):
@@ -195,6 +212,7 @@ class Validator(Struct):
     connected_peer_count: int | None = None
     disk_free_bytes: int | None = None
     has_simulated_fault: bool = False
+    problems: list[Problem] = []
 
 
 class ValidatorsAnswer(Answer):
@@ -256,15 +274,39 @@ class CasesAnswer(Answer):
 
 
 class BillLine(Struct):
-    """`amount` is an exact decimal."""
+    """`amount` is an exact decimal. A line that is not for energy has no `energy_kwh` and no price."""
 
     kind: str
     market: str | None
     amount: str
+    energy_kwh: float | None
+    price_per_kwh: float | None
+
+
+class Invoice(Struct):
+    """The net amount of the bills from `start` to `end`."""
+
+    start: datetime
+    end: datetime
+    due: datetime
+    amount: str
+
+
+class Account(Struct):
+    """A site's balances, as exact decimals. `due` is the payment that would cover all that it owes."""
+
+    uninvoiced: str
+    invoices: list[Invoice]
+    arrears: str
+    required_collateral: str
+    due: str
 
 
 class SiteBill(Struct):
-    """`held` and `deposit` are the escrow balances after this bill. All three amounts are exact decimals."""
+    """`held`, `deposit` and `account` are the balances after this bill. Amounts are exact decimals.
+
+    `account` and the uncapped `shadow_price_per_kwh` are null in a bill that release 0.1.0 stored.
+    """
 
     billed_height: int
     is_estimated: bool
@@ -272,13 +314,18 @@ class SiteBill(Struct):
     total: str
     held: str
     deposit: str
+    account: Account | None
+    shadow_price_per_kwh: ByMarket[float] | None
 
 
 class SiteInterval(Struct):
+    """The price is the billed one once there is a bill, and until then the schedule's."""
+
     start: datetime
     scheduled_kw: ByMarket[float]
     metered_kw: ByMarket[float] | None
     bill: SiteBill | None
+    price_per_kwh: ByMarket[float]
 
 
 class SiteAnswer(Answer):

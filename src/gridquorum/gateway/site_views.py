@@ -1,37 +1,32 @@
 """Converts the rows and bills of the gateway's own site to the API's answers."""
 
 from collections import Counter
+from collections.abc import Iterable
 
 from gridquorum.gateway import models
 from gridquorum.gateway.documents import Documents
-from gridquorum.gateway.views import convert_interval, convert_to_mean_kw, group_by_market
-from gridquorum.protocol.bills import Bill
+from gridquorum.gateway.views import convert_interval, convert_time, convert_to_mean_kw, group_by_market
+from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
+from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
 from gridquorum.protocol.units import MARKETS
 
 
 def describe_site(members: Members, documents: Documents, site: int) -> models.SiteAnswer:
-    intervals, unit = [], members.genesis.parameters.account_unit
+    unit = members.genesis.parameters.account_unit
+    # Documents from before the site joined have no leaf for it.
+    billed = [(height, summary, bill) for height, summary, bill in documents.settled if bill]
+    intervals = [_describe_billed_interval(*item, unit) for item in billed] + [
+        _describe_planned_interval(interval, loaded.summary, loaded.row, unit)
+        for interval, loaded in sorted(documents.planned.items())
+        if loaded.row
+    ]
     totals_micros: Counter[str] = Counter()
-    for height, _, bill in documents.settled:
-        if bill is not None:
-            scheduled_kw = group_by_market(power_w / 1000 for power_w in bill.scheduled_w)
-            metered_kw = group_by_market(map(convert_to_mean_kw, bill.metered_wh))
-            start = convert_interval(bill.interval)
-            intervals.append(
-                models.SiteInterval(start, scheduled_kw, metered_kw, _describe_bill(height, bill, unit))
-            )
-            for line in bill.lines:
-                totals_micros[line.kind.name.lower()] += line.amount_micros
-    for interval, loaded in sorted(documents.planned.items()):
-        if (row := loaded.row) is None:  # From before the site joined.
-            continue
-        power_kw = (decode_vector32(row.power_w)[:, interval - row.first_interval] / 1000).tolist()
-        intervals.append(
-            models.SiteInterval(convert_interval(interval), group_by_market(power_kw), None, None)
-        )
+    for _, _, bill in billed:
+        for line in bill.lines:
+            totals_micros[line.kind.name.lower()] += line.amount_micros
     return models.SiteAnswer(
         documents.header.context.height,
         members.sites[site].site_id,
@@ -42,14 +37,70 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
     )
 
 
-def _describe_bill(height: int, bill: Bill, unit: AccountUnit) -> models.SiteBill:
+def _describe_planned_interval(
+    interval: int, summary: ScheduleSummary, row: ScheduleRow, unit: AccountUnit
+) -> models.SiteInterval:
+    column = interval - row.first_interval
+    power_kw = (decode_vector32(row.power_w)[:, column] / 1000).tolist()
+    prices = unit.convert_prices(summary.prices)[:, column].round(unit.digit_count).tolist()
+    return models.SiteInterval(
+        convert_interval(interval), group_by_market(power_kw), None, None, group_by_market(prices)
+    )
+
+
+def _describe_billed_interval(
+    height: int, summary: BillsSummary, bill: Bill, unit: AccountUnit
+) -> models.SiteInterval:
     lines = [
         models.BillLine(
             line.kind.name.lower(),
             None if line.market is None else MARKETS[line.market],
             unit.format_micros(line.amount_micros),
+            None,
+            None,
         )
         for line in bill.lines
     ]
-    amounts = map(unit.format_micros, (bill.total_micros, bill.held_micros, bill.deposit_micros))
-    return models.SiteBill(height, bill.is_estimated, lines, *amounts)
+    total, held, deposit = map(unit.format_micros, (bill.total_micros, bill.held_micros, bill.deposit_micros))
+    shadow_prices = summary.shadow_prices_micros_per_kwh
+    return models.SiteInterval(
+        convert_interval(bill.interval),
+        group_by_market(power_w / 1000 for power_w in bill.scheduled_w),
+        group_by_market(map(convert_to_mean_kw, bill.metered_wh)),
+        models.SiteBill(
+            height,
+            bill.is_estimated,
+            lines,
+            total,
+            held,
+            deposit,
+            _describe_account(bill, unit),
+            _convert_rates(shadow_prices, unit) if shadow_prices else None,
+        ),
+        _convert_rates(summary.prices_micros_per_kwh, unit),
+    )
+
+
+def _describe_account(bill: Bill, unit: AccountUnit) -> models.Account | None:
+    if (account := bill.account) is None:
+        return None
+    invoices = [
+        models.Invoice(
+            convert_interval(invoice.first_interval),
+            convert_interval(invoice.end_interval),
+            convert_time(invoice.due_ms),
+            unit.format_micros(invoice.amount_micros),
+        )
+        for invoice in account.invoices
+    ]
+    return models.Account(
+        unit.format_micros(account.uninvoiced_micros),
+        invoices,
+        unit.format_micros(account.arrears_micros),
+        unit.format_micros(account.required_collateral_micros),
+        unit.format_micros(bill.due_micros),
+    )
+
+
+def _convert_rates(rates_micros_per_kwh: Iterable[int], unit: AccountUnit) -> models.ByMarket[float]:
+    return group_by_market(float(unit.format_micros(rate)) for rate in rates_micros_per_kwh)

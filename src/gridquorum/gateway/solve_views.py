@@ -1,11 +1,10 @@
 """Converts the timeline's solves and failures to the API's answers."""
 
-from datetime import datetime
 from typing import Final
 
 from gridquorum.gateway import models
 from gridquorum.gateway.timeline import SolveRecord, Timeline
-from gridquorum.gateway.views import convert_interval, convert_prices, convert_time
+from gridquorum.gateway.views import convert_interval, convert_optional_time, convert_prices
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import MARKETS
@@ -26,12 +25,12 @@ def describe_failures(members: Members, timeline: Timeline) -> models.FailuresAn
     streaks = [
         models.FailureStreak(
             streak.count,
-            _convert_optional_time(streak.first.end_ms),
+            convert_optional_time(streak.first.end_ms),
             _describe_solve(members, streak.latest),
             streak.kept_solve,
-            _convert_optional_time(streak.kept_time_ms),
+            convert_optional_time(streak.kept_time_ms),
             streak.recovery.solve if streak.recovery else None,
-            _convert_optional_time(streak.recovery.end_ms if streak.recovery else None),
+            convert_optional_time(streak.recovery.end_ms if streak.recovery else None),
         )
         for streak in reversed(timeline.failure_streaks)
     ]
@@ -44,7 +43,7 @@ def _describe_solve(members: Members, record: SolveRecord) -> models.Solve:
         record.solve,
         record.trigger.name.lower(),
         record.outcome,
-        _convert_optional_time(record.start_ms),
+        convert_optional_time(record.start_ms),
         record.duration_s,
         record.end.submission_count if record.end else None,
         list(record.imbalances_w),
@@ -64,7 +63,3 @@ def _describe_failure(members: Members, failure: SolveFailure) -> models.Failure
         [members.sites[site].site_id for site in sites],
         len(failure.sites),
     )
-
-
-def _convert_optional_time(time_ms: int | None) -> datetime | None:
-    return None if time_ms is None else convert_time(time_ms)

@@ -10,6 +10,7 @@ from gridquorum.gateway import models
 from gridquorum.gateway.documents import Documents, LoadedSchedule
 from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.replay import Recording
+from gridquorum.health.problems import Problem
 from gridquorum.protocol.encoding import decode_vector32, decode_vector64
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
@@ -22,6 +23,10 @@ T = TypeVar("T")
 
 def convert_time(time_ms: int) -> datetime:
     return datetime.fromtimestamp(time_ms / 1000, UTC)
+
+
+def convert_optional_time(time_ms: int | None) -> datetime | None:
+    return None if time_ms is None else convert_time(time_ms)
 
 
 def describe_prices(height: int, summary: ScheduleSummary, unit: AccountUnit) -> models.PricesAnswer:
@@ -87,16 +92,27 @@ def describe_validators(
     members: Members, health: HealthMonitor, simulated_faults: set[int]
 ) -> list[models.Validator]:
     leader, validators = health.find_leader(), []
-    for index, (condition, report, error) in enumerate(health.validators):
-        numbers = (
-            (report.height, report.view, report.connected_peer_count, report.disk_free_bytes)
-            if report
-            else ()
+    for index, item in enumerate(health.validators):
+        validator = models.Validator(
+            members.validators[index].name,
+            item.condition,
+            index == leader,
+            item.error,
+            has_simulated_fault=index in simulated_faults,
+            problems=list(map(describe_problem, item.problems)),
         )
-        name = members.validators[index].name
-        validators.append(models.Validator(name, condition, index == leader, error, *numbers))
-        validators[-1].has_simulated_fault = index in simulated_faults
+        if report := item.report:
+            validator.reported_height, validator.view = report.height, report.view
+            validator.connected_peer_count = report.connected_peer_count
+            validator.disk_free_bytes = report.disk_free_bytes
+        validators.append(validator)
     return validators
+
+
+def describe_problem(problem: Problem) -> models.Problem:
+    return models.Problem(
+        problem.code, problem.cause, problem.remedy, convert_optional_time(problem.since_ms)
+    )
 
 
 def describe_recording(

@@ -34,13 +34,13 @@ _CLOCK_REMEDY: Final = "check the machine's time server with `timedatectl` or `c
 _DESCRIPTIONS: Final = {
     ProblemCode.HALTED: (
         "no block is finalized although one is due",
-        "the last schedule stays in force. Run `gridquorum validator status` on each validator, "
+        "run `gridquorum validator status` on each validator, "
         "and restart or reconnect those that have a problem of their own or do not answer",
     ),
     ProblemCode.SOLVE_FAILED: (
         "the latest solve published nothing",
-        "the last schedule stays in force. For an imbalance, check that all agents run, and their forecasts "
-        "and limits at that time; for a timeout, look for slow sites and links. /v1/solves has the details",
+        "for an imbalance, check that all agents run, and their forecasts and limits at that time; "
+        "for a timeout, look for slow sites and links",
     ),
     ProblemCode.SCHEDULE_STALE: (
         "a schedule is overdue",

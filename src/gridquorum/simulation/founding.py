@@ -114,6 +114,7 @@ def _fit_parameters(parameters: MarketParameters, scenario: Scenario) -> MarketP
         metering=metering,
         infeasible_price=max(parameters.infeasible_price, infeasible_price),
         account_unit_exponent=unit.exponent,
+        currency=scenario.currency,
     )
 
 

@@ -11,6 +11,7 @@ from gridquorum.config.times import Timestamp, load_timezone
 from gridquorum.config.toml_files import read_toml
 from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.parameters import Currency
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, Event
 from gridquorum.site.forecast import Forecast
@@ -32,6 +33,7 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     name: str = ""
     start: Timestamp
     timezone: Name
+    currency: Currency = ""
     profiles: Annotated[tuple[str | ProfileSource, ...], Meta(max_length=MAX_PROFILE_FILE_COUNT)] = ()
     balance_tolerance_kw: Annotated[float, Meta(ge=0.001, le=MAX_POWER_KW)] = 10.0
     seed: int = 0

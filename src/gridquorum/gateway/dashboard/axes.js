@@ -1,6 +1,6 @@
 // An axis has a domain, ticks, a format, and `project`, which maps the domain to 0..1.
 
-import { HOUR_MS, INTERVAL_MS, formatTime } from "./format.js";
+import { HOUR_MS, INTERVAL_MS, formatDay, formatTime } from "./format.js";
 
 function createAxis(low, high, ticks, format, transform = (value) => value) {
   const project = (value) => (transform(value) - transform(low)) / (transform(high) - transform(low));
@@ -32,11 +32,16 @@ export function createLogAxis(values, format) {
   return createAxis(10 ** first, 10 ** last, ticks, format, Math.log10);
 }
 
-export function createTimeAxis(lowMs, highMs) {
-  const stepHours = [1, 3, 6, 12].find((hours) => (highMs - lowMs) / (hours * HOUR_MS) <= 9) ?? 24;
+// `minLabelSpacingMs` is the time that one label covers. Each day's first tick has its date below the time.
+export function createTimeAxis(lowMs, highMs, minLabelSpacingMs) {
+  const stepHours = [1, 2, 3, 6, 12].find((hours) => hours * HOUR_MS >= minLabelSpacingMs) ?? 24;
   const ticks = listMultiples(lowMs, highMs, INTERVAL_MS).filter((timeMs) => {
     const time = new Date(timeMs);
     return time.getMinutes() === 0 && time.getHours() % stepHours === 0;
   });
-  return createAxis(lowMs, highMs, ticks, formatTime);
+  const startsDay = (index) =>
+    index < ticks.length && formatDay(ticks[index]) !== formatDay(ticks[index - 1] ?? 0);
+  // The dates of two adjacent ticks would overlap.
+  const formatDate = (timeMs, index) => startsDay(index) && (index > 0 || !startsDay(1)) && formatDay(timeMs);
+  return { ...createAxis(lowMs, highMs, ticks, formatTime), formatDate };
 }

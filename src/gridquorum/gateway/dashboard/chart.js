@@ -1,128 +1,148 @@
-// An SVG chart that fits its container and shows the values under the pointer.
+// A chart that fits its container, with a readout of the values at a cursor. The mouse, a tap and the arrow
+// keys move the cursor, and a redraw keeps it.
 //
-// A series has a `label`, a `tone`, `points` of [x, y] and a `kind`: line, or steps, area, bars or dots,
-// whose points last for one interval from x. A rule is a labelled line at an `x` or a `y`.
+// Its options are `title`; `createXAxis`, which gets the number of labels that fit; `positions`, the ascending
+// x values that the cursor can select, with `defaultPosition`, `formatPosition` and `cursorOffset`; and
+// `panels`, each with a `height`, a `y` axis, `series` and `rules`. A series with a `label` is in the readout.
 
 import { html, svg } from "./dom.js";
-import { INTERVAL_MS } from "./format.js";
+import { drawRule, drawSeries } from "./marks.js";
+import { patchChildren } from "./patch.js";
 
-const MARGIN = { left: 58, right: 8, top: 8, bottom: 20 };
-const MIN_TICK_SPACING_PX = 44;
+const MARGIN = { left: 58, right: 22, top: 8, bottom: 32 };
+const PANEL_GAP_PX = 20;
+const MIN_LABEL_SPACING_PX = 46;
+const STEP_BY_KEY = { ArrowLeft: -1, ArrowRight: 1, PageDown: -4, PageUp: 4, Home: -Infinity, End: Infinity };
 
-const drawers = new WeakMap();
-const resizeObserver = new ResizeObserver((entries) => {
-  for (const { target, contentRect } of entries) {
-    if (contentRect.width) drawers.get(target)(contentRect.width);
-  }
-});
-
-export function releaseCharts(container) {
-  container.querySelectorAll(".chart").forEach((chart) => resizeObserver.unobserve(chart));
-}
-
-// `options` has `title`, `height`, `x`, `y` and `series`; and optionally `rules`, `hidesX` and `formatX`.
-export function createChart(options) {
-  const container = html("div", { class: "chart", role: "img", "aria-label": options.title });
-  container.style.height = `${options.height}px`;
-  drawers.set(container, (width) => drawChart(container, options, width));
-  resizeObserver.observe(container);
-  return container;
-}
-
-function drawChart(container, options, width) {
-  const { x, y, height, series, rules = [], hidesX } = options;
-  const [left, right] = [MARGIN.left, width - MARGIN.right];
-  const [top, bottom] = [MARGIN.top, height - (hidesX ? 4 : MARGIN.bottom)];
-  const toX = (value) => left + x.project(value) * (right - left);
-  const toY = (value) => bottom - y.project(value) * (bottom - top);
+function drawPanel({ y, height, series, rules = [] }, top, { left, right, toX }) {
+  const bottom = top + height;
+  const toY = (value) => bottom - y.project(value) * height;
   const frame = { left, right, top, bottom, toX, toY, zeroY: toY(Math.min(Math.max(0, y.low), y.high)) };
-  const stride = Math.ceil((x.ticks.length * MIN_TICK_SPACING_PX) / (right - left));
-  const xTicks = hidesX ? [] : x.ticks.filter((_, index) => index % stride === 0);
-  const image = svg(
-    "svg",
-    { width, height },
+  return svg(
+    "g",
+    {},
     y.ticks.flatMap((tick) => [
       svg("line", { class: "gridline", x1: left, x2: right, y1: toY(tick), y2: toY(tick) }),
       svg("text", { x: left - 8, y: toY(tick) + 4, "text-anchor": "end" }, tick ? y.format(tick) : "0"),
     ]),
-    xTicks.map((tick) =>
-      svg("text", { x: toX(tick), y: height - 3, "text-anchor": "middle" }, x.format(tick)),
-    ),
     series.filter(({ points }) => points.length).map((item) => svg("g", item.tone, drawSeries(item, frame))),
     rules.map((rule) => drawRule(rule, frame)),
   );
-  container.replaceChildren(image);
-  attachTooltip(container, image, options, frame);
 }
 
-function drawSeries({ kind, points }, { toX, toY, zeroY }) {
-  if (kind === "dots") {
-    const r = Math.min(Math.max(0.4 * (toX(INTERVAL_MS) - toX(0)), 1.5), 3);
-    return points.map(([x, y]) =>
-      svg("circle", { class: "mark", cx: toX(x + INTERVAL_MS / 2), cy: toY(y), r }),
-    );
-  }
-  if (kind === "bars") {
-    return points.map(([x, y]) => {
-      const width = toX(x + INTERVAL_MS) - toX(x);
-      const vertical = { y: Math.min(toY(y), zeroY), height: Math.abs(toY(y) - zeroY) };
-      return svg("rect", {
-        class: "mark",
-        x: toX(x) + width * 0.12,
-        width: width * 0.76,
-        rx: 1.5,
-        ...vertical,
-      });
-    });
-  }
-  if (kind === "line") {
-    const [lastX, lastY] = points.at(-1);
-    return [
-      svg("polyline", { class: "stroke", points: points.map(([x, y]) => `${toX(x)},${toY(y)}`).join(" ") }),
-      svg("circle", { class: "mark", cx: toX(lastX), cy: toY(lastY), r: 3 }),
-    ];
-  }
-  // An interval without a value interrupts the line.
-  const isJoined = (index) => points[index - 1]?.[0] === points[index][0] - INTERVAL_MS;
-  const steps = points.map(
-    ([x, y], index) => `${isJoined(index) ? "L" : "M"}${toX(x)},${toY(y)}H${toX(x + INTERVAL_MS)}`,
+function drawXLabels(x, toX, bottom) {
+  const drawLabel = (tick, offset, text, name) =>
+    text && svg("text", { class: name, x: toX(tick), y: bottom + offset, "text-anchor": "middle" }, text);
+  return x.ticks.flatMap((tick, index) => [
+    drawLabel(tick, 16, x.format(tick), "tick"),
+    drawLabel(tick, 29, x.formatDate?.(tick, index), "date"),
+  ]);
+}
+
+function listReadoutItems(panels, position) {
+  return panels.flatMap(({ y, series }) =>
+    series
+      .filter(({ label }) => label)
+      .map(({ label, tone, kind, points, format = y.format }) => {
+        const point = points.find(([x]) => x === position);
+        return html(
+          "span",
+          `key ${tone} ${kind}`,
+          `${label} `,
+          html("b", {}, point ? format(point[1]) : "–"),
+        );
+      }),
   );
-  const columns = points.map(([x, y]) => `M${toX(x)},${zeroY}V${toY(y)}H${toX(x + INTERVAL_MS)}V${zeroY}Z`);
-  return [
-    kind === "area" && svg("path", { class: "area", d: columns.join("") }),
-    svg("path", { class: "stroke", d: steps.join("") }),
-  ];
 }
 
-function drawRule({ x, y, label, tone }, { left, right, top, bottom, toX, toY }) {
-  const [x1, x2, y1, y2] = x === undefined ? [left, right, toY(y), toY(y)] : [toX(x), toX(x), top, bottom];
-  const text = label && svg("text", { x: x1 + 5, y: x === undefined ? y1 - 5 : y1 + 12 }, label);
-  return svg("g", `rule ${tone}`, svg("line", { x1, x2, y1, y2 }), text);
+class Chart extends HTMLElement {
+  #resizeObserver = new ResizeObserver(() => this.#draw());
+  #readout = html("div", "readout");
+  #cursor = svg("line", "cursor");
+  #image = svg("svg", {});
+  // Null while the cursor follows `defaultPosition`.
+  #selectedPosition = null;
+  #toCursorX = () => 0;
+
+  connectedCallback() {
+    Object.assign(this, { tabIndex: 0, role: "slider", ariaLabel: this.options.title });
+    this.replaceChildren(this.#readout, this.#image);
+    this.#image.onpointermove = this.#image.onpointerdown = (event) => this.#selectAtPointer(event);
+    // A finger leaves when it is lifted, and its selection must outlast that.
+    this.#image.onpointerleave = () => document.activeElement === this || this.#select(null);
+    this.onblur = () => this.#select(null);
+    this.onkeydown = (event) => this.#selectByKey(event);
+    this.#resizeObserver.observe(this);
+    this.#draw();
+  }
+
+  disconnectedCallback() {
+    this.#resizeObserver.disconnect();
+  }
+
+  setOptions(options) {
+    this.options = options;
+    this.#draw();
+  }
+
+  #draw() {
+    const { createXAxis, panels, cursorOffset = 0 } = this.options;
+    const [left, right] = [MARGIN.left, this.clientWidth - MARGIN.right];
+    if (right <= left) return;
+    const x = createXAxis((right - left) / MIN_LABEL_SPACING_PX);
+    const toX = (value) => left + x.project(value) * (right - left);
+    let bottom = MARGIN.top - PANEL_GAP_PX;
+    const groups = panels.map((panel) => {
+      bottom += PANEL_GAP_PX + panel.height;
+      return drawPanel(panel, bottom - panel.height, { left, right, toX });
+    });
+    this.#image.setAttribute("height", bottom + MARGIN.bottom);
+    this.#cursor.setAttribute("y1", MARGIN.top);
+    this.#cursor.setAttribute("y2", bottom);
+    this.#image.replaceChildren(...groups, svg("g", {}, drawXLabels(x, toX, bottom)), this.#cursor);
+    this.#toCursorX = (position) => toX(position + cursorOffset);
+    this.#select(this.#selectedPosition);
+  }
+
+  #findNearestIndex(getDistance) {
+    const distances = this.options.positions.map((position) => Math.abs(getDistance(position)));
+    return distances.indexOf(Math.min(...distances));
+  }
+
+  #getIndex() {
+    const target = this.#selectedPosition ?? this.options.defaultPosition;
+    return this.#findNearestIndex((position) => position - target);
+  }
+
+  #select(selectedPosition) {
+    this.#selectedPosition = selectedPosition;
+    const { positions, panels, formatPosition } = this.options;
+    const index = this.#getIndex();
+    const position = positions[index];
+    const items = [html("strong", {}, formatPosition(position)), ...listReadoutItems(panels, position)];
+    const ariaValueText = items.map((item) => item.textContent).join(", ");
+    patchChildren(this.#readout, items);
+    Object.assign(this, { ariaValueNow: index, ariaValueMax: positions.length - 1, ariaValueText });
+    for (const name of ["x1", "x2"]) this.#cursor.setAttribute(name, this.#toCursorX(position));
+    this.#cursor.classList.toggle("selected", selectedPosition !== null);
+  }
+
+  #selectAtPointer({ type, clientX }) {
+    const pointerX = clientX - this.getBoundingClientRect().left;
+    if (type === "pointerdown") this.focus({ preventScroll: true, focusVisible: false });
+    this.#select(this.options.positions[this.#findNearestIndex((x) => this.#toCursorX(x) - pointerX)]);
+  }
+
+  #selectByKey(event) {
+    const { positions } = this.options;
+    if (event.key === "Escape") this.#select(null);
+    if (!(event.key in STEP_BY_KEY) || event.altKey) return;
+    event.preventDefault();
+    const index = this.#getIndex() + STEP_BY_KEY[event.key];
+    this.#select(positions[Math.min(Math.max(index, 0), positions.length - 1)]);
+  }
 }
 
-function attachTooltip(container, image, { x, y, series, formatX = x.format }, { toX, top, bottom, right }) {
-  const labelled = series.filter(({ label }) => label);
-  const xs = [...new Set(labelled.flatMap(({ points }) => points.map((point) => point[0])))];
-  if (!xs.length) return;
-  const toCenter = (value) => toX(labelled[0].kind === "line" ? value : value + INTERVAL_MS / 2);
-  const cursor = svg("line", { class: "cursor", y1: top, y2: bottom });
-  const tooltip = html("div", "tooltip");
-  image.onpointermove = (event) => {
-    const pointerX = event.clientX - container.getBoundingClientRect().left;
-    const getDistance = (value) => Math.abs(toCenter(value) - pointerX);
-    const nearest = xs.reduce((best, value) => (getDistance(value) < getDistance(best) ? value : best));
-    const centerX = toCenter(nearest);
-    const rows = labelled.flatMap(({ label, tone, points }) =>
-      points
-        .filter((point) => point[0] === nearest)
-        .map((point) => html("span", `key ${tone}`, `${label} ${y.format(point[1])}`)),
-    );
-    cursor.setAttribute("x1", centerX);
-    cursor.setAttribute("x2", centerX);
-    tooltip.replaceChildren(html("strong", {}, formatX(nearest)), ...rows);
-    image.append(cursor);
-    container.append(tooltip);
-    tooltip.style.left = `${centerX > right / 2 ? centerX - tooltip.offsetWidth - 10 : centerX + 10}px`;
-  };
-  image.onpointerleave = () => [cursor, tooltip].forEach((element) => element.remove());
-}
+customElements.define("value-chart", Chart);
+
+export const createChart = (options) => Object.assign(document.createElement("value-chart"), { options });

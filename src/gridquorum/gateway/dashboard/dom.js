@@ -15,38 +15,40 @@ export const html = (tag, attributes, ...children) =>
 export const svg = (tag, attributes, ...children) =>
   fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 
+export const findElement = (selector) => document.querySelector(selector);
 export const createHeading = (title, detail) => html("div", "heading", html("h2", {}, title), detail);
 export const createBadge = (text, tone) => html("span", `badge ${tone}`, text);
-export const createNote = (text) => html("p", "note", text);
+export const createNote = (...children) => html("p", "note", ...children);
+export const createParagraph = (...children) => html("p", {}, ...children);
 export const createPlaceholder = (text) => html("p", "empty", text);
+export const createDisclosure = (title, ...children) =>
+  html("details", "disclosure", html("summary", {}, title), ...children);
 
-export function createLegend(keys) {
-  return html(
-    "div",
-    "legend",
-    keys.map(({ label, tone, kind }) => html("span", `key ${tone} ${kind ?? ""}`, label)),
-  );
+// Parts of `text` between backticks are commands.
+export function createNextStep(text) {
+  const parts = text.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
+  return createParagraph(html("b", {}, "Next step: "), parts);
+}
+
+// It is focusable, so that the keyboard can scroll it.
+export const createScrollRegion = (label, ...children) =>
+  html("div", { class: "scrolling", role: "region", tabindex: 0, "aria-label": label }, ...children);
+
+// `entries` are pairs of a term and its explanation.
+export function createGlossary(title, entries) {
+  const items = entries.flatMap(([term, text]) => [html("dt", {}, term), html("dd", {}, text)]);
+  return createDisclosure(title, html("dl", {}, items));
 }
 
 // A cell is a string, or a pair of a string and its tone.
 export function createTable(columnNames, rows, className = "") {
   const createCell = (cell) => (Array.isArray(cell) ? html("td", cell[1], cell[0]) : html("td", {}, cell));
+  const headerCells = columnNames.map((name) => html("th", {}, name));
+  const bodyRows = rows.map((row) => html("tr", {}, row.map(createCell)));
   return html(
     "table",
     className,
-    html(
-      "thead",
-      {},
-      html(
-        "tr",
-        {},
-        columnNames.map((name) => html("th", {}, name)),
-      ),
-    ),
-    html(
-      "tbody",
-      {},
-      rows.map((row) => html("tr", {}, row.map(createCell))),
-    ),
+    html("thead", {}, html("tr", {}, headerCells)),
+    html("tbody", {}, bodyRows),
   );
 }

@@ -1,23 +1,24 @@
 // Numbers and times, in the browser's locale and time zone.
 
 export const MARKETS = ["electricity", "heat"];
-export const INTERVAL_MS = 900_000;
-export const HOUR_MS = 3_600_000;
+export const MINUTE_MS = 60_000;
+export const INTERVAL_MS = 15 * MINUTE_MS;
+export const HOUR_MS = 60 * MINUTE_MS;
 
-const TIME_FORMAT = new Intl.DateTimeFormat([], { hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
-const CLOCK_FORMAT = new Intl.DateTimeFormat([], {
-  dateStyle: "medium",
-  timeStyle: "long",
-  hourCycle: "h23",
-});
+const createDateFormatter = (options) => {
+  const format = new Intl.DateTimeFormat([], { hourCycle: "h23", ...options });
+  return (time) => format.format(new Date(time));
+};
+export const formatTime = createDateFormatter({ hour: "2-digit", minute: "2-digit" });
+export const formatDay = createDateFormatter({ weekday: "short", day: "numeric", month: "short" });
+export const formatClock = createDateFormatter({ dateStyle: "medium", timeStyle: "long" });
+export const formatDayTime = (time) => `${formatDay(time)} ${formatTime(time)}`;
+export const formatInterval = (start) =>
+  `${formatDayTime(start)}–${formatTime(+new Date(start) + INTERVAL_MS)}`;
 
 export function formatNumber(value, digitCount = 0) {
-  const options = {
-    minimumFractionDigits: digitCount,
-    maximumFractionDigits: digitCount,
-    signDisplay: "negative",
-  };
-  return Number(value).toLocaleString([], options);
+  const options = { minimumFractionDigits: digitCount, maximumFractionDigits: digitCount };
+  return Number(value).toLocaleString([], { ...options, signDisplay: "negative" });
 }
 
 export function formatPower(powerKw, suffix = "") {
@@ -27,8 +28,13 @@ export function formatPower(powerKw, suffix = "") {
   return `${number.toLocaleString([], options)} ${isLarge ? "M" : "k"}W${suffix}`;
 }
 
+// `currency` is empty if the district has not named one.
+export const formatMoney = (amount, currency) => `${formatNumber(amount, 2)} ${currency}`.trim();
+export const formatPriceUnit = (currency) => (currency ? `${currency}/kWh` : "per kWh");
+export const formatPriceNumber = (price) => formatNumber(price, Math.abs(price) < 100 ? 3 : 1);
+export const formatPrice = (price, currency) => `${formatPriceNumber(price)} ${formatPriceUnit(currency)}`;
 export const formatEnergy = (energyKwh) => formatPower(energyKwh, "h");
-export const formatTime = (time) => TIME_FORMAT.format(new Date(time));
-export const formatClock = (time) => CLOCK_FORMAT.format(new Date(time));
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatName = (name) => name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
+export const formatList = (items) => new Intl.ListFormat("en").format(items);
+export const formatSentence = (clause) => `${clause[0].toUpperCase()}${clause.slice(1)}.`;

@@ -1,155 +1,152 @@
 // Polls the gateway, and redraws each card whose data has changed.
 
-import { releaseCharts } from "./chart.js";
-import { renderMarket, renderResponse, renderSite } from "./energy.js";
-import { MARKETS, formatClock, formatCount, formatNumber } from "./format.js";
-import { SHOWN_SOLVE_COUNT, renderFigures, renderFlags, renderSolve, renderValidators } from "./ledger.js";
+import { renderBill } from "./bill.js";
+import { renderCases } from "./cases.js";
+import { findElement } from "./dom.js";
+import { renderFailures } from "./failures.js";
+import { renderFigures } from "./figures.js";
+import { MARKETS, MINUTE_MS, formatClock, formatCount, formatNumber } from "./format.js";
+import { isMarketUsed, renderMarket, renderResponse } from "./markets.js";
+import { patchChildren, setText } from "./patch.js";
+import { advanceReplay, resetReplay, showReplay, startReplayControls } from "./replay.js";
+import { fetchAnswer, hasToken, signOut, startSession } from "./session.js";
+import { renderSite } from "./site.js";
+import { SHOWN_SOLVE_COUNT, renderSolves } from "./solves.js";
+import { getErrorState, getState, renderNotices } from "./status.js";
+import { applyRecording, renderValidators } from "./validators.js";
 
 const POLL_INTERVAL_MS = 250;
-// Between these, only the district and its solves are polled.
+// Between these, a live page polls only the small answers.
 const FULL_POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
-// Meters report every minute, so a working ledger never pauses for this long.
-const STALL_TIMEOUT_MS = 150_000;
-const MINUTE_MS = 60_000;
+const CONNECTING_STATE = { label: "Connecting", tone: "neutral", isFrozen: true };
+const SIGNED_OUT_STATE = { label: "Signed out", tone: "neutral" };
 
-const find = (selector) => document.querySelector(selector);
-const answers = {};
 const renderedInputs = new Map();
+// By path, without their heights, so that an answer that has not changed causes no redraw.
+let answers = {};
+let state = CONNECTING_STATE;
 let range = "day";
 let lastFullPollMs = -Infinity;
-let lastProgress = { height: -1, timeMs: 0 };
-
-class HttpError extends Error {
-  constructor(status, message) {
-    super(message);
-    this.status = status;
-  }
-}
-
-async function fetchAnswer(path) {
-  const response = await fetch(`v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.token}` },
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const answer = await response.json();
-  if (!response.ok) throw new HttpError(response.status, answer.error);
-  // Without its height, an answer that has not changed causes no redraw.
-  if (path !== "district") delete answer.height;
-  return [path.split("?")[0], answer];
-}
 
 function updateCard(id, renderCard, ...inputs) {
   const key = JSON.stringify(inputs);
   if (renderedInputs.get(id) === key) return;
+  patchChildren(findElement(`#${id}`), renderCard(...inputs));
   renderedInputs.set(id, key);
-  const card = find(`#${id}`);
-  const scrollTop = card.querySelector(".scrolling")?.scrollTop ?? 0;
-  releaseCharts(card);
-  card.replaceChildren(...renderCard(...inputs).filter(Boolean));
-  card.querySelector(".scrolling")?.scrollTo(0, scrollTop);
 }
 
-function showConnection(text, tone, isStale) {
-  Object.assign(find("#connection"), { textContent: text, className: `badge ${tone}` });
-  find("main").classList.toggle("stale", isStale);
+function renderHeader({ district, validators: health }) {
+  const counts = [
+    formatCount(district.site_count, "site"),
+    formatCount(health.validators.length, "validator"),
+  ];
+  const block = district.time && `Block ${formatNumber(district.height)} · ${formatClock(district.time)}`;
+  document.title = `${district.name} · ${state.label} · gridquorum`;
+  setText(findElement("#name"), district.name);
+  setText(findElement("#subtitle"), [...counts, district.fingerprint].join(" · "));
+  setText(findElement("#clock"), block ?? "");
+}
+
+function renderCards({ district, solves, failures, plan, validators, cases, site }) {
+  const health = district.is_live ? validators : applyRecording(validators);
+  const { isLive = false, isHalted = false } = state;
+  // An idle ledger has no block for minutes, in which the present moves on.
+  const timeMs = Math.max(Date.parse(district.time), isLive ? Date.parse(district.ledger_time) : 0);
+  const view = { timeMs: timeMs - (timeMs % MINUTE_MS), isLive, range, currency: district.currency };
+  updateCard("figures", renderFigures, plan, health, cases.active_count, isHalted, view);
+  for (const market of MARKETS) {
+    findElement(`#${market}`).hidden = !isMarketUsed(market, plan.intervals);
+    updateCard(market, renderMarket, market, plan.intervals, solves.open_prices, view);
+  }
+  updateCard("solve", renderSolves, solves.solves, district.balance_tolerance_kw);
+  updateCard("response", renderResponse, plan, view);
+  updateCard("validators", renderValidators, health, isHalted);
+  updateCard("cases", renderCases, cases, health.quorum);
+  updateCard("failures", renderFailures, failures);
+  findElement("#site").hidden = findElement("#bill").hidden = !site;
+  if (!site) return;
+  updateCard("site", renderSite, site, view);
+  updateCard("bill", renderBill, site, district.currency);
 }
 
 function renderPage() {
-  const { district, solves, plan, validators, flags, site } = answers;
-  const nowMs = Math.floor(Date.parse(district.time) / MINUTE_MS) * MINUTE_MS;
-  const toleranceKw = district.balance_tolerance_kw;
-  document.title = `${district.name} · gridquorum`;
-  find("#name").textContent = district.name;
-  find("#subtitle").textContent =
-    `${formatCount(district.site_count, "site")} · ${formatCount(validators.validators.length, "validator")}` +
-    ` · ${district.fingerprint}`;
-  find("#clock").textContent =
-    `${formatClock(district.time)} · verified at height ${formatNumber(district.height)}`;
-  find("main").hidden = false;
-  find("#site").hidden = !site;
-  updateCard(
-    "figures",
-    renderFigures,
-    solves.solves,
-    plan.balancing_account,
-    validators,
-    flags.flags,
-    toleranceKw,
-  );
-  for (const market of MARKETS) {
-    updateCard(market, renderMarket, market, plan.intervals, solves.open_prices, nowMs, range);
+  const { district, failures, plan } = answers;
+  setText(findElement("#connection"), state.label);
+  findElement("#connection").className = `badge ${state.tone}`;
+  findElement("main").hidden = !plan;
+  findElement("main").classList.toggle("stale", Boolean(state.isFrozen));
+  findElement("main").classList.toggle("halted", Boolean(state.isHalted));
+  updateCard("notices", renderNotices, state, district?.problems ?? [], failures?.streaks[0]);
+  showReplay(district);
+  if (district) renderHeader(answers);
+  if (plan) renderCards(answers);
+}
+
+async function fetchEntry(path, parameters) {
+  try {
+    const { height, ...answer } = await fetchAnswer(path, parameters);
+    return [path, answer];
+  } catch (error) {
+    // The gateway has not read a block yet, which `getState` explains.
+    if (error.status === 503) return [path, null];
+    throw error;
   }
-  updateCard("solve", renderSolve, solves.solves, toleranceKw);
-  updateCard("response", renderResponse, plan, nowMs);
-  updateCard("validators", renderValidators, validators, district.is_live);
-  updateCard("flags", renderFlags, flags);
-  if (site) updateCard("site", renderSite, site, nowMs, range);
 }
 
-async function refresh() {
-  const [, district] = await fetchAnswer("district");
-  find("#sign-in").hidden = true;
-  if (!district.height) return showConnection("Waiting for the first block", "warning", true);
-  const nowMs = performance.now();
-  const isFull = nowMs - lastFullPollMs >= FULL_POLL_INTERVAL_MS;
-  const otherPaths = isFull
-    ? ["plan", "validators", "flags", ...(district.site_id === null ? [] : ["site"])]
-    : [];
-  const entries = await Promise.all([`solves?count=${SHOWN_SOLVE_COUNT}`, ...otherPaths].map(fetchAnswer));
-  if (isFull) [lastFullPollMs, answers.site] = [nowMs, null];
-  Object.assign(answers, { district }, Object.fromEntries(entries));
-  if (district.height !== lastProgress.height) lastProgress = { height: district.height, timeMs: nowMs };
-  renderPage();
-  if (!district.is_live) showConnection("Recorded run", "neutral", false);
-  else if (answers.validators.tolerable_failure_count < 0) showConnection("No quorum", "bad", false);
-  else if (nowMs - lastProgress.timeMs > STALL_TIMEOUT_MS) showConnection("No new blocks", "warning", false);
-  else showConnection("Live", "good", false);
-}
-
-function showSignIn(error) {
-  sessionStorage.removeItem("token");
-  showConnection("Signed out", "neutral", true);
-  find("main").hidden = true;
-  find("#sign-in").hidden = false;
-  find("#sign-in-error").textContent = error;
+async function refreshAnswers() {
+  const parameters = advanceReplay();
+  const district = await fetchAnswer("district", parameters);
+  const requests = [
+    fetchEntry("solves", { ...parameters, count: SHOWN_SOLVE_COUNT }),
+    fetchEntry("validators", parameters),
+  ];
+  if (!state.isLive || performance.now() - lastFullPollMs >= FULL_POLL_INTERVAL_MS) {
+    const paths = ["plan", "failures", "cases", ...(district.site_id === null ? [] : ["site"])];
+    requests.push(...paths.map((path) => fetchEntry(path, parameters)));
+    lastFullPollMs = performance.now();
+  }
+  const entries = await Promise.all(requests);
+  answers = {
+    ...answers,
+    ...(district.site_id === null && { site: null }),
+    district,
+    ...Object.fromEntries(entries),
+  };
+  state = getState(answers);
 }
 
 async function poll() {
   try {
-    if (sessionStorage.token && !document.hidden) await refresh();
+    // A hidden page does not poll, so it must not look live when it is shown again.
+    if (document.hidden) state = { ...CONNECTING_STATE, label: "Paused" };
+    else if (hasToken()) await refreshAnswers();
   } catch (error) {
-    if (error.status === 401) showSignIn("The gateway refused this token.");
-    else showConnection(error.status === 503 ? "Loading" : "Gateway unreachable", "bad", true);
     console.warn(error);
+    // The gateway may come back with another ledger, which lacks the replayed height.
+    resetReplay();
+    if (error.status === 401) signOut(error.message);
+    else state = getErrorState(error, answers.district);
   }
+  if (!hasToken()) [answers, state] = [{}, SIGNED_OUT_STATE];
   setTimeout(poll, POLL_INTERVAL_MS);
+  renderPage();
 }
 
-function takeTokenFromUrl() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  sessionStorage.token = token;
-  history.replaceState(null, "", location.pathname);
+function setRange(value) {
+  range = value;
+  for (const button of findElement("#range").children) button.ariaPressed = button.value === range;
+  renderPage();
 }
 
-find("#sign-in").onsubmit = (event) => {
-  event.preventDefault();
-  sessionStorage.token = find("#token").value.trim();
-};
-find("#range").onclick = ({ target, currentTarget }) => {
-  range = target.value ?? range;
-  for (const button of currentTarget.children) button.setAttribute("aria-pressed", button.value === range);
-  if (answers.district) renderPage();
-};
-find("#theme").onclick = () => {
-  const isDark = localStorage.theme
-    ? localStorage.theme === "dark"
-    : matchMedia("(prefers-color-scheme: dark)").matches;
-  document.documentElement.dataset.theme = localStorage.theme = isDark ? "light" : "dark";
-};
+function toggleTheme() {
+  const systemTheme = matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light";
+  localStorage.theme = (localStorage.theme ?? systemTheme) === "dark" ? "light" : "dark";
+  document.documentElement.dataset.theme = localStorage.theme;
+}
+
+findElement("#range").onclick = ({ target }) => setRange(target.value ?? range);
+findElement("#theme").onclick = toggleTheme;
 if (localStorage.theme) document.documentElement.dataset.theme = localStorage.theme;
-addEventListener("hashchange", takeTokenFromUrl);
-takeTokenFromUrl();
-if (!sessionStorage.token) showSignIn("");
+startReplayControls(() => setRange("near"));
+startSession();
 poll();

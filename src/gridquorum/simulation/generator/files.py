@@ -51,6 +51,7 @@ def generate_scenario(
         name=f"birchmoor-{season}-{site_count}",
         start=START_BY_SEASON[season],
         timezone=TIMEZONE.key,
+        currency="GBP",
         profiles=(PROFILE_FILE_NAME,),
         seed=seed,
         forecast_error_fraction=0.03,

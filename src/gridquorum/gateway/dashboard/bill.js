@@ -1,0 +1,98 @@
+// The card of the site's money: what it owes, and each interval's bill.
+
+import {
+  createBadge,
+  createGlossary,
+  createHeading,
+  createNote,
+  createPlaceholder,
+  createScrollRegion,
+  createTable,
+  html,
+} from "./dom.js";
+import {
+  formatDay,
+  formatDayTime,
+  formatInterval,
+  formatMoney,
+  formatName,
+  formatNumber,
+  formatPrice,
+  formatPriceNumber,
+  formatPriceUnit,
+} from "./format.js";
+import { listSiteMarkets } from "./site.js";
+import { ACCOUNT_TERMS, LINE_KINDS, findTerm } from "./terms.js";
+
+const HOURS_PER_INTERVAL = 0.25;
+
+const formatKwh = (energyKwh) => formatNumber(energyKwh, 1);
+
+function createAccountTable({ account, held, deposit }, currency) {
+  const invoices = account.invoices.map(({ start, end, due, amount }) => [
+    `Invoice for ${formatDayTime(start)} to ${formatDayTime(end)}, due ${formatDay(due)}`,
+    amount,
+  ]);
+  const rows = [
+    [ACCOUNT_TERMS.uninvoiced.name, account.uninvoiced],
+    ...invoices,
+    Number(account.arrears) !== 0 && [ACCOUNT_TERMS.arrears.name, account.arrears],
+    Number(held) !== 0 && [LINE_KINDS.held.name, held],
+    [ACCOUNT_TERMS.collateral.name, account.required_collateral],
+    [ACCOUNT_TERMS.deposit.name, deposit],
+    [ACCOUNT_TERMS.due.name, account.due],
+  ];
+  const cells = rows.filter(Boolean).map(([name, amount]) => [name, formatMoney(amount, currency)]);
+  return createTable(["Account", "Amount"], cells, "account");
+}
+
+function describeEnergy(interval, market, currency) {
+  const energyKwh = interval.metered_kw[market] * HOURS_PER_INTERVAL;
+  const [price, shadowPrice] = [interval.price_per_kwh[market], interval.bill.shadow_price_per_kwh?.[market]];
+  const cap = (shadowPrice ?? price) === price ? "" : `, capped from ${formatPriceNumber(shadowPrice)}`;
+  const energy = `${formatKwh(Math.abs(energyKwh))} kWh ${energyKwh < 0 ? "supplied" : "drawn"}`;
+  return `${formatName(market)}: ${energy}, last price ${formatPrice(price, currency)}${cap}`;
+}
+
+function createIntervalBill(interval, markets, currency) {
+  const { start, bill } = interval;
+  const rows = bill.lines.map(({ kind, market, energy_kwh: energyKwh, price_per_kwh: price, amount }) => [
+    `${findTerm(LINE_KINDS, kind).name}${market ? `, ${market}` : ""}`,
+    energyKwh === null ? "–" : formatKwh(energyKwh),
+    price === null ? "–" : formatPriceNumber(price),
+    formatNumber(amount, 2),
+  ]);
+  const summary = html(
+    "summary",
+    {},
+    html("b", {}, formatInterval(start)),
+    bill.is_estimated && createBadge(ACCOUNT_TERMS.estimated.name, "warning"),
+    html("b", "amount", formatMoney(bill.total, currency)),
+    markets.map((market) => html("span", "note", describeEnergy(interval, market, currency))),
+  );
+  const table = createTable(["Line", "kWh", formatPriceUnit(currency), currency || "Amount"], rows);
+  return html("details", { class: "interval", "data-key": start }, summary, table);
+}
+
+export function renderBill(site, currency) {
+  const title = "Your bill";
+  const intervals = site.intervals.filter(({ bill }) => bill).reverse();
+  if (!intervals.length) return [createHeading(title), createPlaceholder("No interval has been billed yet.")];
+  const [latest, markets] = [intervals[0].bill, listSiteMarkets(site)];
+  const terms = [
+    ...Object.keys(site.totals).map((kind) => findTerm(LINE_KINDS, kind)),
+    ...Object.values(ACCOUNT_TERMS),
+  ];
+  return [
+    createHeading(title, createNote("You pay positive amounts, and receive negative ones")),
+    latest.account && createAccountTable(latest, currency),
+    createScrollRegion(
+      "Bills by interval",
+      intervals.map((item) => createIntervalBill(item, markets, currency)),
+    ),
+    createGlossary(
+      "What the terms mean",
+      terms.map(({ name, text }) => [name, text]),
+    ),
+  ];
+}

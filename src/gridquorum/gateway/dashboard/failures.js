@@ -1,0 +1,73 @@
+// The card of failed solves: why each streak of them failed, and which schedule applied meanwhile.
+
+import {
+  createBadge,
+  createHeading,
+  createParagraph,
+  createPlaceholder,
+  createScrollRegion,
+  html,
+} from "./dom.js";
+import { formatCount, formatDayTime, formatInterval, formatList, formatPower } from "./format.js";
+import { FAILURE_CAUSES, findTerm } from "./terms.js";
+
+function describeImbalance({ market, imbalance_kw: imbalanceKw, start }) {
+  const kind = imbalanceKw > 0 ? "shortage" : "surplus";
+  const amount = `${formatPower(Math.abs(imbalanceKw))} of ${market}`;
+  return imbalanceKw ? `The largest imbalance was a ${kind} of ${amount} on ${formatInterval(start)}.` : "";
+}
+
+function describeSites({ site_ids: siteIds, site_count: siteCount }) {
+  const rest = siteCount > siteIds.length ? [`${siteCount - siteIds.length} more`] : [];
+  return siteCount
+    ? `The solve names ${formatList([...siteIds, ...rest])} as possible causes. That opens no case.`
+    : "The solve names no site as a cause.";
+}
+
+function describeKeptSchedule({ kept_solve: solve, kept_time: time, recovery_solve, recovery_time }) {
+  const name = `The schedule of solve ${solve}${time ? `, published ${formatDayTime(time)},` : ""}`;
+  if (recovery_solve === null) {
+    return solve === null
+      ? "There is no schedule yet, so each site runs on its own."
+      : `${name} stays in force.`;
+  }
+  const end = `until solve ${recovery_solve} succeeded on ${formatDayTime(recovery_time)}.`;
+  return `${solve === null ? "There was no schedule" : `${name} stayed in force`} ${end}`;
+}
+
+export function describeStreak(streak) {
+  const { failure, solve } = streak.latest;
+  const [cause, firstTime] = [findTerm(FAILURE_CAUSES, failure.cause), formatDayTime(streak.first_time)];
+  return {
+    title:
+      streak.solve_count === 1
+        ? `Solve ${solve} failed on ${firstTime}`
+        : `${formatCount(streak.solve_count, "solve")} in a row failed, from ${firstTime}`,
+    paragraphs: [
+      `${cause.text} ${describeImbalance(failure)} ${describeSites(failure)}`,
+      describeKeptSchedule(streak),
+    ],
+  };
+}
+
+function createStreak(streak) {
+  const { title, paragraphs } = describeStreak(streak);
+  const badge =
+    streak.recovery_solve === null ? createBadge("Ongoing", "bad") : createBadge("Over", "neutral");
+  return html(
+    "article",
+    { "data-key": streak.first_time },
+    html("div", "heading", html("h3", {}, title), badge),
+    paragraphs.map((text) => createParagraph(text)),
+  );
+}
+
+export function renderFailures({ streaks }) {
+  const title = "Failed solves";
+  return [
+    createHeading(title),
+    streaks.length
+      ? createScrollRegion(title, streaks.map(createStreak))
+      : createPlaceholder("No recent solve has failed."),
+  ];
+}

@@ -1,0 +1,62 @@
+// The card of the member's own site: its schedule, its meter and its next hour.
+
+import { createBadge, createHeading, createNote, createPlaceholder, createTable } from "./dom.js";
+import {
+  MARKETS,
+  formatDay,
+  formatName,
+  formatPower,
+  formatPriceNumber,
+  formatPriceUnit,
+  formatTime,
+} from "./format.js";
+import { NO_SCHEDULE, Period, createPanel, listUpcomingIntervals } from "./period.js";
+
+// The interval in progress and the hour after it.
+const UPCOMING_INTERVAL_COUNT = 5;
+
+export function listSiteMarkets({ intervals }) {
+  const isUsed = (market) => intervals.some((item) => item.scheduled_kw[market] || item.metered_kw?.[market]);
+  return MARKETS.some(isUsed) ? MARKETS.filter(isUsed) : MARKETS.slice(0, 1);
+}
+
+function listSeries(period, market) {
+  const listMeterPoints = (isEstimated) =>
+    period.listPoints(({ bill, metered_kw: kw }) => (bill?.is_estimated === isEstimated ? kw[market] : null));
+  const planned = period.listPoints((interval) => interval.scheduled_kw[market]);
+  return [
+    { label: formatName(market), tone: market, kind: "area", points: planned },
+    { label: "Metered", tone: "ink", kind: "dots", points: listMeterPoints(false) },
+    { label: "Estimated", tone: "warning", kind: "rings", points: listMeterPoints(true) },
+  ].filter(({ kind, points }) => kind !== "rings" || points.length);
+}
+
+function createUpcomingTable(site, markets, view) {
+  const intervals = listUpcomingIntervals(site.intervals, view).slice(0, UPCOMING_INTERVAL_COUNT);
+  if (!intervals.length) return createPlaceholder("The schedule has run out.");
+  const columnNames = markets.flatMap((market) => [formatName(market), formatPriceUnit(view.currency)]);
+  const rows = intervals.map(({ start, scheduled_kw: scheduledKw, price_per_kwh: prices }) => [
+    formatTime(start),
+    ...markets.flatMap((market) => [formatPower(scheduledKw[market]), formatPriceNumber(prices[market])]),
+  ]);
+  return createTable([formatDay(intervals[0].start), ...columnNames], rows, "upcoming");
+}
+
+export function renderSite(site, view) {
+  const title = `Your site: ${site.site_id}`;
+  if (!site.intervals.length) return [createHeading(title), createPlaceholder(NO_SCHEDULE)];
+  const [period, markets] = [new Period(site.intervals, view), listSiteMarkets(site)];
+  const series = markets.flatMap((market) => listSeries(period, market));
+  return [
+    createHeading(title, site.is_held && createBadge("Held", "warning")),
+    createNote(
+      "Your planned power. It is negative when you supply the district.",
+      site.is_held &&
+        " The last solve accepted no bid of this site, so it keeps its earlier plan. Check its agent and its cases.",
+    ),
+    period.createChart("The site's schedule", [
+      createPanel(series, { height: 130, hasZero: true, stepCount: 5 }),
+    ]),
+    createUpcomingTable(site, markets, view),
+  ];
+}

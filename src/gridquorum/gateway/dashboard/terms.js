@@ -1,0 +1,88 @@
+// Names and explanations for the API's enumerations.
+
+import { formatName } from "./format.js";
+
+export const findTerm = (terms, key) => ({ name: formatName(key), text: "", ...terms[key] });
+
+export const TRIGGERS = {
+  roll: { name: "Regular", text: "Every 15 minutes, the plan moves on by one interval." },
+  drift: { name: "Drift", text: "The meters showed more or less energy than was planned." },
+  request: {
+    name: "Site's request",
+    text: "A site's forecast or equipment changed, and it asked for a new plan.",
+  },
+};
+
+export const FAILURE_CAUSES = {
+  infeasible: { text: "Supply and demand did not meet at any price." },
+  timeout: { text: "The bids did not balance within the time limit." },
+  interrupted: { text: "The ledger halted during the solve." },
+};
+
+export const CONDITIONS = {
+  healthy: { name: "Healthy", tone: "good", text: "It reports that it votes. Nothing proves that report." },
+  lagging: { name: "Catching up", text: "It answers, but lacks recent blocks." },
+  isolated: {
+    name: "Up, too few peers",
+    text: "It runs, but reaches too few other validators to finalize a block.",
+  },
+  not_voting: { name: "Up, not voting", text: "It runs, and votes again once it has rejoined." },
+  unreachable: { name: "Down", tone: "bad", text: "It does not answer this gateway." },
+  unknown: {
+    name: "Not asked",
+    tone: "neutral",
+    text: "The gateway has just started.",
+  },
+  recorded: { name: "No fault", tone: "neutral", text: "No event of the scenario affected it at this time." },
+  simulated_fault: { name: "Simulated fault", tone: "bad", text: "An event of the scenario struck it." },
+};
+
+export const LINE_KINDS = {
+  trade: {
+    name: "Planned energy",
+    text: "The energy in your schedule. Each plan buys or sells the change at its own price, so this price is a mean.",
+  },
+  deviation: { name: "Deviation", text: "Metered minus planned energy, at the interval's last price." },
+  deviation_adder: { name: "Deviation fee", text: "A fee per kWh of deviation, in either direction." },
+  correction: { name: "Correction", text: "Late readings replaced the estimate in an earlier bill." },
+  feeder_loss: {
+    name: "Feeder loss",
+    text: "Your share of the energy lost on your feeder's cables and pipes.",
+  },
+  balancing: { name: "Balancing", text: "Your share of what is left over, so that all bills sum to zero." },
+  held: {
+    name: "Held for a case",
+    text: "Money set aside until a case closes. It is negative when it returns.",
+  },
+  deposit: { name: "Deposit", text: "Refundable collateral. It is not a cost." },
+  restitution: { name: "Restitution", text: "Unmetered energy for which a ruling found you liable." },
+  penalty: { name: "Penalty", text: "A fee for a proven violation, or one that a ruling set." },
+  rent: {
+    name: "Congestion rent",
+    text: "What a full grid connection earns, handed to the members that draw.",
+  },
+  default: {
+    name: "Default",
+    text: "A share of an invoice that a member did not pay, or its later recovery.",
+  },
+  failed_solve: {
+    name: "Failed solve",
+    text: "A charge for a solve that failed because of your site's bids.",
+  },
+};
+
+export const ACCOUNT_TERMS = {
+  price: {
+    name: "Last price",
+    text: "The price in the last plan for an interval, after any cap. Deviations pay it.",
+  },
+  estimated: { name: "Estimated", text: "A reading was missing, so the plan stands in until a correction." },
+  uninvoiced: { name: "Billed, not invoiced yet", text: "The sum of your bills since the last invoice." },
+  arrears: { name: "Arrears", text: "What you left unpaid of earlier invoices." },
+  collateral: { name: "Required collateral", text: "Refundable money that must stay with the district." },
+  deposit: {
+    name: "Your money with the district",
+    text: "What you paid in or were credited, less cleared invoices.",
+  },
+  due: { name: "To pay now", text: "Invoices, arrears and collateral, less your money with the district." },
+};

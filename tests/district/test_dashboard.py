@@ -1,0 +1,94 @@
+"""The dashboard in Chromium, on simulations with real validator processes."""
+
+import re
+import subprocess
+
+import pytest
+from playwright.sync_api import expect
+
+from gridquorum.simulation.events import ValidatorFault
+from tests.district.support import COMMAND, FULL, TIMEOUT_S, District, Size
+from tests.gateway.support import (
+    DESKTOP,
+    list_overflowing_texts,
+    load_dashboard,
+    open_page,
+    read_table,
+    run_serve_command,
+    serve_simulation,
+)
+
+pytestmark = pytest.mark.district
+
+SIZE = Size(12, 4)
+
+
+@pytest.mark.parametrize(("mode", "summary"), [("crash", "2 of 4 are down"), ("withhold", "Too few vote")])
+def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode, summary):
+    district = District(tmp_path, SIZE)
+    district.add_events(ValidatorFault(at_minute=6, duration_seconds=200, mode=mode, validators=(0, 1)))
+    with open_page() as page, serve_simulation(district, 60, f"started: {mode}") as (api, _):
+        load_dashboard(page, api)
+        expect(page.locator("#connection")).to_have_text(re.compile("Halted since"))
+        time = api.get_json("v1/district")["time"][11:16]
+        for _ in range(2):
+            assert page.inner_text("#connection") == f"Halted since {time}"
+            assert f"halted since Tue 12 Jan {time}" in page.inner_text("#notices")
+            assert page.inner_text("#validators-figure strong") == summary
+            assert page.eval_on_selector("#electricity", "card => getComputedStyle(card).opacity") == "0.55"
+            assert page.text_content("#electricity .rule text") == time
+            assert page.inner_text("#electricity-figure h2") == "Electricity price"
+            page.reload()
+            page.wait_for_selector("#figures .figure")
+
+
+def test_run_that_ends_becomes_a_recording(tmp_path):
+    with open_page() as page, serve_simulation(District(tmp_path, SIZE), 60, "minute 15.") as (api, launcher):
+        load_dashboard(page, api)
+        assert launcher.wait(TIMEOUT_S) == 0
+        page.wait_for_selector("#replay")
+        expect(page.locator("#clock")).to_contain_text("01:00")
+        assert page.inner_text("#connection") == "Recorded run" and page.inner_text("#notices") == ""
+        assert [row[-1] for row in read_table(page, "#validators tbody")] == ["No fault"] * 4
+
+
+def test_recorded_demo_replays_its_load_step_and_its_crash(tmp_path):
+    options = ("--sites", "12", "--validators", "4", "--output-directory", tmp_path)
+    subprocess.run([*COMMAND, "demo", *options], check=True, capture_output=True, timeout=TIMEOUT_S)
+    with open_page() as page, run_serve_command(tmp_path) as api:
+        load_dashboard(page, api)
+        load_step, crash = api.get_json("v1/district")["recording"]["events"]
+        assert page.locator(".seat.simulated_fault").count() == 0
+
+        page.click("#events >> text=Crash of validator")
+        expect(page.locator("#validators-figure strong")).to_have_text("1 of 4 has a fault")
+        assert crash["description"].endswith(page.inner_text(".seat.simulated_fault"))
+
+        page.click("#events >> text=00:01 Load step of")
+        expect(page.locator("#solve tbody tr").first).to_contain_text("3 · Drift")
+        page.click("#play")
+        page.fill("#position", str(load_step["end_height"]))
+        expect(page.locator("#clock")).to_contain_text(f"Block {load_step['end_height']} ")
+        assert re.fullmatch(r"[1-9][\d.]* kWh", read_table(page, "#response tbody")[0][1])
+        page.press("#position", "End")
+        expect(page.locator("#clock")).to_contain_text("01:00")
+
+
+@pytest.mark.many_cores
+def test_full_district_fits_every_width_and_no_answer_lists_all_sites(tmp_path):
+    district, sizes = District(tmp_path, FULL), {}
+    with open_page(**DESKTOP) as page, serve_simulation(district, 1400, "minute 15.") as (api, _):
+        page.on("response", lambda response: sizes.update({response.url: response.headers["content-length"]}))
+        load_dashboard(page, api)
+        expect(page.locator("#validators-figure strong")).to_have_text("10 more may fail")
+        page.wait_for_selector("#bill .interval")
+        assert page.inner_text("#subtitle").startswith("400 sites · 31 validators")
+        assert page.locator(".seat").count() == 31
+        for width in (1440, 1000, 768, 360):
+            page.set_viewport_size({"width": width, "height": 900})
+            page.wait_for_function(
+                "() => new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve, 0, true)))"
+            )
+            assert list_overflowing_texts(page) == []
+        # All rows would be 560 kB.
+        assert max(map(int, sizes.values())) < 150_000

@@ -1,0 +1,79 @@
+"""A ledger of a district that counts in EUR, in which solves fail and sites lie."""
+
+from gridquorum.protocol.cases import MeterService, Ruling, Verdict
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.simulation.in_process import InProcessDistrict
+from tests.audit.ledgers import OFFICE, PLANT, seal_run
+from tests.scenario.builders import GENERATOR, START, build_document, build_load, build_rows, build_scenario
+
+OUTAGE_MINUTE, RECOVERY_MINUTE = 20, 50
+ROLLBACK_MINUTE, RULING_MINUTE, SERVICE_MINUTE = 70, 100, 115
+LAST_MINUTE = 130
+
+
+def create_outage(**timing):
+    """Take out the grid and the generator."""
+    sites_by_type = {"grid": ["grid"], "generator": ["plant"]}
+    return [
+        {"type": "device_outage", "sites": sites, "device_type": device_type, **timing}
+        for device_type, sites in sites_by_type.items()
+    ]
+
+
+def create_attack(site_id, mode, **timing):
+    return {"type": "site_attack", "sites": [site_id], "mode": mode, **timing}
+
+
+def create_scenario(directory, events):
+    document = build_document([build_load(100, profile="base_load"), GENERATOR])
+    for site_id in ("office", "shop", "depot"):
+        document["sites"].append({**document["sites"][PLANT], "id": site_id, "devices": [build_load(40)]})
+    return build_scenario(
+        directory, document | {"currency": "EUR", "events": events}, build_rows(START, 2 * 96)
+    )
+
+
+def start_run(directory, events):
+    inputs = []
+    scenario = create_scenario(directory, events)
+    return InProcessDistrict(scenario, on_block=lambda block, _: inputs.append(block)), inputs
+
+
+def create_incident_ledger(directory):
+    events = [
+        *create_outage(at_minute=OUTAGE_MINUTE, duration_minutes=RECOVERY_MINUTE - OUTAGE_MINUTE),
+        create_attack("office", "meter_rollback", at_minute=ROLLBACK_MINUTE, duration_minutes=5),
+        create_attack("shop", "out_of_bounds", at_minute=ROLLBACK_MINUTE),
+        create_attack("depot", "equivocate", at_minute=ROLLBACK_MINUTE + 15),
+    ]
+    run, inputs = start_run(directory, events)
+    genesis, keys = run.district.genesis, run.district.keys
+
+    def submit_as_quorum(payload):
+        for validator in keys.validators[:3]:
+            run.submit(sign_entry(payload, validator.owner, genesis.fingerprint))
+
+    run.run_until(RULING_MINUTE)
+    case = next(flag.case for flag in run.flags if flag.rule == "meter_rollback")
+    submit_as_quorum(Ruling(1, case, Verdict.DISMISSED))
+    run.run_until(SERVICE_MINUTE)
+    submit_as_quorum(MeterService(1, OFFICE, 0, genesis.sites[OFFICE].meter, run.time_ms))
+    run.run_until(LAST_MINUTE)
+    return seal_run(run, inputs)
+
+
+def create_scheduleless_ledger(directory):
+    """The outage begins in the first solve, so no schedule is ever published."""
+    run, inputs = start_run(directory, create_outage(at_solve=1, at_round=1))
+    run.run_until(5)
+    return seal_run(run, inputs)
+
+
+def find_height(ledger, minute):
+    """Return the first height from `minute` after the start on that has no open solve."""
+    time_ms = START.timestamp() * 1000 + minute * 60_000
+    return ledger.find_height(
+        lambda stored: (
+            stored.block.header.context.time_ms >= time_ms and not stored.block.header.outcome.open_solve
+        )
+    )

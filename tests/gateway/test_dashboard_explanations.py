@@ -1,0 +1,142 @@
+"""What the dashboard says about failed solves, cases and bills, in Chromium."""
+
+import re
+from pathlib import Path
+
+from playwright.sync_api import expect
+
+import gridquorum.market
+from gridquorum.gateway.health import Condition
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.outcome import FailureCause, Trigger
+from tests.audit.ledgers import write_copy
+from tests.gateway import incidents
+from tests.gateway.support import (
+    PHONE,
+    list_overflowing_texts,
+    load_dashboard,
+    open_page,
+    read_table,
+    serve_recording,
+)
+
+
+def seek_minute(page, api, minute):
+    height = incidents.find_height(api.ledger, minute)
+    page.fill("#position", str(height))
+    expect(page.locator("#clock")).to_contain_text(f"Block {height} ·")
+    return height
+
+
+def test_failed_solve_is_explained_while_it_lasts_and_afterwards(incident_api):
+    with open_page(**PHONE) as page:
+        load_dashboard(page, incident_api)
+        height = seek_minute(page, incident_api, incidents.RECOVERY_MINUTE - 1)
+        (streak,) = incident_api.get_json(f"v1/failures?height={height}")["streaks"]
+        failure, notice = streak["latest"]["failure"], page.inner_text("#notices")
+        assert f"{streak['solve_count']} solves in a row failed, from Mon 11 Jan 00:2" in notice
+        assert "Supply and demand did not meet" in notice
+        assert re.search(
+            r"shortage of 1\d\d(\.\d)? kW of electricity on (Mon 11|Tue 12) Jan \d\d:\d\d", notice
+        )
+        assert "grid" in failure["site_ids"] and all(site_id in notice for site_id in failure["site_ids"])
+        kept_text = f"The schedule of solve {streak['kept_solve']}, published Mon 11 Jan 00:15,"
+        assert f"{kept_text} stays in force" in notice
+        assert page.inner_text("#schedule-figure strong") == f"Solve {streak['kept_solve']}, 00:15"
+        assert list_overflowing_texts(page) == []
+
+        seek_minute(page, incident_api, incidents.ROLLBACK_MINUTE - 1)
+        assert page.inner_text("#notices") == ""
+        (text,) = page.locator("#failures article").all_inner_texts()
+        assert "shortage of" in text and f"{kept_text} stayed in force until solve" in text
+
+
+def test_failure_before_the_first_schedule_claims_none(tmp_path):
+    ledger = incidents.create_scheduleless_ledger(tmp_path / "scenario")
+    directory = tmp_path / "ledger"
+    directory.mkdir()
+    with (
+        serve_recording(
+            write_copy(directory, ledger), ledger.district.keys.auditor, genesis=ledger.genesis
+        ) as api,
+        open_page() as page,
+    ):
+        load_dashboard(page, api)
+        assert "There is no schedule yet" in page.inner_text("#notices")
+        assert "in force" not in page.inner_text("#notices") + page.inner_text("#failures")
+        assert page.inner_text("#schedule-figure strong") == "None"
+
+
+def test_solve_that_a_site_asked_for_is_not_called_drift(incident_api):
+    with open_page() as page:
+        load_dashboard(page, incident_api)
+        seek_minute(page, incident_api, incidents.OUTAGE_MINUTE + 1)
+        solves = [row[0] for row in read_table(page, "#solve tbody") if row[1] == "00:20"]
+        assert solves[-1].endswith("Site's request")
+
+
+def test_each_case_has_one_card_in_words_with_its_next_step(incident_api):
+    with open_page(**PHONE) as page:
+        load_dashboard(page, incident_api)
+        seek_minute(page, incident_api, incidents.RULING_MINUTE - 1)
+        office, depot, shop = page.locator("#cases article").all_inner_texts()
+        assert office.startswith("office: Meter reading jumped") and "gridquorum ruling --case 1" in office
+        assert re.search(r"from [\d,.]+ kWh to [\d,.]+ kWh", office) and "service record" in office
+        assert depot.startswith("depot: Conflicting bids") and "gridquorum dispute --case 2" in depot
+        assert not re.search(r"\w_\w|undefined|NaN", page.inner_text("#cases"))
+        assert list_overflowing_texts(page) == []
+
+        seek_minute(page, incident_api, incidents.SERVICE_MINUTE - 1)
+        office = page.locator("#cases article").first.inner_text()
+        assert "Needs service" in office and "is ruled, but the meter is still suspended" in office
+
+        seek_minute(page, incident_api, incidents.LAST_MINUTE)
+        depot, shop, office = page.locator("#cases article").all_inner_texts()
+        flag_count = sum(flag["site_id"] == "shop" for flag in incident_api.get_json("v1/flags")["flags"])
+        assert flag_count > 3 and f"more than its signed limits allow ({flag_count} times)" in shop
+        assert "Closed" in office and "Next step" not in office
+        assert page.inner_text("#cases-figure strong") == "2"
+
+
+def test_bill_has_each_intervals_energy_price_and_lines(incident_api):
+    billed = [item for item in incident_api.get_json("v1/site")["intervals"] if item["bill"]]
+    estimated_count = sum(item["bill"]["is_estimated"] for item in billed)
+    with open_page(**PHONE) as page:
+        load_dashboard(page, incident_api)
+        bills = page.locator("#bill .interval")
+        assert bills.count() == len(billed) == 8
+        assert bills.last.inner_text().splitlines() == [
+            "Mon 11 Jan 00:00\N{EN DASH}00:15",
+            f"{float(billed[0]['bill']['total']):,.2f} EUR",
+            "Electricity: 10.0 kWh drawn, last price 0.200 EUR/kWh",
+        ]
+        bills.last.locator("summary").tap()
+        page.tap("#bill >> text=What the terms mean")
+        assert "The energy in your schedule" in page.inner_text("#bill dl")
+        assert list_overflowing_texts(page) == []
+
+        assert bills.filter(has_text="Estimated").count() == estimated_count > 0
+        assert page.locator("#site circle.rings").count() == estimated_count
+        assert page.locator("#site circle.dots").count() == len(billed) - estimated_count
+
+        # An opened bill stays open while others are added or removed above it.
+        seek_minute(page, incident_api, incidents.OUTAGE_MINUTE + 15)
+        assert page.inner_text("#bill .interval[open] b") == "Mon 11 Jan 00:00\N{EN DASH}00:15"
+
+
+def test_every_name_of_the_ledger_has_an_explanation(site_api):
+    sources = "".join(path.read_text() for path in Path(gridquorum.market.__file__).parent.rglob("*.py"))
+    expected = {
+        "TRIGGERS": {item.name.lower() for item in Trigger},
+        "FAILURE_CAUSES": {item.name.lower() for item in FailureCause},
+        "LINE_KINDS": {item.name.lower() for item in LineKind},
+        "CONDITIONS": set(Condition),
+        "RULES": set(re.findall(r'^RULE_\w+: Final = "(\w+)"', sources, re.MULTILINE)),
+    }
+    with open_page() as page:
+        page.goto(site_api.url)
+        tables = page.evaluate("async () => ({...await import('./terms.js'), ...await import('./rules.js')})")
+    assert "false_meter" in expected["RULES"]
+    assert {name: keys - tables[name].keys() for name, keys in expected.items()} == {
+        name: set() for name in expected
+    }
