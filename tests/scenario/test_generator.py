@@ -76,3 +76,11 @@ def test_invalid_argument(tmp_path, arguments, expected_message):
     with pytest.raises(InputError, match=expected_message):
         generate_scenario(tmp_path, *arguments)
     assert list(tmp_path.iterdir()) == []
+
+
+def test_no_site_dominates_a_flat_district(tmp_path):
+    generate_scenario(tmp_path, 400, "summer", 1, seed=3, is_flat=True)
+    sites = load_scenario(tmp_path).sites
+    widths_w = np.array([[limits.upper_w - limits.lower_w for limits in site.limits] for site in sites])
+    assert len(sites) == 400
+    assert (widths_w.max(axis=0) < 0.1 * widths_w.sum(axis=0)).all()

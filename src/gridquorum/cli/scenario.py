@@ -17,11 +17,12 @@ def run_generate(
     season: Annotated[str, typer.Option(help="winter, spring, summer or autumn.")] = "winter",
     day_count: Annotated[int, typer.Option("--days", help="Days that can be simulated.")] = 3,
     seed: Annotated[int, typer.Option(help="The same seed gives the same district.")] = 1,
+    is_flat: Annotated[bool, typer.Option("--flat", help="Spread the supply over many equal sites.")] = False,
 ) -> None:
     """Generate a district. Existing files are never overwritten."""
     from gridquorum.simulation.generator import generate_scenario
 
-    generate_scenario(directory, site_count, season.lower(), day_count, seed)
+    generate_scenario(directory, site_count, season.lower(), day_count, seed, is_flat)
     typer.echo(f"Wrote a {site_count:,}-site, {day_count}-day {season.lower()} scenario to {directory}")
 
 

@@ -116,6 +116,11 @@ class DeviceGenerator:
             spec.HeatDump(chp_kw * 1.2, cost_per_kwh=0.002),
         ]
 
+    def generate_gas_engine(self, max_kw: float) -> spec.Generator:
+        return spec.Generator(
+            "electricity", max_kw, self._draw(0.09, 0.22), quadratic_cost=self._draw(0, 0.02) / max_kw
+        )
+
     def generate_standby_plant(self, electricity_kw: float, heat_kw: float) -> list[spec.Device]:
         """Return a diesel generator, an oil boiler and a dry cooler, priced to run only in an emergency."""
         return [

@@ -2,6 +2,9 @@
 
 Standby plant at the hospital and the largest factories covers the highest heat demand of all generated
 days, and the highest electric demand beyond the grid limit, with no help from the energy centre.
+
+In a flat district no site holds a tenth of the flexibility: many equal energy centres have the standby plant,
+and generate most of what the grid connection would import.
 """
 
 import collections
@@ -21,6 +24,8 @@ STANDBY_FACTORY_SHARE = 0.15
 STANDBY_MARGIN = 1.1  # Also covers a demand-response shift.
 CONNECTION_MARGIN = 1.15
 GRID_LIMIT_SHARE = 0.9  # Of the first day's peak import, so that the limit binds.
+FLAT_SITES_PER_CENTRE = 10
+FLAT_GRID_SHARE = 0.08
 MIN_SIZE_KW, MAX_SIZE_KW = 15.0, 6000.0
 
 # Share of the sites, median size in kW, and the standard deviation of the size's logarithm.
@@ -39,31 +44,42 @@ class _SiteDraft:
 
 
 def generate_sites(
-    site_count: int, columns: Mapping[str, FloatArray], rng: np.random.Generator
+    site_count: int, columns: Mapping[str, FloatArray], rng: np.random.Generator, is_flat: bool
 ) -> tuple[spec.SiteSpecification, ...]:
-    """Return the consumers, followed by the hospital, the energy centre and the grid connection."""
+    """Return the consumers, followed by the hospital, the energy centres and the grid connection."""
     generator = DeviceGenerator(rng)
-    drafts = _generate_consumers(site_count - 3, generator, rng)
+    centre_count = math.ceil(site_count / FLAT_SITES_PER_CENTRE) if is_flat else 1
+    drafts = _generate_consumers(site_count - 2 - centre_count, generator, rng)
     hospital_kw = min(4000.0, 0.3 * sum(draft.size_kw for draft in drafts))
     hospital = _SiteDraft("hospital", hospital_kw, generator.generate_hospital(hospital_kw))
     drafts.append(hospital)
 
     electricity_kw, heat_kw = (_estimate_demand_kw(drafts, market, columns) for market in MARKETS)
-    centre_devices = generator.generate_energy_centre(float(electricity_kw.max()), float(heat_kw.max()))
-    drafts.append(_SiteDraft("energy_centre", 0.0, centre_devices))
+    centre_peaks_kw = float(electricity_kw.max()) / centre_count, float(heat_kw.max()) / centre_count
+    centres = [
+        _SiteDraft("energy_centre", 1.0, generator.generate_energy_centre(*centre_peaks_kw))
+        for _ in range(centre_count)
+    ]
+    drafts += centres
 
     devices = [device for draft in drafts for device in draft.devices]
     chp_kw = sum(device.max_kw for device in devices if isinstance(device, spec.Chp))
     pv_kw = sum(device.peak_kw for device in devices if isinstance(device, spec.Pv)) * columns["solar"]
     import_kw = float(math.ceil(GRID_LIMIT_SHARE * ((electricity_kw - pv_kw)[:HORIZON].max() - chp_kw)))
-    export_kw = float(math.ceil(0.4 * import_kw))
-
+    standby_electricity_kw = STANDBY_MARGIN * float(electricity_kw.max()) - import_kw
     factories = sorted(
         (draft for draft in drafts if draft.kind == "factory"), key=lambda draft: -draft.size_kw
     )
     hosts = [hospital, *factories[: math.ceil(STANDBY_FACTORY_SHARE * len(factories))]]
+    if is_flat:
+        hosts = centres
+        for centre in centres:
+            centre.devices.append(
+                generator.generate_gas_engine((1 - FLAT_GRID_SHARE) * import_kw / centre_count)
+            )
+        import_kw = float(math.ceil(FLAT_GRID_SHARE * import_kw))
+    export_kw = float(math.ceil(0.4 * import_kw))
     host_size_kw = sum(host.size_kw for host in hosts)
-    standby_electricity_kw = STANDBY_MARGIN * float(electricity_kw.max()) - import_kw
     standby_heat_kw = STANDBY_MARGIN * float(heat_kw.max())
     for host in hosts:
         share = host.size_kw / host_size_kw

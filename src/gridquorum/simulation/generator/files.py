@@ -35,7 +35,12 @@ START_BY_SEASON = {
 
 
 def generate_scenario(
-    directory: Path, site_count: int = 400, season: str = "winter", day_count: int = 3, seed: int = 1
+    directory: Path,
+    site_count: int = 400,
+    season: str = "winter",
+    day_count: int = 3,
+    seed: int = 1,
+    is_flat: bool = False,
 ) -> None:
     """Write `scenario.toml` and `profiles.csv` into `directory`, unless either exists."""
     _check_arguments(site_count, season, day_count, seed)
@@ -48,7 +53,7 @@ def generate_scenario(
     profile_rng, site_rng = np.random.default_rng(seed).spawn(2)
     columns = generate_profiles(timestamps, TIMEZONE, profile_rng)
     file = ScenarioFile(
-        name=f"birchmoor-{season}-{site_count}",
+        name=f"birchmoor-{season}-{site_count}{'-flat' if is_flat else ''}",
         start=START_BY_SEASON[season],
         timezone=TIMEZONE.key,
         currency="GBP",
@@ -58,7 +63,7 @@ def generate_scenario(
         meter_error_fraction=0.005,
         meter_noise_fraction=0.003,
         feeder_loss_fraction=0.015,
-        sites=generate_sites(site_count, columns, site_rng),
+        sites=generate_sites(site_count, columns, site_rng, is_flat),
     )
     used_names = list_column_names(file.sites)
     used_columns = {name: values for name, values in columns.items() if name in used_names}
