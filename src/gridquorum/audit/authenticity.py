@@ -1,6 +1,7 @@
 """Checks that need no market state: the chain of headers, certificates, digests and signatures."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 from gridquorum.audit.findings import FaultError, FaultKind, Findings, UnsignedBid
 from gridquorum.audit.ledger_copy import LedgerCopy
@@ -10,6 +11,7 @@ from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.proofs import is_finalization_of
+from gridquorum.protocol.rules import FIRST_RULES_VERSION
 from gridquorum.protocol.votes import Committee, Vote
 
 
@@ -84,6 +86,11 @@ def _find_context_error(height: int, parent: Header, header: Header) -> str | No
         return f"view {context.view} with parent view {context.parent_view} cannot follow its parent"
     if context.time_ms <= parent.context.time_ms:
         return f"`time_ms` = {context.time_ms} is not after the parent's {parent.context.time_ms}"
+    with suppress(DecodeError):
+        # Release 0.1.0 does not mark its last block.
+        is_first_rules = header.rules_version == parent.rules_version == FIRST_RULES_VERSION
+        if height > 1 and not is_first_rules and header.rules_version != parent.next_rules_version:
+            return f"rules version {header.rules_version} was not approved for this height"
     return None
 
 

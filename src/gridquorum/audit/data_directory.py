@@ -8,6 +8,7 @@ from gridquorum.audit.handovers import find_epochs
 from gridquorum.audit.ledger import AuditResult, ProgressCallback, Reference, audit_ledger
 from gridquorum.audit.ledger_copy import LedgerCopy
 from gridquorum.audit.proof_file import read_proof_file
+from gridquorum.config.installation import Installation
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import DecodeError, InputError, VerificationError
 from gridquorum.protocol.genesis import Genesis
@@ -21,12 +22,13 @@ def audit_data_directory(
     job_count: int,
     on_progress: ProgressCallback = lambda _: None,
     from_height: int = 1,
+    earlier: Installation | None = None,
 ) -> AuditResult:
     try:
         copy = LedgerCopy(directory, genesis.fingerprint)
     except FaultError as error:
         return AuditResult(genesis, Findings([error.fault]))
-    return audit_ledger(genesis, [copy], references, job_count, on_progress, from_height=from_height)
+    return audit_ledger(genesis, [copy], references, job_count, on_progress, (), from_height, earlier)
 
 
 def load_reference(genesis: Genesis, path: Path) -> Reference:

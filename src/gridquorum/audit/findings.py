@@ -6,7 +6,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.outcome import Flag, SolveEnd
+from gridquorum.protocol.outcome import DocumentKind, Flag, Outcome, SolveEnd
 
 
 class FaultKind(StrEnum):
@@ -39,11 +39,18 @@ class UnsignedBid(NamedTuple):
 class Findings:
     faults: list[Fault] = field(default_factory=list)
     unsigned_bids: list[UnsignedBid] = field(default_factory=list)
-    # Recomputed, each with its height.
+    # Each with its height.
     solve_ends: list[tuple[int, SolveEnd]] = field(default_factory=list)
     flags: list[tuple[int, Flag]] = field(default_factory=list)
     # What was checked: "signatures", "certificates", "schedules" and "billed intervals".
     counts: Counter[str] = field(default_factory=Counter)
+
+    def record_outcome(self, height: int, outcome: Outcome) -> None:
+        self.flags += [(height, flag) for flag in outcome.flags]
+        if outcome.solve_end is not None:
+            self.solve_ends.append((height, outcome.solve_end))
+        self.counts["schedules"] += outcome.document_kinds.count(DocumentKind.SCHEDULE)
+        self.counts["billed intervals"] += outcome.document_kinds.count(DocumentKind.BILLS)
 
     def merge(self, other: "Findings") -> None:
         self.faults += other.faults

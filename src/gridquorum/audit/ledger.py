@@ -5,20 +5,23 @@ another copy, a proof or height that the auditor has, or the copy's own snapshot
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import pairwise
 from typing import Final, NamedTuple
 
 from gridquorum.audit.authenticity import check_heights
+from gridquorum.audit.earlier_rules import check_stored_results, list_rules_heights, replay_earlier_heights
 from gridquorum.audit.findings import Fault, FaultError, FaultKind, Findings
 from gridquorum.audit.handovers import find_epochs
 from gridquorum.audit.ledger_copy import LedgerCopy, Snapshot
 from gridquorum.audit.replay import replay_heights, restore_snapshot
 from gridquorum.audit.tasks import Monitor, Task, run_tasks
+from gridquorum.config.installation import Installation
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.genesis import Genesis, is_card_signed
+from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.validator.execution import execute_genesis
 
 # A task decompresses whole archive chunks, so it must span several; more tasks balance the cores better.
@@ -47,6 +50,8 @@ class AuditResult:
     # The last header; None if the ledger is empty or has a fault.
     tip: Header | None = None
     first_height: int = 1
+    # By rules version: the audited heights that were not executed again.
+    unexecuted_heights: dict[int, range] = field(default_factory=dict)
 
 
 def audit_ledger(
@@ -57,10 +62,12 @@ def audit_ledger(
     on_progress: ProgressCallback = lambda _: None,
     extra_tasks: Sequence[Task] = (),
     from_height: int = 1,
+    earlier: Installation | None = None,
 ) -> AuditResult:
     """Replay the first of `copies`, and compare the others with it. Only the first must be complete.
 
-    The blocks up to the last snapshot below `from_height` are taken as audited.
+    The blocks up to the last snapshot below `from_height` are taken as audited. Those of an earlier
+    release are executed only by its installation, `earlier`.
     """
     copy, epochs = copies[0], find_epochs(genesis, copies[0])
     if faults := _check_cards(genesis):
@@ -69,32 +76,68 @@ def audit_ledger(
     snapshots = (item for item in copy.list_snapshots() if item.height < copy.height)
     intact = {item.height: item for item in snapshots if copy.read_state(item) is not None}
     base_height = max((height for height in intact if height < from_height), default=0)
-    bounds = [base_height, *(height for height in intact if height > base_height), copy.height]
     # The replays come first, since they are the longest tasks.
-    tasks: list[Task] = [
-        partial(replay_heights, genesis, copy, intact.get(start), stop) for start, stop in pairwise(bounds)
-    ]
+    tasks: list[Task] = []
+    unexecuted_heights = {}
+    for version, all_heights in list_rules_heights(copy).items():
+        if not (heights := range(max(all_heights.start, base_height + 1), all_heights.stop)):
+            continue
+        if version == RULES_VERSION:
+            tasks += _list_replays(
+                genesis, copy, heights, intact, follows_upgrade=heights.start == all_heights.start > 1
+            )
+            continue
+        tasks += [
+            partial(check_stored_results, genesis, copy, part) for part in _split_heights(heights, job_count)
+        ]
+        if earlier and earlier.rules_version == version:
+            start = intact.get(heights.start - 1)
+            tasks.insert(0, partial(replay_earlier_heights, genesis, copy, earlier, start, heights))
+        else:
+            unexecuted_heights[version] = heights
     heights, genesis_header = range(base_height + 1, copy.height + 1), execute_genesis(genesis).header
-    count = copy.height - base_height
-    size = min(max(count // (TASKS_PER_JOB * job_count), MIN_TASK_BLOCK_COUNT), MAX_TASK_BLOCK_COUNT)
-    size = max(size, count // MAX_TASK_COUNT)
     tasks += [
-        partial(check_heights, epochs, genesis_header, copies, heights[offset : offset + size])
-        for offset in range(0, count, size)
+        partial(check_heights, epochs, genesis_header, copies, part)
+        for part in _split_heights(heights, job_count)
     ]
     tasks += [
         partial(_check_snapshot, genesis, item, snapshot)
         for item in copies
         for snapshot in item.list_snapshots()
-        # A replay checks the snapshot from which it starts.
-        if snapshot.height >= base_height and (item is not copy or intact.get(snapshot.height) != snapshot)
+        if snapshot.height >= base_height
     ]
     tasks += [partial(_check_end, copy, references), *extra_tasks]
-    findings = run_tasks(tasks, job_count, lambda step_count: on_progress(step_count / max(2 * count, 1)))
+    findings = run_tasks(
+        tasks, job_count, lambda step_count: on_progress(step_count / max(2 * len(heights), 1))
+    )
     findings.faults += [fault for item in copies for fault in item.list_damage()]
     is_readable = copy.height > 0 and not findings.faults
     tip = copy.read_block(copy.height).block.header if is_readable else None
-    return AuditResult(genesis, findings, tip, heights.start)
+    return AuditResult(genesis, findings, tip, heights.start, unexecuted_heights)
+
+
+def _list_replays(
+    genesis: Genesis, copy: LedgerCopy, heights: range, intact: dict[int, Snapshot], follows_upgrade: bool
+) -> list[Task]:
+    """Each runs from one snapshot to the next."""
+    tasks: list[Task] = []
+    start_height = heights.start - 1
+    if follows_upgrade:
+        # The first block has its own state as a document, which the next replay starts from.
+        tasks.append(partial(check_stored_results, genesis, copy, heights[:1]))
+        start_height = heights.start
+        intact = intact | {start_height: Snapshot(start_height, is_archived=False, is_document=True)}
+    bounds = [start_height, *sorted(height for height in intact if height > start_height), heights[-1]]
+    return tasks + [
+        partial(replay_heights, genesis, copy, intact.get(start), stop) for start, stop in pairwise(bounds)
+    ]
+
+
+def _split_heights(heights: range, job_count: int) -> list[range]:
+    count = len(heights)
+    size = min(max(count // (TASKS_PER_JOB * job_count), MIN_TASK_BLOCK_COUNT), MAX_TASK_BLOCK_COUNT)
+    size = max(size, count // MAX_TASK_COUNT)
+    return [heights[offset : offset + size] for offset in range(0, count, size)]
 
 
 def check_reach(copy: LedgerCopy, reference: Reference) -> None:

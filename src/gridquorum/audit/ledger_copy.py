@@ -1,5 +1,6 @@
 """One validator's data directory, opened read-only."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -9,6 +10,7 @@ from gridquorum.audit.findings import Fault, FaultError, FaultKind
 from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError, InputError
+from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.storage.archive import list_archive_segments
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, FileDisk
 from gridquorum.storage.errors import DamageError, StorageError
@@ -32,6 +34,8 @@ _MALFORMED_DATA_ERRORS: Final = (
 class Snapshot(NamedTuple):
     height: int
     is_archived: bool
+    # Whether it is a document of its block, as after an upgrade, and not a file.
+    is_document: bool = False
 
 
 class LedgerCopy:
@@ -81,6 +85,13 @@ class LedgerCopy:
 
     def read_state(self, snapshot: Snapshot) -> bytes | None:
         """Return None if the file is damaged."""
+        if snapshot.is_document:
+            with suppress(FaultError, DecodeError, ValueError, IndexError):
+                stored = self.read_block(snapshot.height)
+                return stored.documents[stored.block.header.outcome.document_kinds.index(DocumentKind.STATE)][
+                    0
+                ]
+            return None
         if not snapshot.is_archived:
             return self._latest_states[snapshot.height]
         try:

@@ -7,8 +7,7 @@ from gridquorum.audit.tasks import Monitor
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.outcome import DocumentKind
-from gridquorum.validator.execution import execute_batches
+from gridquorum.validator.execution import execute_batches, restore_checkpoint
 
 
 def replay_heights(
@@ -38,21 +37,16 @@ def replay_heights(
         if executed.header != block.header:
             cause = f"the replay gives another {_list_differences(executed.header, block.header)}"
             raise FaultError(FaultKind.INVALID, height, copy, cause)
-        state, outcome = executed.state, executed.header.outcome
-        findings.flags += [(height, flag) for flag in outcome.flags]
-        if outcome.solve_end is not None:
-            findings.solve_ends.append((height, outcome.solve_end))
-        findings.counts["schedules"] += outcome.document_kinds.count(DocumentKind.SCHEDULE)
-        findings.counts["billed intervals"] += outcome.document_kinds.count(DocumentKind.BILLS)
+        state = executed.state
+        findings.record_outcome(height, executed.header.outcome)
 
 
 def restore_snapshot(genesis: Genesis, copy: LedgerCopy, snapshot: Snapshot) -> market.State:
     height, state_bytes = snapshot.height, copy.read_state(snapshot)
     if state_bytes is None:
         raise FaultError(FaultKind.DAMAGED, None, copy, f"the snapshot of height {height} fails its checksum")
-    state_root = copy.read_block(height).block.header.state_root
     try:
-        return market.restore_state(genesis, state_bytes, state_root)
+        return restore_checkpoint(genesis, copy.read_block(height).block.header, state_bytes)
     except (VerificationError, DecodeError) as error:
         raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
 

@@ -33,12 +33,17 @@ def run_audit(
     from_height: Annotated[
         int, typer.Option(min=1, help="Start at the last snapshot below it, after an earlier audit.")
     ] = 1,
+    earlier_directory: Annotated[
+        Path | None,
+        typer.Option("--earlier-release", help="Its virtual environment, to execute its heights again."),
+    ] = None,
     job_count: Annotated[int | None, typer.Option("--jobs", min=1, help="By default one per core.")] = None,
 ) -> None:
     """Check every signature and certificate, and recompute every result. Exit 0 only if all are right."""
     from gridquorum.audit.data_directory import audit_data_directory, load_reference
     from gridquorum.audit.ledger import Reference
     from gridquorum.config.genesis_file import GENESIS_FILE_NAME, format_fingerprint, read_genesis_file
+    from gridquorum.config.installation import inspect_earlier_installation
 
     start_s = time.monotonic()
     job_count = job_count or count_cores()
@@ -47,8 +52,10 @@ def run_audit(
         if genesis_path is None:
             from gridquorum.simulation.run_audit import audit_run
 
-            if references or reference_paths or from_height > 1:
-                raise InputError("--min-height, --compare and --from-height need --genesis")
+            if references or reference_paths or from_height > 1 or earlier_directory:
+                raise InputError(
+                    "--min-height, --compare, --from-height and --earlier-release need --genesis"
+                )
             if not (directory / GENESIS_FILE_NAME).exists():
                 raise InputError(
                     f"{directory}: has no {GENESIS_FILE_NAME}, so it is not a simulation's output; "
@@ -60,7 +67,10 @@ def run_audit(
         else:
             genesis = read_genesis_file(genesis_path, fingerprint)
             references += [load_reference(genesis, path) for path in reference_paths or ()]
-            result = audit_data_directory(genesis, directory, references, job_count, on_progress, from_height)
+            earlier = None if earlier_directory is None else inspect_earlier_installation(earlier_directory)
+            result = audit_data_directory(
+                genesis, directory, references, job_count, on_progress, from_height, earlier
+            )
     typer.echo(
         f"District {result.genesis.name!r}, fingerprint {format_fingerprint(result.genesis.fingerprint)}"
     )
@@ -91,6 +101,7 @@ def _print_evidence(result: "AuditResult") -> None:
 
 def _print_summary(result: "AuditResult", elapsed_s: float) -> None:
     from gridquorum.config.times import format_time
+    from gridquorum.protocol.rules import describe_rules
 
     if result.tip is None:
         typer.echo("OK: the ledger is empty")
@@ -98,6 +109,11 @@ def _print_summary(result: "AuditResult", elapsed_s: float) -> None:
     context, findings = result.tip.context, result.findings
     counts = {**findings.counts, "flags": len(findings.flags)}
     typer.echo("Checked " + ", ".join(f"{count:,} {name}" for name, count in counts.items()))
+    for version, heights in result.unexecuted_heights.items():
+        typer.echo(
+            f"Heights {heights[0]} to {heights[-1]}: signatures, proofs and stored amounts hold. Executing "
+            f"them and their migration again needs {describe_rules(version)}; see --earlier-release"
+        )
     start = "" if result.first_height == 1 else f" from height {result.first_height}"
     typer.echo(
         f"OK: whole and right{start} up to height {context.height} ({format_time(context.time_ms)}), "

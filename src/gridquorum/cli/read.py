@@ -45,6 +45,7 @@ def run_read(
     from gridquorum.audit.formatting import format_block
     from gridquorum.audit.proof_file import write_proof_file
     from gridquorum.config.times import format_offset_time
+    from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     reader = create_reader(district_path, credentials)
@@ -67,6 +68,8 @@ def run_read(
     header = result.proof.header
     time = format_offset_time(header.context.time_ms)
     typer.echo(f"Verified at height {result.height} ({time}), from validator {result.validator}", err=True)
+    if header.rules_version < RULES_VERSION:
+        typer.echo(f"Executing this height again needs {describe_rules(header.rules_version)}", err=True)
     if proof_path is not None:
         write_proof_file(proof_path, result.proof, result.result.handovers)
     if subject in methods:

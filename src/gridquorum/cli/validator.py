@@ -51,6 +51,32 @@ def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEX
     run_service(load_and_run(), log_format)
 
 
+@app.command("upgrade")
+def run_upgrade(
+    config_path: ConfigPath,
+    earlier_directory: Annotated[
+        Path, typer.Option("--from", help="The earlier release's virtual environment.")
+    ],
+) -> None:
+    """Prepare a validator for this release, and rehearse the migration. The earlier one may keep running."""
+    from gridquorum.protocol.rules import FIRST_RULES_VERSION, RULES_VERSION, describe_rules
+    from gridquorum.validator.hosting.config import load_validator_setup
+    from gridquorum.validator.hosting.service import explain_storage_errors
+    from gridquorum.validator.upgrades.preparation import prepare_upgrade
+
+    setup, rules = load_validator_setup(config_path), describe_rules(RULES_VERSION)
+    with explain_storage_errors(setup.data_directory):
+        height = prepare_upgrade(setup.data_directory, setup.genesis, earlier_directory)
+    if height is None:
+        typer.echo(f"The ledger is past the upgrade to {rules}; nothing to do")
+        return
+    typer.echo(f"The state at height {height} migrates to {rules}; the ledger is unchanged")
+    if RULES_VERSION == FIRST_RULES_VERSION + 1:
+        typer.echo("At the agreed time, restart the validator with this release")
+    else:
+        typer.echo("The validator starts this release by itself when the approved upgrade takes effect")
+
+
 @app.command("status")
 def run_status(
     config_path: ConfigPath,

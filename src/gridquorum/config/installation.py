@@ -5,8 +5,11 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 
 INSPECTION_TIMEOUT_S: Final = 60
+# Keeps this process's `PYTHONPATH` and working directory from the other release's imports.
+_ISOLATION_OPTION: Final = "-I"
 # Release 0.1.0 has no `protocol.rules`.
 _INSPECTION_SCRIPT: Final = """
 import importlib.util
@@ -19,22 +22,39 @@ else:
 
 
 class Installation(NamedTuple):
-    # Runs its interpreter. `-I` keeps this process's `PYTHONPATH` and working directory from its imports.
-    command: tuple[str, ...]
+    python: str
     rules_version: int
     name: str
 
+    @property
+    def command(self) -> tuple[str, ...]:
+        return self.python, _ISOLATION_OPTION
+
 
 def inspect_installation(directory: Path) -> Installation:
-    command = (str(directory.absolute() / "bin" / "python"), "-I")
+    """A symbolic link is resolved, since an upgrade may point it at another release."""
+    python = str(directory.resolve() / "bin" / "python")
     advice = f"{directory}: not a virtual environment with gridquorum, such as /opt/gridquorum"
     try:
         result = subprocess.run(
-            [*command, "-c", _INSPECTION_SCRIPT], capture_output=True, text=True, timeout=INSPECTION_TIMEOUT_S
+            [python, _ISOLATION_OPTION, "-c", _INSPECTION_SCRIPT],
+            capture_output=True,
+            text=True,
+            timeout=INSPECTION_TIMEOUT_S,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise InputError(f"{advice} ({error})") from error
     if result.returncode:
         raise InputError(f"{advice} ({''.join(result.stderr.splitlines()[-1:])})")
     rules_version, name = result.stdout.split()[-2:]
-    return Installation(command, int(rules_version), name)
+    return Installation(python, int(rules_version), name)
+
+
+def inspect_earlier_installation(directory: Path) -> Installation:
+    """Raises InputError unless it has the rules that precede this release's."""
+    earlier = inspect_installation(directory)
+    if earlier.rules_version != RULES_VERSION - 1:
+        raise InputError(
+            f"{directory}: holds release {earlier.name}; expected {describe_rules(RULES_VERSION - 1)}"
+        )
+    return earlier

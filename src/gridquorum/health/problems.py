@@ -26,6 +26,9 @@ class ProblemCode(StrEnum):
     NOT_VOTING = "not_voting"
     CATCHING_UP = "catching_up"
     DISK_SPACE = "disk_space"
+    UPGRADE_NEEDED = "upgrade_needed"
+    EARLIER_RELEASE_NEEDED = "earlier_release_needed"
+    PEERS_NOT_UPGRADED = "peers_not_upgraded"
 
 
 _CLOCK_REMEDY: Final = "check the machine's time server with `timedatectl` or `chronyc tracking`"
@@ -75,6 +78,19 @@ _DESCRIPTIONS: Final = {
     ProblemCode.NOT_VOTING: ("it votes from the next term on", "wait"),
     ProblemCode.CATCHING_UP: ("it is fetching blocks that it lacks", "wait"),
     ProblemCode.DISK_SPACE: ("its disk is almost full", "enlarge it or run `validator move-segments`"),
+    ProblemCode.UPGRADE_NEEDED: (
+        "the district has upgraded to a later release",
+        "install it beside this one, and run its `validator upgrade`",
+    ),
+    ProblemCode.EARLIER_RELEASE_NEEDED: (
+        "its next blocks need an earlier release",
+        "run that release until the upgrade is approved. Once it is, and for 0.1.0, run `validator upgrade` "
+        "and restart, or wait for a snapshot from validators that have upgraded",
+    ),
+    ProblemCode.PEERS_NOT_UPGRADED: (
+        "too many validators run an earlier release",
+        "the ledger goes on once a quorum runs this one",
+    ),
 }
 
 

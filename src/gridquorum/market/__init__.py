@@ -3,7 +3,7 @@
 from gridquorum.market.block import BlockInput
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.migration import migrate_state
-from gridquorum.market.state import State, create_state, encode_state, restore_state
+from gridquorum.market.state import State, create_state, encode_state, restore_state, verify_snapshot
 from gridquorum.market.transition import (
     OpenRound,
     Transition,
@@ -31,4 +31,5 @@ __all__ = [
     "is_pending",
     "migrate_state",
     "restore_state",
+    "verify_snapshot",
 ]

@@ -71,9 +71,13 @@ def compute_checkpoint_root(district: Digest, data: bytes) -> Digest:
     return hash_record(b"checkpoint", (district, hash_bytes(data)))
 
 
-def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
-    if compute_checkpoint_root(genesis.fingerprint, data) != state_root:
+def verify_snapshot(district: Digest, data: bytes, state_root: Digest) -> None:
+    if compute_checkpoint_root(district, data) != state_root:
         raise VerificationError(f"the snapshot does not match state root {state_root.hex()}")
+
+
+def restore_state(genesis: Genesis, data: bytes, state_root: Digest) -> State:
+    verify_snapshot(genesis.fingerprint, data, state_root)
     return structs.replace(decode_snapshot(genesis, data, State), root=state_root)
 
 

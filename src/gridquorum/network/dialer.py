@@ -32,7 +32,7 @@ class DialedConnection(TlsConnection):
         self._card, self._key, self._district = card, key, district
         self._limits, self._final_handler = limits, handler
         self._has_responded = False
-        self.is_mismatched = False
+        self.mismatch: HandshakeError | None = None
         self.handshake_ended = asyncio.Event()
         self.closed = asyncio.Event()
 
@@ -44,7 +44,7 @@ class DialedConnection(TlsConnection):
     def handle_connect(self, connection: Connection) -> None:
         if (server_key := get_server_key(self.session)) != self._card.tls_key:
             actual = server_key.hex() if server_key else "not an Ed25519 key"
-            self._reject(f"its TLS key is {actual}, expected {self._card.tls_key.hex()}")
+            self._reject(HandshakeError(f"its TLS key is {actual}, expected {self._card.tls_key.hex()}"))
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         if not self._has_responded:
@@ -52,9 +52,9 @@ class DialedConnection(TlsConnection):
             try:
                 self.send(answer_challenge(frame, self._key, self._district, self._card.tls_key))
             except HandshakeError as error:
-                self._reject(str(error))
+                self._reject(error)
         elif (cause := decode(frame, Verdict).refusal_cause) is not None:
-            self._reject(f"it refused the connection: {cause!r}")
+            self._reject(HandshakeError(f"it refused the connection: {cause!r}"))
         else:
             self.handshake_ended.set()
             self.attach(self._card.tls_key, ReceiveBudget(self._limits), self._final_handler)
@@ -62,9 +62,9 @@ class DialedConnection(TlsConnection):
     def handle_disconnect(self, connection: Connection) -> None:
         pass
 
-    def _reject(self, cause: str) -> None:
-        self.is_mismatched = True
-        self.close(cause)
+    def _reject(self, mismatch: HandshakeError) -> None:
+        self.mismatch = mismatch
+        self.close(str(mismatch))
 
 
 async def connect(
@@ -84,9 +84,10 @@ async def connect(
     except asyncio.CancelledError:
         connection.close()
         raise
+    if connection.mismatch:
+        raise HandshakeError(f"{name}: {connection.close_cause}", connection.mismatch.rules_version)
     if not connection.remote_key:
-        error_type = HandshakeError if connection.is_mismatched else ConnectionError
-        raise error_type(f"{name}: {connection.close_cause}")
+        raise ConnectionError(f"{name}: {connection.close_cause}")
     return connection
 
 

@@ -21,6 +21,11 @@ _VERSION_SIZE: Final = 2
 class HandshakeError(Exception):
     """The remote end is not the expected validator, or did not accept the dialer."""
 
+    def __init__(self, message: str, rules_version: int | None = None) -> None:
+        """`rules_version` is the remote end's, if that differs from this process's."""
+        super().__init__(message)
+        self.rules_version = rules_version
+
 
 class _Challenge(Record, frozen=True):
     district: Digest
@@ -45,7 +50,8 @@ def answer_challenge(frame: bytes, key: SigningKey, district: Digest, server_key
         outdated = "this process" if version > RULES_VERSION else "that validator"
         raise HandshakeError(
             f"it runs {describe_rules(version)}, and this process runs {describe_rules(RULES_VERSION)}; "
-            f"once the district upgrades, {outdated} needs the later release"
+            f"once the district upgrades, {outdated} needs the later release",
+            version,
         )
     challenge = decode(frame[_VERSION_SIZE:], _Challenge)
     if challenge.district != district:

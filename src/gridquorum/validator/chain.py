@@ -8,19 +8,29 @@ from gridquorum.consensus.simplex import BlockId
 from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.epochs import Epochs
-from gridquorum.protocol.errors import SafetyError, VerificationError
+from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
-from gridquorum.validator.execution import ExecutedBlock, execute_batches, execute_genesis
+from gridquorum.validator.execution import (
+    ExecutedBlock,
+    check_known_rules,
+    execute_batches,
+    execute_genesis,
+    restore_checkpoint,
+)
+from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 # Blocks that failed to be notarized in their view are kept for peers that may yet ask for them.
 MAX_ABANDONED_BLOCK_COUNT: Final = 16
 
 
 class Chain:
-    def __init__(self, genesis: Genesis, store: Store) -> None:
+    def __init__(self, genesis: Genesis, store: Store, earlier: EarlierRelease | None = None) -> None:
+        """Without `earlier`, only a snapshot takes the tip past a block of an earlier release."""
         self.genesis = genesis
+        self._earlier = earlier
         self._store = store
         self.tip = self._load_snapshot() or execute_genesis(genesis)
         self._blocks = {
@@ -42,6 +52,13 @@ class Chain:
     @property
     def epochs(self) -> Epochs:
         return self.tip.state.roster.members.epochs
+
+    @property
+    def is_extendable(self) -> bool:
+        """Whether the next block is one of this release's rules."""
+        header = self.tip.header
+        is_current = header.rules_version == RULES_VERSION or self.height >= self._store.height
+        return is_current and header.next_rules_version == RULES_VERSION
 
     @property
     def block_count(self) -> int:
@@ -96,13 +113,15 @@ class Chain:
         return None
 
     def resolve(self, digest: Digest) -> ExecutedBlock | None:
-        """Execute a block and its ancestors as needed; None unless they are all held and extend the tip."""
+        """Execute a block and its ancestors as needed; None unless all can be, and extend the tip."""
         path = self._get_path(digest)
         if path is None:
             return None
         executed = self.tip
         for block in path:
-            executed = self._executed.get(block.header.digest) or self._reexecute(executed, block)
+            if (child := self._executed.get(block.header.digest) or self._reexecute(executed, block)) is None:
+                return None
+            executed = child
         return executed
 
     def append_to_log(self, digest: Digest) -> None:
@@ -116,7 +135,7 @@ class Chain:
         """Advance the tip, and return the newly finalized blocks; none if some are missing."""
         digest = finalization.statement.block_digest
         if self.resolve(digest) is None:
-            if self.find_missing_digest(digest) is None:
+            if self._get_path(digest) is None and self.find_missing_digest(digest) is None:
                 raise SafetyError(f"the block finalized in view {finalization.statement.view} is on a fork")
             return []
         committed = [self._executed[block.header.digest] for block in self._get_path(digest) or ()]
@@ -127,7 +146,7 @@ class Chain:
                 documents = tuple(document.leaves for document in executed.documents)
                 certificate = finalization if executed is committed[-1] else None
                 self._store.commit(FinalizedBlock(executed.block, documents, certificate))
-                if executed.header.is_checkpoint:
+                if executed.header.is_checkpoint and executed.header.rules_version == RULES_VERSION:
                     self._store.save_snapshot(self.height, market.encode_state(executed.state))
         self._prune()
         return committed
@@ -160,17 +179,23 @@ class Chain:
             digest = path[-1].header.context.parent_digest
         return path[::-1]
 
-    def _reexecute(self, parent: ExecutedBlock, block: Block) -> ExecutedBlock:
+    def _reexecute(self, parent: ExecutedBlock, block: Block) -> ExecutedBlock | None:
+        if block.header.rules_version != RULES_VERSION:
+            check_known_rules(block.header)
+            if not (self._earlier and self._earlier.can_execute(block.header)):
+                return None
+            self._earlier.execute_block(block, self.height)
+            return self._add_executed(self._earlier.migrate_result(block))
         executed = self._add_executed(self.execute(parent, block.header.context, block.batches))
         if executed.header != block.header:
             raise SafetyError(f"the result at height {executed.context.height} differs from the signed one")
         return executed
 
     def _restore(self, block: Block, state_bytes: bytes) -> ExecutedBlock:
-        header = block.header
-        if not header.is_checkpoint:
-            raise VerificationError(f"height {header.context.height} is not a checkpoint")
-        return ExecutedBlock(block, market.restore_state(self.genesis, state_bytes, header.state_root))
+        state = restore_checkpoint(self.genesis, block.header, state_bytes)
+        if self._earlier:
+            self._earlier.add_snapshot(block.header, state_bytes)
+        return ExecutedBlock(block, state)
 
     def _load_snapshot(self) -> ExecutedBlock | None:
         snapshot = self._store.read_snapshot()
@@ -178,12 +203,32 @@ class Chain:
         return self._restore(stored.block, snapshot[1]) if snapshot and stored else None
 
     def _replay_store(self) -> None:
+        self._replay_earlier_blocks()
         self._prune()
         while self.height < self._store.height and (stored := self._store.read_block(self.height + 1)):
-            self.tip = self._reexecute(self.tip, stored.block)
+            if (executed := self._reexecute(self.tip, stored.block)) is None:
+                return
+            self.tip = executed
             self._prune()
+            # The next release starts from this snapshot, which a crash has kept from being written.
+            if executed.header.next_rules_version > RULES_VERSION:
+                self._store.save_snapshot(self.height, market.encode_state(executed.state))
+
+    def _replay_earlier_blocks(self) -> None:
+        """Migrate only the last of their states."""
+        block = self.tip.block
+        while self._earlier and (height := block.header.context.height) < self._store.height:
+            stored = self._store.read_block(height + 1)
+            if stored is None or not self._earlier.can_execute(stored.block.header):
+                break
+            self._earlier.execute_block(block := stored.block, height)
+        if self._earlier and block is not self.tip.block:
+            self.tip = self._earlier.migrate_result(block)
 
     def _prune(self) -> None:
+        if self._earlier and self.height and self.tip.header.rules_version == RULES_VERSION:
+            self._earlier.close()
+            self._earlier = None
         for digest, block in list(self._blocks.items()):
             context = block.header.context
             if context.height <= self.height or context.view <= self.tip.context.view:

@@ -6,8 +6,10 @@ from gridquorum import market
 from gridquorum.protocol.blocks import Batch, Block, Context, Header, build_entry_tree, hash_batches
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.errors import InputError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 
 
 @dataclass(frozen=True)
@@ -25,10 +27,32 @@ class ExecutedBlock:
         return self.block.header.context
 
 
-def execute_genesis(genesis: Genesis) -> ExecutedBlock:
+def create_genesis_header(genesis: Genesis) -> Header:
     context = Context(0, 0, 0, 0, ZERO_DIGEST, 0, False)
-    header = Header(context, ZERO_DIGEST, ZERO_DIGEST, genesis.fingerprint, False, (), b"")
-    return ExecutedBlock(Block(header, ()), market.create_state(genesis))
+    return Header(context, ZERO_DIGEST, ZERO_DIGEST, genesis.fingerprint, False, (), b"")
+
+
+def execute_genesis(genesis: Genesis) -> ExecutedBlock:
+    return ExecutedBlock(Block(create_genesis_header(genesis), ()), market.create_state(genesis))
+
+
+def restore_checkpoint(genesis: Genesis, header: Header, state_bytes: bytes) -> market.State:
+    """Migrate the state of earlier rules. Raises VerificationError unless it is the header's."""
+    if not header.is_checkpoint:
+        raise VerificationError(f"height {header.context.height} is not a checkpoint")
+    if header.rules_version == RULES_VERSION:
+        return market.restore_state(genesis, state_bytes, header.state_root)
+    check_known_rules(header)
+    market.verify_snapshot(genesis.fingerprint, state_bytes, header.state_root)
+    return market.migrate_state(genesis, header.rules_version, state_bytes, header.state_root)
+
+
+def check_known_rules(header: Header) -> None:
+    if header.rules_version > RULES_VERSION:
+        raise InputError(
+            f"the block at height {header.context.height} has {describe_rules(header.rules_version)}, but "
+            f"this is {describe_rules(RULES_VERSION)}; use the release to which the district has upgraded"
+        )
 
 
 def execute_batches(

@@ -36,6 +36,7 @@ from gridquorum.validator.messages import PeerMessage, PeerTransport
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 from gridquorum.validator.vote_queue import VoteQueue
 from gridquorum.validator.voting.oversight import Oversight
 from gridquorum.validator.voting.proposals import Proposer
@@ -64,13 +65,14 @@ class Node:
         transport: PeerTransport,
         send_to_client: Callable[[Client, ServerMessage], None],
         nonce: Digest,
+        earlier: EarlierRelease | None = None,
     ) -> None:
         """The nonce must be fresh at every boot."""
         self.genesis = genesis
         self.index = index
         self.store = store
         self.limits = limits = Limits(len(genesis.sites), len(genesis.validators))
-        self.chain = chain = Chain(genesis, store)
+        self.chain = chain = Chain(genesis, store, earlier)
         self.committee = committee = chain.epochs.committee
         self.clock = DistrictClock(clock, committee)
         self.clock.record_block(chain.tip.context.time_ms)
@@ -78,7 +80,7 @@ class Node:
         self.simplex = simplex = Simplex(committee, index, key, chain.tip_id, records)
         self.pacemaker = pacemaker = Pacemaker(committee.max_faulty)
         self.peers = peers = Peers(committee, index)
-        self.recovery = Recovery(simplex, index, key, store, nonce)
+        self.recovery = Recovery(simplex, index, key, chain, store, nonce)
         self.relay = Relay(index, committee.district, limits)
         self.roster = chain.tip.state.roster
         self._authenticator = authenticator = BatchAuthenticator(key, committee.district, self.roster.sites)
@@ -264,11 +266,11 @@ class Node:
         if self.roster.committee.epoch != self.committee.epoch:
             self.committee = self.roster.committee
             self.simplex.start_epoch(self.committee, self.chain.tip_id)
-            self.recovery.check_votes()
             self.voter.start_epoch()
             self._accused_validators.clear()
             open_round = market.get_open_round(self.chain.tip.state)
             self.dissemination.open_round(open_round, self._clock.get_monotonic_ms())
+        self.recovery.check_votes()
 
     def _start_term(self, timer: Timer) -> None:
         previous_leader = self.committee.get_leader(self.committee.get_term_start(self._term))

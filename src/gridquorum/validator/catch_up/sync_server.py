@@ -30,10 +30,12 @@ def estimate_size(blocks: Iterable[Block]) -> int:
 def answer_sync_request(
     request: SyncRequest, simplex: Simplex, chain: Chain, store: Store, snapshot_lag: int
 ) -> SyncResponse:
-    """A peer that is more than snapshot_lag blocks behind gets the snapshot."""
+    """A peer that is more than snapshot_lag blocks behind, or behind an upgrade, gets the snapshot."""
     blocks, state_bytes, handovers = [], None, None
     if store.height - request.height <= snapshot_lag:
         blocks = _read_blocks(store, range(request.height + 1, store.height + 1), TARGET_RESPONSE_BYTES)
+    if blocks and blocks[0].block.header.rules_version < chain.tip.header.rules_version:
+        blocks = []
     if not blocks and store.height > request.height:
         height, state_bytes = store.read_snapshot() or (0, None)
         handovers = read_handovers(store, chain.epochs, request.height)

@@ -43,6 +43,16 @@ class PortProbe:
                 peers = [peer for peer in node.peers.list_connected() if peer > node.index]
                 await asyncio.gather(self._probe_own_address(), *map(self._probe_peer, peers))
 
+    async def fetch_rules_version(self, validator: int) -> int | None:
+        """Return None unless it differs from this process's. A new key displaces no connection."""
+        committee, key = self._node.committee, SigningKey.generate()
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                await network.connect(committee.cards[validator], key, committee.district, PROBE_LIMITS, self)
+        except (HandshakeError, OSError) as error:
+            return error.rules_version if isinstance(error, HandshakeError) else None
+        return None
+
     def handle_connect(self, connection: Connection) -> None:
         connection.close()
 

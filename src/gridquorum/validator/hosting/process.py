@@ -29,6 +29,7 @@ from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.messages import HistoryRequest, PeerMessage, SyncRequest
 from gridquorum.validator.node import Node, NodeStatus
 from gridquorum.validator.peers import list_peers
+from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 MAINTENANCE_POLL_SECONDS: Final = 0.25
 
@@ -62,13 +63,16 @@ class ValidatorProcess:
         clock: Clock,
         listen_host: str,
         committee: Committee | None = None,
+        earlier: EarlierRelease | None = None,
     ) -> None:
         """`committee` has this validator's card, and is needed unless the genesis has it."""
         committee = committee or Committee.from_genesis(genesis)
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
         store, nonce = Store.open(self._disk, genesis.fingerprint), os.urandom(DIGEST_SIZE)
-        self.node = node = Node(genesis, index, signing_key, store, clock, self, self._send_to_client, nonce)
+        self.node = node = Node(
+            genesis, index, signing_key, store, clock, self, self._send_to_client, nonce, earlier
+        )
         self._roster = node.chain.tip.state.roster
         self._address = (listen_host, committee.cards[index].port)
         self._signing_key = signing_key
@@ -79,7 +83,7 @@ class ValidatorProcess:
         self.client_links = ClientLinks(node, stepper, traffic, self.receive_from_client)
         self.health = HealthTracker(node)
         self.is_listening = asyncio.Event()
-        self._port_probe = PortProbe(node, signing_key, self.health)
+        self.port_probe = PortProbe(node, signing_key, self.health)
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
@@ -90,7 +94,7 @@ class ValidatorProcess:
         tune_runtime()
         self._stepper.queue_step()
         self.is_listening.set()
-        probe = asyncio.create_task(self._port_probe.run())
+        probe = asyncio.create_task(self.port_probe.run())
         try:
             while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
                 self.health.track_progress()
@@ -182,7 +186,7 @@ class ValidatorProcess:
         if peer is None:
             return self.client_links.authorize(key)
         # Each pair shares one connection, which the higher index opens.
-        return (self.peer_links if peer > self.node.index else self._port_probe).authorize(peer)
+        return (self.peer_links if peer > self.node.index else self.port_probe).authorize(peer)
 
     def _step(self) -> float:
         if not self.node.recovery.is_ready:

@@ -26,6 +26,13 @@ from gridquorum.storage.errors import StorageError
 from gridquorum.validator.hosting.config import ValidatorSetup
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
+from gridquorum.validator.hosting.upgrade_watcher import (
+    SwitchDue,
+    UpgradeWatcher,
+    has_switched,
+    start_next_release,
+)
+from gridquorum.validator.upgrades.preparation import open_earlier_release
 
 STATUS_SOCKET_NAME: Final = "status.sock"
 SAFETY_STOP_NAME: Final = "safety-stop"
@@ -81,11 +88,13 @@ class _ServiceProcess(ValidatorProcess):
         directory, start_ms = setup.data_directory, setup.genesis.first_interval * INTERVAL_MS
         self.clock = GuardedClock(BootClock(), directory / CLOCK_FILE_NAME, start_ms)
         keys, committee = (setup.signing_key, setup.tls_key), setup.members.epochs.committee
-        host = setup.config.listen_host
-        super().__init__(setup.genesis, setup.index, *keys, directory, self.clock, host, committee)
+        host, earlier = setup.config.listen_host, open_earlier_release(directory, setup.genesis)
+        super().__init__(setup.genesis, setup.index, *keys, directory, self.clock, host, committee, earlier)
+        self.upgrades = UpgradeWatcher(self.node, self.port_probe, directory)
 
     def list_problems(self) -> list[Problem]:
-        return super().list_problems() + self.clock.find_problems(self.health.get_clock_skew_ms())
+        clock_problems = self.clock.find_problems(self.health.get_clock_skew_ms())
+        return self.upgrades.list_problems() + super().list_problems() + clock_problems
 
 
 class ValidatorService:
@@ -108,6 +117,8 @@ class ValidatorService:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._monitor_health())
+                tasks.create_task(self.process.upgrades.probe_peers())
+                tasks.create_task(self.process.upgrades.await_switch())
                 await self._run_process()
         except ExceptionGroup as group:
             raise group.exceptions[0] from group.exceptions[0].__cause__
@@ -168,9 +179,13 @@ async def run_validator(setup: ValidatorSetup) -> None:
     stop_path = setup.data_directory / SAFETY_STOP_NAME
     if stop_path.exists():
         raise SafetyError(_describe_safety_stop(stop_path))
+    if has_switched(setup.data_directory):
+        start_next_release(setup.data_directory)
     try:
         with explain_storage_errors(setup.data_directory):
             await ValidatorService(setup).run()
+    except SwitchDue:
+        start_next_release(setup.data_directory)
     except SafetyError as error:
         create_file(stop_path, str(error).encode(), PRIVATE_MODE)
         raise SafetyError(_describe_safety_stop(stop_path)) from error

@@ -15,6 +15,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Rejoin
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage.store import Store
+from gridquorum.validator.chain import Chain
 from gridquorum.validator.messages import Greeting
 from gridquorum.validator.timer import Timer
 
@@ -37,7 +38,10 @@ def select_records(store: Store, epoch: int) -> list[Vote | Certificate]:
 
 
 class Recovery:
-    def __init__(self, simplex: Simplex, index: int, key: SigningKey, store: Store, nonce: Digest) -> None:
+    def __init__(
+        self, simplex: Simplex, index: int, key: SigningKey, chain: Chain, store: Store, nonce: Digest
+    ) -> None:
+        self._chain = chain
         self._simplex = simplex
         self._index = index
         self._store = store
@@ -78,7 +82,7 @@ class Recovery:
             if is_lost and floor is not None and seen.view >= floor and self._is_own(vote):
                 _logger.warning("the log lacks this validator's vote of view %d; rejoining", seen.view)
                 self._store.set_voting_floor(floor := None)
-        self._simplex.set_voting_floor(floor if self.is_ready else None)
+        self._simplex.set_voting_floor(floor if self.is_ready and self._chain.is_extendable else None)
 
     def _is_own(self, vote: Vote) -> bool:
         """In any epoch: a rollback may span a handover, and the seat's earlier holder had another key."""

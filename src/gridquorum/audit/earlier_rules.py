@@ -1,0 +1,122 @@
+"""Checks the blocks of earlier releases. Only their own release can execute them again."""
+
+from bisect import bisect_left
+from contextlib import closing, suppress
+from itertools import pairwise
+from typing import Final
+
+import numpy as np
+
+from gridquorum.audit.findings import FaultError, FaultKind, Findings
+from gridquorum.audit.ledger_copy import LedgerCopy, Snapshot
+from gridquorum.audit.replay import restore_snapshot
+from gridquorum.audit.tasks import Monitor
+from gridquorum.config.installation import Installation
+from gridquorum.protocol.bills import Bill, BillsSummary
+from gridquorum.protocol.blocks import Block, FinalizedBlock
+from gridquorum.protocol.encoding import decode, decode_vector32
+from gridquorum.protocol.errors import DecodeError, InputError, SafetyError
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import DocumentKind, ScheduleRow, ScheduleSummary
+from gridquorum.protocol.rules import RULES_VERSION, describe_rules
+from gridquorum.storage.archive import get_segment_heights
+from gridquorum.validator.execution import execute_batches
+from gridquorum.validator.upgrades.earlier_release import EarlierRelease
+
+MAX_SKIPPED_BLOCK_COUNT: Final = 1024
+
+
+def list_rules_heights(copy: LedgerCopy) -> dict[int, range]:
+    """Return the heights by rules version. Raises InputError if one is later than this release's."""
+
+    def read_version(height: int) -> int:
+        # A moved segment has no upgrade in it. A damaged block is reported by the audit of its height.
+        archive = copy.reader.history.archive
+        while archive.is_moved(height):
+            height = get_segment_heights(height, archive.block_count).stop
+        for later_height in range(height, min(height + MAX_SKIPPED_BLOCK_COUNT, copy.height + 1)):
+            with suppress(FaultError, DecodeError):
+                return copy.read_block(later_height).block.header.rules_version
+        return RULES_VERSION
+
+    heights = range(1, copy.height + 1)
+    starts = [1 + bisect_left(heights, version, key=read_version) for version in range(1, RULES_VERSION + 2)]
+    if starts[-1] <= copy.height:
+        raise InputError(
+            f"{copy}: heights from {starts[-1]} on need {describe_rules(read_version(starts[-1]))}"
+        )
+    spans = enumerate(pairwise([*starts[:-1], copy.height + 1]), 1)
+    return {version: range(start, stop) for version, (start, stop) in spans if start < stop}
+
+
+def check_stored_results(
+    genesis: Genesis, copy: LedgerCopy, heights: range, monitor: Monitor, findings: Findings
+) -> None:
+    """Check what holds under any rules: schedules balance, bills continue, and their payments sum to zero."""
+    for height in monitor.iterate_heights(heights):
+        stored = copy.read_block(height)
+        try:
+            outcome = stored.block.header.outcome
+            for kind, leaves in zip(outcome.document_kinds, stored.documents, strict=True):
+                if kind == DocumentKind.SCHEDULE and not _is_balanced(genesis, copy, stored, leaves):
+                    raise FaultError(FaultKind.INVALID, height, copy, "the schedule does not balance")
+                if kind == DocumentKind.BILLS and (cause := _find_bills_error(copy, height, leaves)):
+                    raise FaultError(FaultKind.INVALID, height, copy, cause)
+        except (DecodeError, ValueError, IndexError) as error:
+            raise FaultError(FaultKind.INVALID, height, copy, f"a result is malformed: {error}") from error
+        findings.record_outcome(height, outcome)
+
+
+def replay_earlier_heights(
+    genesis: Genesis,
+    copy: LedgerCopy,
+    installation: Installation,
+    start: Snapshot | None,
+    heights: range,
+    monitor: Monitor,
+    findings: Findings,
+) -> None:
+    """Execute `heights` in their own release, and then the next block, which repeats the migration."""
+    with closing(EarlierRelease(installation, genesis)) as earlier:
+        block: Block | None = None
+        if start is not None:
+            block, state_bytes = copy.read_block(start.height).block, copy.read_state(start)
+            restore_snapshot(genesis, copy, start)
+            earlier.add_snapshot(block.header, state_bytes or b"")
+        for height in heights:
+            block = copy.read_block(height).block
+            if not earlier.can_execute(block.header):
+                raise FaultError(FaultKind.INVALID, height, copy, "the header does not name its parent")
+            try:
+                earlier.execute_block(block, height - 1)
+            except SafetyError as error:
+                raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
+        if block is not None and heights.stop <= copy.height:
+            first = copy.read_block(heights.stop).block
+            state = earlier.migrate_result(block).state
+            if execute_batches(state, first.header.context, first.batches).header != first.header:
+                raise FaultError(FaultKind.INVALID, heights.stop, copy, "the migration gives another result")
+
+
+def _is_balanced(
+    genesis: Genesis, copy: LedgerCopy, stored: FinalizedBlock, leaves: tuple[bytes, ...]
+) -> bool:
+    reference = stored.block.header.outcome.roster
+    members = Members.decode(genesis, copy.read_block(reference.height).documents[-1] if reference else ())
+    imbalance_w = -decode_vector32(decode(leaves[0], ScheduleSummary).shift_w).astype(np.int64)
+    for leaf in leaves[1:]:
+        imbalance_w += decode_vector32(decode(leaf, ScheduleRow).power_w)
+    return bool(np.abs(imbalance_w).max() <= members.parameters.balance_tolerance_w)
+
+
+def _find_bills_error(copy: LedgerCopy, height: int, leaves: tuple[bytes, ...]) -> str | None:
+    summary = decode(leaves[0], BillsSummary)
+    payments_micros = summary.escrow_payment_micros + summary.balancing_payment_micros
+    payments_micros += sum(summary.feeder_payments_micros)
+    if payments_micros + sum(decode(leaf, Bill).total_micros for leaf in leaves[1:]):
+        return "the payments do not sum to zero"
+    previous = copy.read_block(height - 1).block.header.outcome.bills if height > 1 else None
+    if previous and (summary.previous_height, summary.interval) != (previous.height, previous.interval + 1):
+        return "the bills do not follow those of the previous interval"
+    return None
