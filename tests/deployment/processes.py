@@ -85,12 +85,14 @@ class Equipment:
         self._client.disconnect()
         self._client.loop_stop()
 
-    def publish_input(self, kind, payload):
-        self._client.publish(f"gridquorum/in/{kind}", payload, qos=1).wait_for_publish(TIMEOUT_S)
+    def publish_input(self, kind, payload, is_retained=False):
+        self._client.publish(f"gridquorum/in/{kind}", payload, qos=1, retain=is_retained).wait_for_publish(
+            TIMEOUT_S
+        )
 
-    def send_input(self, kind, payload):
+    def send_input(self, kind, payload, is_retained=False):
         """Return the agent's error, or None."""
-        self.publish_input(kind, payload)
+        self.publish_input(kind, payload, is_retained)
         result = self.results.get(timeout=TIMEOUT_S)
         assert result["input"] == kind
         return result["error"]

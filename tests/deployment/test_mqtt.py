@@ -18,7 +18,7 @@ from gridquorum.client.readings import format_reading
 from gridquorum.config.client_config import read_client_config
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, run_command
-from tests.deployment.processes import Broker, Equipment, Service, requires_mosquitto, wait_until
+from tests.deployment.processes import TIMEOUT_S, Broker, Equipment, Service, requires_mosquitto, wait_until
 
 pytestmark = requires_mosquitto
 BACKLOG_COUNT = 300
@@ -119,3 +119,37 @@ def test_tls_and_password(root, broker, agent, address, password, expected):
             forecast = create_forecast(int(time.time() // INTERVAL_S), 0.5, row_count=3000)
             assert equipment.send_input("forecast", forecast) is None
     assert agent.stop() == 0
+
+
+def test_retained_override_is_ignored_when_it_is_published_and_when_it_is_repeated(broker, agent):
+    broker.start()
+    agent.start()
+    with closing(Equipment(broker.port)) as equipment:
+        wait_until(lambda: equipment.get_status("site"))
+        assert equipment.send_input("forecast", create_forecast(int(time.time() // INTERVAL_S), 0.5)) is None
+        until = founders.format_time(time.time() + 600)
+        override = json.dumps({"device": "freezer", "controls_kw": {"power_kw": 0}, "until": until})
+        assert "retained override is ignored" in equipment.send_input("override", override, is_retained=True)
+        assert agent.stop() == 0
+        agent.start()
+        assert "retained override is ignored" in equipment.results.get(timeout=TIMEOUT_S)["error"]
+        assert equipment.outputs["set-points/freezer"][0]["source"] == "local"
+        assert equipment.send_input("override", override) is None
+
+
+@pytest.mark.parametrize("protocol", ["5", "3.1.1"])
+def test_retained_forecast_starts_a_site_but_never_replaces_a_newer_one(broker, agent, protocol):
+    agent.config.write_text(f'{agent.config.read_text()}protocol = "{protocol}"\n')
+    interval = int(time.time() // INTERVAL_S)
+    broker.start()
+    with closing(Equipment(broker.port)) as equipment:
+        equipment.publish_input("forecast", create_forecast(interval, 0.5), is_retained=True)
+        agent.start()
+        assert equipment.results.get(timeout=TIMEOUT_S)["error"] is None
+        assert equipment.send_input("forecast", create_forecast(interval, 0.4), is_retained=True) is None
+        assert equipment.send_input("forecast", create_forecast(interval, 0.25)) is None
+        assert agent.stop() == 0
+        agent.start()
+        assert "repeated a retained forecast" in equipment.results.get(timeout=TIMEOUT_S)["error"]
+    stored = json.loads((agent.config.parent / "state" / "forecast.json").read_text())
+    assert stored["content"]["columns"]["base"][5] == 0.25

@@ -14,6 +14,7 @@ from gridquorum.protocol.errors import InputError
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
+MAX_SUGGESTED_NAME_LENGTH = 256
 _ERROR_PARTS = re.compile(r"(.*?)(?: - at `\$(.*)`)?", re.DOTALL)
 _PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+)\])?")
 _UNKNOWN_KEY = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
@@ -35,6 +36,8 @@ def convert_document(source: str, document: Any, struct_type: type[StructT]) -> 
 
 def suggest_name(name: str, valid_names: Iterable[str]) -> str:
     """Return a message suffix that names the closest of `valid_names`, if one is close."""
+    if len(name) > MAX_SUGGESTED_NAME_LENGTH:
+        return ""
     by_folded_name = {_compose(valid_name).lower(): valid_name for valid_name in valid_names}
     if not (matches := difflib.get_close_matches(_compose(name).lower(), by_folded_name, n=1)):
         return ""
@@ -73,7 +76,7 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
     if unknown_key := _UNKNOWN_KEY.fullmatch(problem):
         key = unknown_key.group(1)
         hint = _suggest_key(key, _get_field_types(value_type, value), outer_keys)
-        return f"{location}: unknown key `{key}`{hint}"
+        return f"{location}: unknown key `{quote_cell(key)[1:-1]}`{hint}"
     if isinstance(value_type, msgspec.inspect.LiteralType):
         return (
             f"{location}: unknown value {value!r}; expected one of {', '.join(map(str, value_type.values))}"

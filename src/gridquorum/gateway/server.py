@@ -30,6 +30,8 @@ async def run_gateway(
 ) -> None:
     """Run until cancelled."""
     application = create_application(follower, token)
-    async with listen_http(application, binding.host, binding.port, binding.tls_context, "--port") as port:
+    async with listen_http(
+        application, token, binding.host, binding.port, binding.tls_context, "--port"
+    ) as port:
         on_listening(Binding(binding.host, port, binding.tls_context))
         await follower.run()

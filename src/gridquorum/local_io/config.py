@@ -1,6 +1,6 @@
 """The [http] and [mqtt] tables of a service's config."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -40,6 +40,8 @@ class MqttConfig(Table, frozen=True, kw_only=True):
     ca_file: PathText | None = None
     username: str | None = None
     password_file: PathText | None = None
+    # Version 3.1.1 does not tell a subscriber that a new message is retained.
+    protocol: Literal["5", "3.1.1"] = "5"
     topic_prefix: TopicPrefix = "gridquorum"
 
     def __post_init__(self) -> None:

@@ -66,12 +66,14 @@ def create_local_application(
     return application
 
 
-async def serve_application(application: web.Application, config: HttpConfig, config_path: Path) -> None:
+async def serve_application(
+    application: web.Application, token: str, config: HttpConfig, config_path: Path
+) -> None:
     context = None
     if config.certificate is not None and config.private_key is not None:
         context = load_tls_context(
             resolve_path(config_path, config.certificate), resolve_path(config_path, config.private_key)
         )
-    async with listen_http(application, config.host, config.port, context, "`http.port`"):
+    async with listen_http(application, token, config.host, config.port, context, "`http.port`"):
         notify_ready()
         await asyncio.Future()

@@ -10,8 +10,11 @@ from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 from paho.mqtt.client import Client, MQTTMessage
-from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.properties import Properties
 from paho.mqtt.reasoncodes import ReasonCode
+from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from gridquorum.config.client_config import resolve_path
 from gridquorum.config.secret_files import read_secret
@@ -21,9 +24,11 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 
 RECONNECT_DELAY_S: Final = 1
-# Only QoS 0 can reach it, since a broker limits its unacknowledged messages (Mosquitto to 20).
+MAX_UNACKNOWLEDGED_COUNT: Final = 20
+# Only QoS 0 can reach it, since a broker limits its unacknowledged messages.
 MAX_QUEUED_MESSAGE_COUNT: Final = 4096
 AT_LEAST_ONCE: Final = 1
+_UNLIMITED_SESSION_EXPIRY: Final = 0xFFFF_FFFF
 _ABSENT_STATUS: Final = b"null"
 
 T = TypeVar("T")
@@ -33,8 +38,10 @@ _logger: Final = logging.getLogger(__name__)
 
 class MqttInput(NamedTuple):
     handle: InputHandler
-    # The broker repeats a retained message at each connection, which would undo a later change.
-    accepts_retained: bool
+    # The broker repeats a retained message at each connection, however old it is. Whether to use that.
+    accepts_repetition: Callable[[], bool] = lambda: False
+    # Whether a message that is published with the retain flag is used when it is new.
+    accepts_retained: bool = True
 
 
 class MqttSession:
@@ -52,7 +59,7 @@ class MqttSession:
         inputs: Mapping[str, MqttInput],
         is_persistent: bool,
     ) -> None:
-        self._config, self._inputs = config, inputs
+        self._config, self._inputs, self._is_persistent = config, inputs, is_persistent
         self._name_by_topic = {f"{config.topic_prefix}/in/{name}": name for name in inputs}
         self._messages: asyncio.Queue[MQTTMessage] = asyncio.Queue(MAX_QUEUED_MESSAGE_COUNT)
         self._outputs: Mapping[str, object] = {}
@@ -75,7 +82,16 @@ class MqttSession:
 
     async def run(self) -> None:
         client, config = self._client, self._config
-        client.connect_async(config.host, config.port or (8883 if config.has_tls else 1883))
+        port = config.port or (8883 if config.has_tls else 1883)
+        if config.protocol == "5":
+            properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
+            properties.SessionExpiryInterval = self._is_persistent * _UNLIMITED_SESSION_EXPIRY
+            properties.ReceiveMaximum = MAX_UNACKNOWLEDGED_COUNT
+            client.connect_async(
+                config.host, port, clean_start=not self._is_persistent, properties=properties
+            )
+        else:
+            client.connect_async(config.host, port)
         client.loop_start()
         try:
             await self._accept_inputs()
@@ -96,7 +112,21 @@ class MqttSession:
 
     def _handle_connack(self, reason: ReasonCode) -> None:
         if reason.is_failure:
-            self._handle_error(f"it refused the connection: {reason}")
+            hint = '; set `mqtt.protocol` = "3.1.1"' if reason == "Unsupported protocol version" else ""
+            self._handle_error(f"it refused the connection: {reason}{hint}")
+        elif self._config.protocol == "5":
+            # Without `retainAsPublished`, only a repetition has the retain flag.
+            self._client.subscribe(
+                [
+                    (
+                        topic,
+                        SubscribeOptions(
+                            AT_LEAST_ONCE, retainAsPublished=not self._inputs[name].accepts_retained
+                        ),
+                    )
+                    for topic, name in self._name_by_topic.items()
+                ]
+            )
         else:
             self._client.subscribe([(topic, AT_LEAST_ONCE) for topic in self._name_by_topic])
 
@@ -133,6 +163,8 @@ class MqttSession:
         """Return the cause if the input is refused."""
         if message.retain and not self._inputs[name].accepts_retained:
             return f"a retained {name} is ignored; publish it without the retain flag"
+        if message.retain and not self._inputs[name].accepts_repetition():
+            return f"the broker repeated a retained {name}, which is ignored since it may be out of date"
         try:
             self._inputs[name].handle(f"topic {message.topic}", bytes(message.payload))
         except InputError as error:
@@ -153,7 +185,11 @@ def _create_client(
 ) -> Client:
     # Every broker must accept an identifier of up to 23 letters and digits.
     identifier = f"gridquorum{public_key[:6].hex()}"
-    client = Client(CallbackAPIVersion.VERSION2, identifier, clean_session=not is_persistent, manual_ack=True)
+    protocol = MQTTProtocolVersion.MQTTv5 if config.protocol == "5" else MQTTProtocolVersion.MQTTv311
+    clean_session = None if config.protocol == "5" else not is_persistent
+    client = Client(
+        CallbackAPIVersion.VERSION2, identifier, clean_session, protocol=protocol, manual_ack=True
+    )
     client.reconnect_delay_set(RECONNECT_DELAY_S, RECONNECT_DELAY_S)
     password = config.password_file and read_secret(resolve_path(config_path, config.password_file))
     client.username_pw_set(config.username, password)

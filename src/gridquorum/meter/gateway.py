@@ -73,14 +73,14 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             tasks = [monitor.run(), gate.run(), service.submit_readings(verifier)]
             if config.mqtt:
                 # A message that a broker had queued would get the wrong time of arrival.
-                inputs = {INPUT_NAME: MqttInput(accept, accepts_retained=False)}
+                inputs = {INPUT_NAME: MqttInput(accept)}
                 public_key = credentials.key.public_key
                 session = MqttSession(config.mqtt, config_path, public_key, inputs, is_persistent=False)
                 tasks += [session.run(), _publish_status(get_status, session)]
             if config.http:
                 token, outputs = ensure_token(directory / TOKEN_FILE_NAME), {"status": get_status}
                 application = create_local_application(token, {INPUT_NAME: accept}, outputs, MAX_INPUT_BYTES)
-                tasks.append(serve_application(application, config.http, config_path))
+                tasks.append(serve_application(application, token, config.http, config_path))
             else:
                 notify_ready()
             _logger.info("waiting for register values; the state is in %s", directory)

@@ -1,18 +1,32 @@
 """What the HTTP services share: bearer tokens, JSON answers and listening. A validator never imports this."""
 
+import asyncio
 import hmac
+import logging
+import socket
 import ssl
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
-from typing import Final
+from typing import Final, cast
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.typedefs import Handler
 
+from gridquorum.network.http_connections import HttpConnections
 from gridquorum.protocol.errors import InputError, ServiceError
 
 SHUTDOWN_TIMEOUT_S: Final = 1.0
+# A browser behind a proxy sends about 25, of at most 8 KB each.
+MAX_HEADER_COUNT: Final = 48
+BACKLOG_COUNT: Final = 1024
+_CLIENT_ERRORS: Final = (HttpProcessingError, web.RequestPayloadError, ConnectionError)
+
+_logger: Final = logging.getLogger(__name__)
+# Otherwise anyone could fill the log with tracebacks that quote a malformed request.
+_logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], _CLIENT_ERRORS)))
 
 
 def has_bearer_token(request: web.Request, token: str) -> bool:
@@ -41,18 +55,61 @@ def load_tls_context(certificate_path: Path, private_key_path: Path) -> ssl.SSLC
 
 @asynccontextmanager
 async def listen_http(
-    application: web.Application, host: str, port: int, context: ssl.SSLContext | None, port_setting: str
+    application: web.Application,
+    token: str,
+    host: str,
+    port: int,
+    context: ssl.SSLContext | None,
+    port_setting: str,
 ) -> AsyncIterator[int]:
-    """Yield the bound port. An error names `port_setting`, by which the user chooses another."""
-    runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
-    await runner.setup()
-    try:
+    """Yield the bound port. An error names `port_setting`, by which the user chooses another.
+
+    A connection without `token` gets one answer. The application decides which one.
+    """
+
+    @web.middleware
+    async def limit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if has_token := has_bearer_token(request, token):
+            connections.record_token(request.protocol)
         try:
-            await web.TCPSite(runner, host, port, ssl_context=context).start()
+            response = await handler(request)
+        except web.RequestPayloadError:
+            problem = "the body is incomplete, or is not in the format that `Content-Encoding` names"
+            response = create_json_response({"error": problem}, 400)
+            response.force_close()
+        if not has_token:
+            response.force_close()
+        return response
+
+    application.middlewares.insert(0, limit_request)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        logger=_logger,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        max_headers=MAX_HEADER_COUNT,
+    )
+    await runner.setup()
+    async with AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
+        connections = HttpConnections(cast(web.Server, runner.server), context)
+        stack.callback(connections.close)
+        try:
+            addresses = socket.getaddrinfo(
+                host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
+            )
+            listeners = [
+                stack.enter_context(socket.create_server(address, family=family, backlog=BACKLOG_COUNT))
+                for family, _, _, _, address in dict.fromkeys(addresses)
+            ]
         except OSError as error:
             raise ServiceError(
                 f"cannot listen on {host} port {port} ({error.strerror}); change {port_setting}"
             ) from error
-        yield runner.addresses[0][1]
-    finally:
-        await runner.cleanup()
+        tasks = [asyncio.create_task(connections.accept_forever(listener)) for listener in listeners]
+        try:
+            yield listeners[0].getsockname()[1]
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)

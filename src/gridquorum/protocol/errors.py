@@ -1,8 +1,18 @@
 """The errors that cross package boundaries."""
 
+MAX_INPUT_ERROR_LENGTH = 4000
+
 
 class InputError(Exception):
     """A user's file or argument is invalid. The message names the file, the line or site, and the cause."""
+
+    def __init__(self, message: str) -> None:
+        # A message that quotes an input goes to logs, and must not be as large as that input.
+        if len(message) > MAX_INPUT_ERROR_LENGTH:
+            message = (
+                f"{message[: MAX_INPUT_ERROR_LENGTH // 2]} ... {message[-MAX_INPUT_ERROR_LENGTH // 4 :]}"
+            )
+        super().__init__(message)
 
 
 class ServiceError(Exception):

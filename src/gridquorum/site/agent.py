@@ -1,6 +1,7 @@
 """Connects an agent core to the validators."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable
 from functools import partial
@@ -17,6 +18,10 @@ PREPARATION_DELAY_S: Final = 0.05
 RowCallback = Callable[[VerifiedRow], None]
 
 _logger: Final = logging.getLogger(__name__)
+
+
+class PlanPendingError(Exception):
+    """The planner has no result yet, and will have `resume_planning` called."""
 
 
 class SiteAgent:
@@ -55,6 +60,10 @@ class SiteAgent:
         header, is_connected = self.client.header, self.client.links.relay is not None
         if header is not None and is_connected and (entry := self.core.request_solve(header)):
             self.submit_entry(entry)
+
+    def resume_planning(self) -> None:
+        self._answer_request()
+        self._prepare_next_solve()
 
     def close(self) -> None:
         self._is_closed = True
@@ -107,11 +116,12 @@ class SiteAgent:
         else:
             # Agents that share a process then run all their local steps before the first send wakes a relay.
             self._loop.call_soon(self._sign_answer, request)
-        self.core.plan_answer(*request)
+        with contextlib.suppress(PlanPendingError):
+            self.core.plan_answer(*request)
 
     def _sign_answer(self, request: VerifiedRequest) -> None:
-        if not self._is_closed:
-            for entry in self.core.answer_request(*request):
+        with contextlib.suppress(PlanPendingError):
+            for entry in [] if self._is_closed else self.core.answer_request(*request):
                 self.submit_bid(entry, request)
             if (tariff := self.core.update_tariff()) is not None:
                 self.submit_entry(tariff)
@@ -125,8 +135,9 @@ class SiteAgent:
         if self._is_closed:
             return
         self.poll()
-        if (entry := self.core.update_fallback()) is not None:
-            self.submit_entry(entry)
+        with contextlib.suppress(PlanPendingError):
+            if (entry := self.core.update_fallback()) is not None:
+                self.submit_entry(entry)
         self.core.prepare_roll()
 
     def handle_result(self, entry: Entry, future: asyncio.Future[SubmitResult]) -> None:

@@ -172,8 +172,8 @@ class AgentCore:
         first_interval = max(self.controller.interval, 0 if self.row is None else self.row.first_interval)
         if first_interval < self._fallback_review_interval:
             return None
-        self._fallback_review_interval = first_interval + FALLBACK_REVIEW_INTERVAL_COUNT
         power_w = self.planner.compute_fallback(first_interval)
+        self._fallback_review_interval = first_interval + FALLBACK_REVIEW_INTERVAL_COUNT
         if self._fallback is not None:
             offset = first_interval - self._fallback.first_interval
             standing_w = rotate_profile(decode_vector32(self._fallback.power_w), offset)

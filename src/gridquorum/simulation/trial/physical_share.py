@@ -132,10 +132,13 @@ class PhysicalShare:
 
         application = web.Application(client_max_size=MAX_POWER_REPORT_BYTES)
         application.router.add_post("/powers", post_powers)
+        port = self._trial.network_address[1]
+        # A machine may resolve its own name to loopback.
+        host = "::" if ":" in self._trial.network_address[0] else "0.0.0.0"
         verifier = Verifier(self._trial.district.genesis)
         self._network_clients = {meter: Client(verifier, key) for meter, key in self._network_keys.items()}
         try:
-            async with listen_http(application, "", self._trial.network_address[1], None, "--first-port"):
+            async with listen_http(application, self._token, host, port, None, "--first-port"):
                 await asyncio.Future()
         finally:
             for client in self._network_clients.values():

@@ -53,7 +53,7 @@ class Controller:
             for name, device in zip(device_names, self._site.devices, strict=True)
         }
         self._devices_digest = hash_record(b"devices", msgspec.json.encode(self._site))
-        self._unconfirmed_states: dict[int, float] = {}
+        self._unconfirmed_states: dict[int, tuple[float, int]] = {}
         # By device, since the inputs of the latest solve were frozen: how far measurements have moved its
         # state, and how much they have cut from its set-points.
         self._surprises: dict[int, tuple[float, float]] = {}
@@ -247,13 +247,11 @@ class Controller:
         self, location: str, index: int, record: DeviceRecord, temperature_c: float, measured_ms: int
     ) -> None:
         zone, forecast = self._site.devices[index], self.planner.forecast
-        unconfirmed_c = self._unconfirmed_states.pop(index, None)
+        unconfirmed = self._unconfirmed_states.pop(index, None)
         if isinstance(zone, ThermalZone) and record.measured_state is not None:
             band_c = [forecast.get_series(item, self.interval, 1)[0] for item in (zone.min_c, zone.max_c)]
-            if device_inputs.is_spike(
-                temperature_c, measured_ms, record.measured_state, unconfirmed_c, band_c
-            ):
-                self._unconfirmed_states[index] = temperature_c
+            if device_inputs.is_spike(temperature_c, measured_ms, record.measured_state, unconfirmed, band_c):
+                self._unconfirmed_states[index] = temperature_c, measured_ms
                 raise InputError(
                     f"{location}: `temperature_c` jumped from {record.measured_state[0]:g} to "
                     f"{temperature_c:g}; check the sensor. The next measurement is used if it agrees"

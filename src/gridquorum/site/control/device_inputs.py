@@ -91,13 +91,14 @@ def is_spike(
     temperature_c: float,
     time_ms: int,
     previous: tuple[float, int],
-    unconfirmed_c: float | None,
+    unconfirmed: tuple[float, int] | None,
     band_c: Sequence[float],
 ) -> bool:
     """A jump needs a second measurement that agrees, unless it leads back to the comfort band."""
     previous_c, previous_ms = previous
     plausible_c = [previous_c, min(max(temperature_c, min(band_c)), max(band_c))]
-    plausible_c += [] if unconfirmed_c is None else [unconfirmed_c]
+    if unconfirmed is not None and unconfirmed[1] < time_ms:  # A second delivery confirms nothing.
+        plausible_c.append(unconfirmed[0])
     is_jump = all(abs(temperature_c - value_c) > SPIKE_K for value_c in plausible_c)
     return is_jump and time_ms - previous_ms < SPIKE_PERIOD_MS
 

@@ -19,4 +19,4 @@ def create_application(site: LiveSite, token: str) -> web.Application:
 
 async def serve_http(site: LiveSite, config: HttpConfig) -> None:
     token = ensure_token(site.setup.state_directory / TOKEN_FILE_NAME)
-    await serve_application(create_application(site, token), config, site.setup.config_path)
+    await serve_application(create_application(site, token), token, config, site.setup.config_path)

@@ -13,7 +13,11 @@ class MqttGateway:
     def __init__(self, site: LiveSite, config: MqttConfig) -> None:
         self._site, self._changed, setup = site, site.subscribe(), site.setup
         inputs = {
-            kind.value: MqttInput(partial(site.accept_input, kind), kind is not InputKind.OVERRIDE)
+            kind.value: MqttInput(
+                partial(site.accept_input, kind),
+                partial(site.accepts_old_input, kind),
+                kind is not InputKind.OVERRIDE,
+            )
             for kind in InputKind
         }
         self._session = MqttSession(

@@ -23,6 +23,7 @@ from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Status
 from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
+from gridquorum.site.live.optimizer_thread import OptimizerThread
 from gridquorum.site.live.signed_readings import parse_readings
 from gridquorum.site.planner import SitePlanner
 
@@ -43,7 +44,9 @@ class LiveSite:
         self._solve_store, self._clock = solve_store, clock
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS)
         self._readings = ReadingQueue(setup.state_directory)
-        self._optimizer = load_optimizer(setup, setup.config.optimizer) if setup.config.optimizer else None
+        self._optimizer: OptimizerThread | None = None
+        if name := setup.config.optimizer:
+            self._optimizer = OptimizerThread(partial(load_optimizer, setup, name), self._resume_planning)
         self._controller: Controller | None = None
         self._agent: SiteAgent | None = None
         self._has_agent = asyncio.Event()
@@ -77,6 +80,13 @@ class LiveSite:
             raise
         self._input_errors.pop(kind, None)
         self._advance_time()
+
+    def accepts_old_input(self, kind: InputKind) -> bool:
+        """Whether an input of unknown age cannot undo a newer one. Readings and states have their time."""
+        if kind is InputKind.FORECAST:
+            end_interval = self._forecasts.end_interval
+            return end_interval is None or end_interval <= self._clock.get_time_ms() // INTERVAL_MS + 1
+        return kind in (InputKind.READING, InputKind.STATE)
 
     def get_status(self) -> Status:
         client = self._agent.client if self._agent else None
@@ -150,6 +160,10 @@ class LiveSite:
         self._agent = SiteAgent(core, verifier, on_adoption=_log_adoption)
         self._has_agent.set()
         self._save_change(controller)
+
+    def _resume_planning(self) -> None:
+        if self._agent is not None:
+            self._agent.resume_planning()
 
     def _advance_time(self) -> int:
         if self._agent is not None:

@@ -1,0 +1,92 @@
+"""Accepts an HTTP server's connections, and bounds what those without its token can make it hold."""
+
+import asyncio
+import contextlib
+import socket
+import ssl
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+MAX_ANONYMOUS_COUNT: Final = 128
+MAX_AUTHENTICATED_COUNT: Final = 256
+# A connection has this long to show the token, and in a flood at least the second time.
+ANONYMOUS_TIMEOUT_S: Final = 10.0
+MIN_ANONYMOUS_LIFETIME_S: Final = 0.25
+ACCEPT_RETRY_DELAY_S: Final = 0.01
+
+
+class _Connection(NamedTuple):
+    socket: socket.socket
+    timer: asyncio.TimerHandle
+
+
+class HttpConnections:
+    """A new connection evicts the oldest anonymous one, so a flood cannot lock out a client with the token.
+
+    It accepts the sockets itself, since the event loop's server hides those in a TLS handshake.
+    """
+
+    def __init__(
+        self, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
+    ) -> None:
+        self._create_protocol, self._context = create_protocol, context
+        self._loop = asyncio.get_running_loop()
+        # In order of their arrival, and of their latest request.
+        self._anonymous: dict[asyncio.Protocol, _Connection] = {}
+        self._authenticated: dict[asyncio.Protocol, _Connection] = {}
+        self._handshakes: set[asyncio.Task[None]] = set()
+
+    async def accept_forever(self, listener: socket.socket) -> None:
+        listener.setblocking(False)
+        while True:
+            while not self._make_room():
+                await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
+            try:
+                connection, _ = await self._loop.sock_accept(listener)
+            except OSError:  # The client has gone, or the process is out of descriptors.
+                await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
+                continue
+            protocol, timer = (
+                self._create_protocol(),
+                self._loop.call_later(ANONYMOUS_TIMEOUT_S, _end, connection),
+            )
+            self._anonymous[protocol] = _Connection(connection, timer)
+            self._handshakes.add(task := asyncio.create_task(self._connect(protocol, connection)))
+            task.add_done_callback(self._handshakes.discard)
+
+    def record_token(self, protocol: asyncio.Protocol) -> None:
+        if connection := self._anonymous.pop(protocol, None) or self._authenticated.pop(protocol, None):
+            connection.timer.cancel()
+            self._authenticated[protocol] = connection
+            if len(self._authenticated) > MAX_AUTHENTICATED_COUNT:
+                _end(self._authenticated.pop(next(iter(self._authenticated))).socket)
+
+    def close(self) -> None:
+        for task in self._handshakes:
+            task.cancel()
+        for connection in self._anonymous.values():
+            connection.timer.cancel()
+            _end(connection.socket)
+
+    def _make_room(self) -> bool:
+        for connections in (self._anonymous, self._authenticated):
+            for protocol in [key for key, item in connections.items() if item.socket.fileno() < 0]:
+                connections.pop(protocol).timer.cancel()
+        if len(self._anonymous) < MAX_ANONYMOUS_COUNT:
+            return True
+        protocol, oldest = next(iter(self._anonymous.items()))
+        if oldest.timer.when() - self._loop.time() > ANONYMOUS_TIMEOUT_S - MIN_ANONYMOUS_LIFETIME_S:
+            return False
+        self._anonymous.pop(protocol).timer.cancel()
+        _end(oldest.socket)
+        return True
+
+    async def _connect(self, protocol: asyncio.Protocol, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # The handshake failed, and the socket is closed.
+            await self._loop.connect_accepted_socket(lambda: protocol, connection, ssl=self._context)
+
+
+def _end(connection: socket.socket) -> None:
+    """The socket's transport then fails to read and to write, and closes it."""
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)
