@@ -14,7 +14,8 @@ import aiohttp
 
 PATHS = (
     *("v1/district", "v1/prices", "v1/schedule", "v1/plan", "v1/solves", "v1/validators", "v1/flags"),
-    *("v1/site", "metrics", "v1/proof?query=header", "v1/proof?query=schedule", "v1/statement"),
+    *("v1/failures", "v1/cases", "v1/site", "metrics"),
+    *("v1/proof?query=header", "v1/proof?query=schedule", "v1/statement"),
 )
 MAX_REQUEST_COUNT = 100
 MAX_SECONDS_PER_PATH = 3.0

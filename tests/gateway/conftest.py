@@ -27,5 +27,5 @@ def incident_api(tmp_path_factory):
     ledger = create_incident_ledger(tmp_path_factory.mktemp("scenario"))
     directory = write_copy(tmp_path_factory.mktemp("incidents"), ledger)
     with serve_recording(directory, ledger.district.keys.sites[OFFICE].owner, genesis=ledger.genesis) as api:
-        api.ledger = ledger
+        api.ledger, api.directory = ledger, directory
         yield api

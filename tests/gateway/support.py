@@ -145,7 +145,7 @@ def serve_recording(directory, key, tls_context=None, genesis=None):
     with serve_follower(
         Follower(Credentials(genesis, key), reader, lambda: Recording(reader)), tls_context
     ) as api:
-        wait_until(lambda: api.follower.documents and api.follower.timeline.first_height == 1)
+        wait_until(lambda: api.follower.documents)
         yield api
 
 

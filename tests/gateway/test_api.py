@@ -21,7 +21,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.units import INTERVAL_MS, PRICE_SCALE
 from tests.audit.ledgers import OFFICE, PLANT, get_ledger
-from tests.gateway.support import TOKEN, Api
+from tests.gateway.support import TOKEN, Api, serve_recording
 
 
 def list_documents(kind):
@@ -199,3 +199,18 @@ def test_recurring_violations_stay_active_when_the_next_solve_opens(incident_api
 def test_violation_is_inactive_after_a_solve_without_one(site_api):
     cases = {case["flag"]["rule"]: case["is_active"] for case in site_api.get_json("v1/cases")["cases"]}
     assert cases["out_of_bounds"] is False
+
+
+def test_case_that_is_older_than_the_history_is_still_listed(incident_api, monkeypatch):
+    monkeypatch.setattr("gridquorum.gateway.follower.HISTORY_BLOCK_COUNT", 5)
+    ledger, expected = incident_api.ledger, incident_api.get_json("v1/cases")["cases"]
+    key, height = ledger.district.keys.sites[OFFICE].owner, len(ledger.blocks)
+    with serve_recording(incident_api.directory, key, genesis=ledger.genesis) as api:
+        assert api.get_json("v1/flags")["first_height"] == height - 5
+        for query in ("", f"?height={height}"):
+            cases = api.get_json(f"v1/cases{query}")["cases"]
+            assert (
+                [case for case in cases if case["flag"]["case"]]
+                == [case for case in expected if case["flag"]["case"]]
+                != []
+            )

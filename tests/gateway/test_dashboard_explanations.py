@@ -111,6 +111,15 @@ def test_bill_has_each_intervals_energy_price_and_lines(incident_api):
             "Electricity: 10.0 kWh drawn, last price 0.200 EUR/kWh",
         ]
         bills.last.locator("summary").tap()
+        assert read_table(page, "#bill .interval[open]")[:2] == [
+            ["Line", "kWh", "EUR/kWh", "EUR"],
+            ["Planned energy, electricity", "10.0", "0.200", "2.00"],
+        ]
+        account = billed[-1]["bill"]["account"]
+        rows = dict(read_table(page, "#bill .account"))
+        uninvoiced = sum(float(item["bill"]["total"]) for item in billed)
+        assert rows["Billed, not invoiced yet"] == f"{uninvoiced:,.2f} EUR"
+        assert rows["To pay now"] == f"{float(account['due']):,.2f} EUR"
         page.tap("#bill >> text=What the terms mean")
         assert "The energy in your schedule" in page.inner_text("#bill dl")
         assert list_overflowing_texts(page) == []

@@ -66,14 +66,14 @@ def run_demo(
     scenario = add_events(directory / "scenario", [load_step, crash])
     options = RunOptions(directory, validator_count, minute_count=MINUTE_COUNT)
     shown_site = max(scenario.sites, key=lambda site: len(site.devices))
-    dashboard = DemoDashboard(console, directory, shown_site.id)
-    with console.status("starting") as status, closing(dashboard):
-        report = run_or_exit(
-            scenario, options, LiveListener(status, ZoneInfo(scenario.timezone), dashboard.open)
-        )
-    if not any(solve.outcome == "published" for solve in report.solves):
-        raise ServiceError(f"no schedule was published; see {directory / 'report.json'}")
-    print_summary(console, report)
-    draw_run(scenario, report, directory, directory / "plan.png")
-    console.print(f"Plot: {directory / 'plan.png'}\nSchedules and report: {directory}", soft_wrap=True)
-    dashboard.serve_recording()
+    with closing(DemoDashboard(console, directory, shown_site.id)) as dashboard:
+        with console.status("starting") as status:
+            report = run_or_exit(
+                scenario, options, LiveListener(status, ZoneInfo(scenario.timezone), dashboard.open)
+            )
+        if not any(solve.outcome == "published" for solve in report.solves):
+            raise ServiceError(f"no schedule was published; see {directory / 'report.json'}")
+        print_summary(console, report)
+        draw_run(scenario, report, directory, directory / "plan.png")
+        console.print(f"Plot: {directory / 'plan.png'}\nSchedules and report: {directory}", soft_wrap=True)
+        dashboard.serve_recording()

@@ -19,11 +19,14 @@ from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding
 class DemoDashboard:
     def __init__(self, console: Console, output_directory: Path, site_id: str) -> None:
         self._console, self._directory, self._site_id = console, output_directory, site_id
-        self._binding = Binding()
         self._gateway: BackgroundGateway | None = None
 
     def open(self) -> None:
-        url = self._start_gateway()
+        token = ensure_token(self._directory / TOKEN_FILE_NAME)
+        follower = create_follower(self._directory, None, None, self._site_id)
+        self._gateway = BackgroundGateway(follower, token, Binding())
+        url = get_dashboard_url(self._gateway.binding, token)
+        self._console.print(f"Dashboard: {url}", style="bold", soft_wrap=True)
         # Without a display, `webbrowser` would start a text browser in the demo's terminal.
         has_display = sys.platform == "darwin" or os.getenv("DISPLAY") or os.getenv("WAYLAND_DISPLAY")
         if has_display and _is_interactive():
@@ -37,21 +40,10 @@ class DemoDashboard:
         """In a terminal, return on Ctrl-C; otherwise at once."""
         command = shlex.join(["gridquorum", "serve", str(self._directory), "--site", self._site_id])
         self._console.print(f"To see the dashboard again: {command}", soft_wrap=True)
-        if _is_interactive():
-            with contextlib.suppress(KeyboardInterrupt), contextlib.closing(self):
-                self._start_gateway()
+        if self._gateway and _is_interactive():
+            with contextlib.suppress(KeyboardInterrupt):
                 self._console.print("Press Ctrl-C to exit.")
-                if self._gateway:
-                    self._gateway.wait()
-
-    def _start_gateway(self) -> str:
-        token = ensure_token(self._directory / TOKEN_FILE_NAME)
-        follower = create_follower(self._directory, None, None, self._site_id)
-        self._gateway = BackgroundGateway(follower, token, self._binding)
-        self._binding = self._gateway.binding
-        url = get_dashboard_url(self._binding, token)
-        self._console.print(f"Dashboard: {url}", style="bold", soft_wrap=True)
-        return url
+                self._gateway.wait()
 
 
 def _is_interactive() -> bool:

@@ -95,7 +95,7 @@ class Endpoints:
             format_fingerprint(genesis.fingerprint),
             len(follower.members.sites) - len(follower.members.final_intervals),
             None if follower.site is None else follower.members.sites[follower.site].site_id,
-            genesis.parameters.balance_tolerance_w / 1000,
+            follower.members.parameters.balance_tolerance_w / 1000,
             follower.is_live,
             recorded_run,
             follower.members.parameters.currency,

@@ -1,14 +1,20 @@
 """The flags of consecutive headers: one by one, and grouped into what a member treats as one case."""
 
+import logging
 from collections import Counter, deque
 from dataclasses import dataclass, field
 from typing import Final
 
 from gridquorum.audit.statement.collection import RaisedFlag
+from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.protocol.blocks import Header
 
 # Of each kind of record but open cases, whose number the market bounds.
 MAX_RECORD_COUNT: Final = 500
+# Of blocks with flags that are read from before a timeline's first header.
+MAX_EARLIER_BLOCK_COUNT: Final = 4096
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -61,3 +67,19 @@ class FlagHistory:
         self.violations[party] = violations
         if len(self.violations) > MAX_RECORD_COUNT:
             del self.violations[next(iter(self.violations))]
+
+
+async def read_earlier_flags(reader: VerifyingReader, header: Header) -> FlagHistory:
+    """Return the flags from before `header`, since an open case can be older than any timeline."""
+    headers: list[Header] = []
+    while (height := header.outcome.previous_flag_height) and len(headers) < MAX_EARLIER_BLOCK_COUNT:
+        try:
+            header = (await reader.read_header(height)).value
+        except ReadError as error:
+            _logger.warning("cannot read the flags up to height %d: %s", height, error)
+            break
+        headers.append(header)
+    history = FlagHistory()
+    for earlier in reversed(headers):
+        history.add_header(earlier, opens_solve=True)
+    return history

@@ -9,6 +9,7 @@ from typing import Final
 from gridquorum.client import Observer, Reader, ReadError, Verifier
 from gridquorum.config.client_config import Credentials
 from gridquorum.gateway.documents import DocumentLoader, Documents
+from gridquorum.gateway.flag_history import read_earlier_flags
 from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.replay import Recording, Replay
 from gridquorum.gateway.throttle import Throttle
@@ -160,6 +161,8 @@ class Follower:
                 if not history.height:  # The validators may have moved their oldest segments away.
                     first_height = (first_height + get_last_height() + 1) // 2
                 continue
+            if not history.height:
+                history.flags = await read_earlier_flags(self.reader, page.value[0])
             # A later header is left to the observer, so that `on_header` gets the solve that it ends.
             for header in page.value[: get_last_height() - height + 1]:
                 history.add_header(header)

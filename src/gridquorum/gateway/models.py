@@ -246,7 +246,7 @@ class Finding(Struct):
 
 
 class FlagsAnswer(Answer):
-    """The flags that were raised from `first_height` on; open cases first, and then the newest."""
+    """Open cases first, and then the newest flags. Some from before `first_height` may be missing."""
 
     first_height: int
     flags: list[Finding]
@@ -305,6 +305,7 @@ class Account(Struct):
 class SiteBill(Struct):
     """`held`, `deposit` and `account` are the balances after this bill. Amounts are exact decimals.
 
+    `deposit` is all money that the site has with the district.
     `account` and the uncapped `shadow_price_per_kwh` are null in a bill that release 0.1.0 stored.
     """
 

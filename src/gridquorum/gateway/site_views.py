@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
+from gridquorum.audit.statement.lines import LineDetail, describe_lines
 from gridquorum.gateway import models
 from gridquorum.gateway.documents import Documents
 from gridquorum.gateway.views import convert_interval, convert_time, convert_to_mean_kw, group_by_market
@@ -11,7 +12,7 @@ from gridquorum.protocol.encoding import decode_vector32
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
-from gridquorum.protocol.units import MARKETS
+from gridquorum.protocol.units import MARKETS, QWH_PER_KWH
 
 
 def describe_site(members: Members, documents: Documents, site: int) -> models.SiteAnswer:
@@ -51,16 +52,7 @@ def _describe_planned_interval(
 def _describe_billed_interval(
     height: int, summary: BillsSummary, bill: Bill, unit: AccountUnit
 ) -> models.SiteInterval:
-    lines = [
-        models.BillLine(
-            line.kind.name.lower(),
-            None if line.market is None else MARKETS[line.market],
-            unit.format_micros(line.amount_micros),
-            None,
-            None,
-        )
-        for line in bill.lines
-    ]
+    lines = [_describe_line(line, unit) for line in describe_lines(bill, summary)]
     total, held, deposit = map(unit.format_micros, (bill.total_micros, bill.held_micros, bill.deposit_micros))
     shadow_prices = summary.shadow_prices_micros_per_kwh
     return models.SiteInterval(
@@ -78,6 +70,16 @@ def _describe_billed_interval(
             _convert_rates(shadow_prices, unit) if shadow_prices else None,
         ),
         _convert_rates(summary.prices_micros_per_kwh, unit),
+    )
+
+
+def _describe_line(line: LineDetail, unit: AccountUnit) -> models.BillLine:
+    return models.BillLine(
+        line.kind.name.lower(),
+        None if line.market is None else MARKETS[line.market],
+        unit.format_micros(line.amount_micros),
+        None if line.energy_qwh is None else line.energy_qwh / QWH_PER_KWH,
+        None if line.price_micros_per_kwh is None else float(unit.format_micros(line.price_micros_per_kwh)),
     )
 
 

@@ -79,10 +79,8 @@ export function renderBill(site, currency) {
   const intervals = site.intervals.filter(({ bill }) => bill).reverse();
   if (!intervals.length) return [createHeading(title), createPlaceholder("No interval has been billed yet.")];
   const [latest, markets] = [intervals[0].bill, listSiteMarkets(site)];
-  const terms = [
-    ...Object.keys(site.totals).map((kind) => findTerm(LINE_KINDS, kind)),
-    ...Object.values(ACCOUNT_TERMS),
-  ];
+  const kinds = new Set(intervals.flatMap(({ bill }) => bill.lines.map(({ kind }) => kind)));
+  const terms = [...[...kinds].map((kind) => findTerm(LINE_KINDS, kind)), ...Object.values(ACCOUNT_TERMS)];
   return [
     createHeading(title, createNote("You pay positive amounts, and receive negative ones")),
     latest.account && createAccountTable(latest, currency),

@@ -59,7 +59,7 @@ export const LINE_KINDS = {
   penalty: { name: "Penalty", text: "A fee for a proven violation, or one that a ruling set." },
   rent: {
     name: "Congestion rent",
-    text: "What a full grid connection earns, handed to the members that draw.",
+    text: "What the grid connection earns while it is at its limit. It goes to the members that draw.",
   },
   default: {
     name: "Default",
