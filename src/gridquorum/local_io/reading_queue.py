@@ -81,6 +81,9 @@ class ReadingQueue:
     def _record_result(self, name: str, result: SubmitResult) -> Reason | None:
         if result.rejection is None or result.is_saved:
             self.saved_height, self.rejection = result.height, None
+        # After a lost connection, a reading that was saved may be older than those that the ledger remembers.
+        elif result.rejection == Reason.REPLAY and len(self) > 1:
+            _logger.debug("height %d has a later reading than %s", result.height, name)
         elif (cause := CAUSE_BY_REASON.get(result.rejection.name, result.rejection.name)) != self.rejection:
             self.rejection = cause
             _logger.warning("height %d rejected reading %s: %s", result.height, name, cause)

@@ -95,7 +95,8 @@ class SigningPolicy:
     def _measure_step_w(self, sample: Sample) -> float:
         """Return the first window's change of net power that exceeds the threshold, or 0."""
         anchor, samples = self._anchor, self._samples
-        if anchor is None or sample.time_ms - samples[0].time_ms < POWER_SPAN_MS:
+        # A reading that follows a step or a boundary is due anyway.
+        if anchor is None or self.due_ms - samples[0].time_ms <= POWER_SPAN_MS:
             return 0
         for window_ms in STEP_WINDOWS_MS:
             index = bisect_right(samples, sample.time_ms - window_ms, key=lambda item: item.time_ms)

@@ -80,9 +80,10 @@ class Drift(Record, frozen=True):
     grid_residual_qwh: int = 0
 
 
-def create_drift(site_count: int, interval: int) -> Drift:
+def create_drift(site_count: int) -> Drift:
+    """The first block begins an interval, which sets the threshold."""
     zeros, accounts = np.zeros((site_count, MARKET_COUNT), np.int64), (DriftAccount(),) * MARKET_COUNT
-    return Drift(accounts, interval, zeros, zeros, zeros, (), zeros, drift_trigger.create_trigger(site_count))
+    return Drift(accounts, -1, zeros, zeros, zeros, (), zeros, drift_trigger.create_trigger(site_count))
 
 
 def begin_interval(topology: Topology, drift: Drift, interval: int, positions: Positions) -> Drift:

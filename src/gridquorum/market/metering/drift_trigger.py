@@ -73,7 +73,7 @@ def record_solve(trigger: DriftTrigger, time_ms: int) -> DriftTrigger:
     outlook_qwh = trigger.outlook_qwh * (trigger.allowance_times_ms <= time_ms)[:, None]
     is_charged = np.zeros(len(outlook_qwh), np.bool_)
     for market, threshold_qwh in enumerate(trigger.thresholds_qwh):
-        if abs(total_qwh := int(outlook_qwh[:, market].sum())) >= threshold_qwh > 0:
+        if abs(total_qwh := int(outlook_qwh[:, market].sum())) > threshold_qwh:
             shares_qwh = outlook_qwh[:, market] * np.sign(total_qwh)
             order = np.argsort(-shares_qwh, kind="stable")
             is_charged[order[: np.argmax(2 * shares_qwh[order].cumsum() >= threshold_qwh) + 1]] = True
@@ -95,7 +95,7 @@ def _find_due_ms(trigger: DriftTrigger, time_ms: int) -> int | None:
     totals_qwh = np.vstack((current_qwh, outlook_qwh[waiting])).cumsum(axis=0)
     candidates_ms = np.append(time_ms, times_ms[waiting])
     # Meters whose allowances return at the same time count together.
-    is_due = (np.abs(totals_qwh) >= trigger.thresholds_qwh).any(axis=1) & (
+    is_due = (np.abs(totals_qwh) > trigger.thresholds_qwh).any(axis=1) & (
         np.diff(candidates_ms, append=0) != 0
     )
     return int(candidates_ms[is_due][0]) if is_due.any() else None

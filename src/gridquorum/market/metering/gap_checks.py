@@ -82,10 +82,9 @@ def check_gaps(
         suspects.add_evidence(checks.feeder_evidence, feeders, result, witness, has_witness, height),
         suspects.add_evidence(checks.district_evidence, district, witness, None, has_witness, height),
     )
-    energies_wh = (deliveries.gross_wh, scheduled_wh - deliveries.net_wh - deliveries.correction_wh)
     findings = [
-        *_list_findings(topology, checks.feeder_evidence, result, energies_wh, height),
-        *_list_findings(topology, checks.district_evidence, witness, energies_wh, height),
+        *_list_findings(topology, checks.feeder_evidence, result, deliveries.gross_wh, height),
+        *_list_findings(topology, checks.district_evidence, witness, deliveries.gross_wh, height),
     ]
     undecided: set[int | None] = {index - 1 for index in _list_undecided(feeders, result, is_incomplete)}
     if _list_undecided(district, witness, is_incomplete):
@@ -171,7 +170,7 @@ def _list_findings(
     topology: Topology,
     evidence: Evidence,
     result: Result,
-    energies_wh: tuple[Int64Array, Int64Array],
+    gross_wh: Int64Array,
     height: int,
 ) -> Iterator[Finding]:
     for balance, market in np.argwhere(result.score >= gaps.ALARM_NOISE_MULTIPLE).tolist():
@@ -180,7 +179,7 @@ def _list_findings(
             topology.district_meters if feeder is None else topology.feeder_sites[feeder], np.int64
         )
         sites = meters[meters < topology.site_count]
-        held_sites, site = suspects.attribute_gap(evidence, result, balance, market, sites, *energies_wh)
+        held_sites, site = suspects.attribute_gap(evidence, result, balance, market, sites, gross_wh)
         rule = RULE_FALSE_METER if site is not None else RULE_FEEDER_GAP if balance else RULE_DISTRICT_GAP
         numbers = (
             ("market", market),

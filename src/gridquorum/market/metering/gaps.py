@@ -39,11 +39,11 @@ LOSS_UNCERTAINTY_PPM: Final = 5_000
 MIN_NOISE_PPM: Final = 1_500
 # Added to each meter's energy, so that rounding to Wh on an idle feeder counts as noise.
 ENERGY_FLOOR_WH: Final = 2_000
-ALARM_NOISE_MULTIPLE: Final = 10
+ALARM_NOISE_MULTIPLE: Final = 8
 BASELINE_SAMPLE_COUNT: Final = 8
-# By samples in the baseline: the step bound's margin in 1/16 of the noise. That is one standard deviation,
-# and five of the baseline's own, whose variance falls to 1/15 of a sample's.
-NOISE_MARGINS: Final = np.array([0, *(16 + isqrt(80**2 // count) for count in range(1, 16))], np.int64)
+# By samples in the baseline: the step bound's margin in 1/16 of the noise. That is half a standard deviation,
+# and 4.5 of the baseline's own, whose variance falls to 1/15 of a sample's.
+NOISE_MARGINS: Final = np.array([0, *(8 + isqrt(72**2 // count) for count in range(1, 16))], np.int64)
 SCALE_BITS: Final = 12
 MAX_SCALE: Final = 256 << SCALE_BITS
 
@@ -183,7 +183,7 @@ def check_balances(
     has_excess = certain_wh > 0
 
     # A sample with slack blurs the baseline, so it is used only if the baseline's age costs more.
-    is_learned = ~has_excess & ~monitor.is_ruled & ((immediate_wh + doubt_wh).max(axis=0) <= mix_wh)
+    is_learned = ~has_excess & ~monitor.is_ruled & (2 * (immediate_wh + doubt_wh).max(axis=0) <= mix_wh)
     counts = (monitor.baseline_counts + is_learned).clip(max=len(NOISE_MARGINS) - 1)
     divisors = counts.clip(1, BASELINE_SAMPLE_COUNT)
     corrected_wh = changes_wh + np.stack((corrections_wh, np.abs(corrections_wh), -corrections_wh))

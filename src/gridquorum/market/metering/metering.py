@@ -53,7 +53,7 @@ def create_metering(topology: Topology) -> Metering:
         {card.key: index for index, card in enumerate(cards)},
         np.zeros(len(cards), np.int64),
         create_usage(len(cards), interval),
-        drift_rules.create_drift(topology.site_count, interval - 1),
+        drift_rules.create_drift(topology.site_count),
         gap_checks.create_gap_checks(topology),
     )
 

@@ -23,7 +23,11 @@ MEMORY_SAMPLE_COUNT: Final = 16
 NAMING_SAMPLE_COUNTS: Final = range(6, 13)
 # An explanation that leaves this many times less than the gap makes a suspect, or is a close match.
 SUSPECT_MARGIN: Final = 2
-CLOSE_MARGIN: Final = 4
+CLOSE_MARGIN: Final = 3
+EARLY_MARGIN: Final = 8
+MIN_SAMPLE_COUNT: Final = 3
+# Without a close match, every site is a suspect whose meter would be reading at least 2/3.
+MIN_METERED_PER_GAP: Final = 2
 
 
 class Evidence(Record, frozen=True):
@@ -79,26 +83,29 @@ def attribute_gap(
     market: int,
     sites: Int64Array,
     gross_wh: Int64Array,
-    shortfalls_wh: Int64Array,
 ) -> Attribution:
-    """`sites` are those of the balance. `gross_wh` and `shortfalls_wh` are by meter, in this interval."""
+    """`sites` are those of the balance. `gross_wh` is by meter, in this interval."""
     gap_wh, check_misfit_wh, witness_bound_wh = evidence.sums_wh[:, balance, market].tolist()
     if CLOSE_MARGIN * check_misfit_wh < gap_wh:
         return Attribution((), None)
     shortfall_misfits_wh, fall_misfits_wh = evidence.misfits_wh[:, sites, market]
+    sample_count = evidence.sample_counts[balance, market]
     is_match = SUSPECT_MARGIN * np.minimum(shortfall_misfits_wh, fall_misfits_wh) < gap_wh
-    is_close = CLOSE_MARGIN * shortfall_misfits_wh < gap_wh
-    if not is_close.any():
-        # A liar's own deviation can spoil every match, but it rarely cancels the shortfall.
-        step_wh = abs(int(result.step_wh[balance, market]))
-        is_large = gross_wh[sites, market] >= 3 * step_wh // 2
-        is_match |= is_large & (SUSPECT_MARGIN * np.abs(shortfalls_wh[sites, market]) >= step_wh)
-    suspects = tuple(sites[is_match].tolist())
+    # In the first samples many sites match by chance.
+    is_close = (
+        shortfall_misfits_wh * (CLOSE_MARGIN if sample_count >= MIN_SAMPLE_COUNT else EARLY_MARGIN) < gap_wh
+    )
+    is_suspect = is_close
+    if sample_count >= MIN_SAMPLE_COUNT and not is_close.any():
+        is_suspect = is_match | (
+            gross_wh[sites, market] >= MIN_METERED_PER_GAP * abs(result.step_wh[balance, market])
+        )
+    suspects = tuple(sites[is_suspect].tolist())
     is_named = (
-        len(suspects) == 1
-        and is_close.any()
+        is_close.any()
+        and is_match.sum() == 1
         and result.has_baseline[balance, market]
-        and evidence.sample_counts[balance, market] in NAMING_SAMPLE_COUNTS
+        and sample_count in NAMING_SAMPLE_COUNTS
         and gap_wh > witness_bound_wh
         and 4 * check_misfit_wh > 3 * gap_wh
     )

@@ -56,10 +56,11 @@ def _migrate_usage(old: layout.Accounts) -> Usage:
 
 
 def _migrate_drift(old: layout.Drift, site_count: int) -> Drift:
-    drift = create_drift(site_count, old.interval)
+    drift = create_drift(site_count)
     return replace(
         drift,
         accounts=old.accounts,
+        interval=old.interval,
         published_accounts=old.accounts,
         counted_qwh=unpack_array(old.packed_counted_qwh, MARKET_COUNT),
         earlier_used_qwh=tuple(unpack_array(packed, MARKET_COUNT) for packed in old.packed_earlier_qwh),
