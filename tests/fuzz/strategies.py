@@ -34,9 +34,13 @@ ANY_VALUE = st.recursive(
 )
 
 
+def count_examples(default_count):
+    return _EXAMPLE_COUNT or default_count
+
+
 def create_settings(example_count):
     return settings(
-        max_examples=_EXAMPLE_COUNT or example_count,
+        max_examples=count_examples(example_count),
         derandomize=not _EXAMPLE_COUNT,
         database=None,
         deadline=None,

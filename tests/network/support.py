@@ -1,20 +1,24 @@
 import asyncio
 import functools
+from unittest import mock
 
 import uvloop
+
+from gridquorum.network import connection
 
 TEST_TIMEOUT_S = 30
 
 
 def run_in_loop(test):
-    """Run an async test on uvloop, and fail it if a callback raises."""
+    """Run an async test on uvloop, and fail it if a callback or a connection's handler raises."""
 
     async def run_checked(**arguments):
         contexts = []
         asyncio.get_running_loop().set_exception_handler(lambda _, context: contexts.append(context))
         try:
             async with asyncio.timeout(TEST_TIMEOUT_S):
-                await test(**arguments)
+                with mock.patch.object(connection, "INPUT_ERRORS", ()):
+                    await test(**arguments)
         finally:
             assert contexts == []
 

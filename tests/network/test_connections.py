@@ -15,7 +15,7 @@ from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
 from gridquorum.network.tcp import CONNECT_TIMEOUT_S
 from gridquorum.network.tls import get_client_context
-from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.errors import DecodeError, SafetyError
 from gridquorum.protocol.genesis import ValidatorCard
 from tests.network.endpoints import (
     DISTRICT,
@@ -93,18 +93,31 @@ def test_response_is_valid_for_one_nonce_and_one_server():
     assert handshake.verify_response(response, DISTRICT, nonce, OTHER_KEY.public_key) is None
 
 
-@pytest.mark.parametrize("error", [DecodeError("malformed"), OSError("disk full"), ValueError("bug")])
-@run_in_loop
-async def test_handler_error_closes_the_connection_and_only_decode_error_is_suppressed(error):
-    reported = []
-    asyncio.get_running_loop().set_exception_handler(lambda _, context: reported.append(context["exception"]))
-    server = RecordingHandler(error)
-    connection = await connect_member((await start_server(server))[1])
-    connection.send(b"first")
-    connection.send(b"second")
-    await wait_until(lambda: server.closed)
+@pytest.mark.parametrize(
+    ("error", "is_logged", "is_fatal"),
+    [
+        (DecodeError("malformed"), False, False),
+        (IndexError("an unchecked field"), True, False),
+        (OverflowError("an unchecked field"), True, False),
+        (OSError("disk full"), False, True),
+        (SafetyError("fork"), False, True),
+    ],
+)
+def test_handler_error_closes_the_connection_and_only_the_processs_own_reach_the_loop(
+    error, is_logged, is_fatal, caplog
+):
+    async def send_frames():
+        asyncio.get_running_loop().set_exception_handler(lambda _, item: reported.append(item["exception"]))
+        connection = await connect_member((await start_server(server))[1])
+        connection.send(b"first")
+        connection.send(b"second")
+        await wait_until(lambda: server.closed)
+
+    server, reported = RecordingHandler(error), []
+    uvloop.run(send_frames())
     assert server.frames == [b"first"]
-    assert reported == ([] if isinstance(error, DecodeError) else [error])
+    assert [record.exc_info[1] for record in caplog.records] == [error] * is_logged
+    assert reported == [error] * is_fatal
 
 
 @run_in_loop
@@ -148,9 +161,11 @@ async def test_peer_that_does_not_read_is_disconnected():
     assert "max_send_buffer_size" in server.closed[0].close_cause
 
 
+@pytest.mark.parametrize(("max_count", "descriptor_count"), [(4, 65_536), (2048, 16)])
 @run_in_loop
-async def test_idle_strangers_are_evicted_and_a_member_connects(monkeypatch):
-    monkeypatch.setattr(listener_module, "MAX_UNAUTHENTICATED_COUNT", 4)
+async def test_idle_strangers_are_evicted_and_a_member_connects(max_count, descriptor_count, monkeypatch):
+    monkeypatch.setattr(listener_module, "MAX_UNAUTHENTICATED_COUNT", max_count)
+    monkeypatch.setattr("resource.getrlimit", lambda _: (descriptor_count, descriptor_count))
     server = RecordingHandler()
     _, card = await start_server(server)
     strangers = [await asyncio.open_connection(card.host, card.port) for _ in range(10)]

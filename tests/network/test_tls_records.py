@@ -1,8 +1,10 @@
-"""Correctly encrypted TLS 1.3 records that no library would send. Each may close only its connection."""
+"""TLS 1.3 records that no library would send. Each may close only its connection."""
 
 import asyncio
 import contextlib
+import socket
 import ssl
+import struct
 from random import Random
 
 import pytest
@@ -15,8 +17,10 @@ from gridquorum.network import HandshakeError
 from gridquorum.network.handshake import Verdict, answer_challenge, encode_challenge
 from gridquorum.network.tls import create_server_context, get_client_context
 from gridquorum.protocol.encoding import encode
+from tests.fuzz.strategies import count_examples
 from tests.network.endpoints import (
     DISTRICT,
+    LIMITS,
     MEMBER_KEY,
     OTHER_KEY,
     TLS_KEY,
@@ -25,11 +29,12 @@ from tests.network.endpoints import (
     start_server,
 )
 from tests.network.support import run_in_loop, wait_until
+from tests.simulator.adversaries.mutator import mutate_bytes
 
 CHANGE_CIPHER_SPEC, ALERT, HANDSHAKE, APPLICATION_DATA = 20, 21, 22, 23
 KEY_UPDATE = bytes([24, 0, 0, 1, 1])
 PARTIAL_KEY_UPDATE = (HANDSHAKE, KEY_UPDATE[:4])
-SEED_COUNT = 150
+SEED_COUNT = count_examples(150)
 
 
 class EchoHandler(RecordingHandler):
@@ -191,3 +196,58 @@ async def test_random_records_close_only_their_connection(tmp_path):
     await wait_until(lambda: (server.closed, client.closed) == (server.connections, client.connections))
     assert 0 < server.frames.count(b"request") < SEED_COUNT / 2
     assert 0 < client.frames.count(b"update") < SEED_COUNT
+
+
+@pytest.mark.parametrize(
+    "record", [(HANDSHAKE, KEY_UPDATE), (APPLICATION_DATA, b"\1")], ids=["update", "byte"]
+)
+@run_in_loop
+async def test_records_that_make_no_frame_pause_their_connection(record, tmp_path):
+    def create_records(frames):
+        return [create_frame_record(frames[0]), (APPLICATION_DATA, (1 << 20).to_bytes(4)), *[record] * 2000]
+
+    server = RecordingHandler()
+    _, card = await start_server(server, LIMITS._replace(frames_per_second=10))
+    sending = asyncio.create_task(send_to_listener(card, MEMBER_KEY, tmp_path / "keys", create_records))
+    await wait_until(lambda: server.closed or any(item._is_paused for item in server.connections))
+    assert not server.closed
+    sending.cancel()
+
+
+@run_in_loop
+async def test_damaged_or_reset_handshakes_close_only_their_connection():
+    """A proxy between a correct dialer and listener changes one chunk, or resets both connections at it."""
+
+    async def forward(reader, writer, random):
+        with contextlib.suppress(OSError, RuntimeError):
+            while chunk := await asyncio.wait_for(reader.read(1 << 16), 0.02):
+                action = random.choice(["keep"] * 6 + ["change", "repeat", "reset"])
+                if action == "reset":
+                    linger = struct.pack("ii", 1, 0)
+                    writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+                    break
+                writer.write(
+                    {"keep": chunk, "change": mutate_bytes(chunk, random), "repeat": 2 * chunk}[action]
+                )
+        writer.transport.abort()
+
+    async def serve(dialer_reader, dialer_writer):
+        random = Random(next(seeds))
+        reader, writer = await asyncio.open_connection(card.host, card.port)
+        await asyncio.gather(forward(dialer_reader, writer, random), forward(reader, dialer_writer, random))
+
+    server, client, seeds = EchoHandler(), RecordingHandler(), iter(range(SEED_COUNT))
+    _, card = await start_server(server)
+    async with await asyncio.start_server(serve, card.host) as proxy:
+        proxy_card = structs.replace(card, port=proxy.sockets[0].getsockname()[1])
+        for _ in range(SEED_COUNT):
+            with contextlib.suppress(ConnectionError, HandshakeError):
+                (await connect_member(proxy_card, client)).send(b"request")
+        await wait_until(
+            lambda: (
+                (len(server.closed), len(client.closed)) == (len(server.connections), len(client.connections))
+            )
+        )
+    assert len(client.connections) < SEED_COUNT
+    (await connect_member(card)).send(b"later")
+    await wait_until(lambda: b"later" in server.frames)

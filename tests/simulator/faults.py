@@ -52,6 +52,17 @@ def partition_network(cluster, duration_ms):
     block_messages(cluster, duration_ms, lambda sender, receiver, _: (sender in side) != (receiver in side))
 
 
+def split_district(cluster, duration_ms):
+    """Sites are on both sides, and resend all that they have during the split."""
+    network, scheduler, random = cluster.network, cluster.scheduler, cluster.random
+    network.split(
+        draw_hosts(cluster) + [site for site in cluster.sites if random.random() < 0.5], duration_ms
+    )
+    for site in cluster.sites:
+        scheduler.call_later(duration_ms * random.random(), site.resend_history)
+    scheduler.call_later(duration_ms, network.heal_split, duration_ms)
+
+
 def partition_one_way(cluster, duration_ms):
     side = set(draw_hosts(cluster))
     block_messages(cluster, duration_ms, lambda sender, receiver, _: sender in side and receiver not in side)
@@ -145,6 +156,7 @@ def crash_during_boot(cluster, duration_ms):
 
 TRANSIENT_FAULTS = (
     partition_network,
+    split_district,
     partition_one_way,
     block_message_type,
     hide_certificates,

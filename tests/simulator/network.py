@@ -7,8 +7,6 @@ stay open for good, so a connection that did is reset, at the latest when the ne
 from dataclasses import dataclass, field
 from itertools import combinations
 
-from gridquorum.network.tcp import ACKNOWLEDGEMENT_TIMEOUT_MS
-
 MAX_RECONNECT_DELAY_MS = 200.0
 
 
@@ -40,18 +38,18 @@ class Network:
         """Each is a host or a client."""
         return (first.key.public_key in self._side_keys) == (second.key.public_key in self._side_keys)
 
-    def split(self, side):
+    def split(self, side, timeout_ms):
         """Cut these hosts and clients off. Connections across the split lose their frames, and time out."""
         self._side_keys = frozenset(member.key.public_key for member in side)
         for link in self.list_links():
             if not self.is_reachable(*link.hosts):
                 link.is_cut = True
-                self.close(link, ACKNOWLEDGEMENT_TIMEOUT_MS)
+                self.close(link, timeout_ms)
         for host in self.hosts:
             for session in host.sessions:
                 if not self.is_reachable(host, session.client):
                     session.is_cut = True
-                    self._scheduler.call_later(ACKNOWLEDGEMENT_TIMEOUT_MS, host.close_session, session)
+                    self._scheduler.call_later(timeout_ms, host.close_session, session)
 
     def heal_split(self, max_redial_delay_ms):
         self._side_keys = frozenset()

@@ -9,6 +9,7 @@ from gridquorum.validator.batches.collection import LONG_SOLVE_ROUND
 from tests.simulator.adversaries.batch_spammer import BatchSpammer
 from tests.simulator.adversaries.censor import Censor
 from tests.simulator.adversaries.certificate_hider import CertificateHider
+from tests.simulator.adversaries.digest_predictor import DigestPredictor
 from tests.simulator.adversaries.equivocator import Equivocator
 from tests.simulator.adversaries.flooder import Flooder
 from tests.simulator.adversaries.forger import Forger
@@ -39,6 +40,7 @@ ADVERSARIES = (
     [BatchSpammer],
     [Censor],
     [CertificateHider],
+    [DigestPredictor],
     [Equivocator],
     [Flooder],
     [Forger],

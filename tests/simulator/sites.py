@@ -1,5 +1,7 @@
 """Sites with a quadratic cost, whose local step is one line, and their meters. They trust only proofs."""
 
+from collections import deque
+
 import numpy as np
 
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
@@ -34,6 +36,7 @@ POLL_INTERVAL_MS = 250.0
 SILENCE_TIMEOUT_MS = 1000.0
 READING_PROBABILITY = 0.1
 READ_PROBABILITY = 0.1
+RESENT_READING_COUNT = 32
 # The site's marginal cost changes by 1 currency/kWh over this many W.
 FLEXIBILITY_W = 1e6
 REFERENCE_PRICES = np.array([[0.15], [0.05]])
@@ -93,6 +96,7 @@ class Site:
         self._round_id = (-1, 0)
         self._bid = None
         self._reading = None
+        self._recent_readings = deque(maxlen=RESENT_READING_COUNT)
         self._height = 0
         self._progress_ms = self._reading_ms = 0.0
         cluster.scheduler.call_later(POLL_INTERVAL_MS * cluster.random.random(), self._poll)
@@ -144,6 +148,8 @@ class Site:
         now_ms, random = cluster.scheduler.now_ms, cluster.random
         cluster.scheduler.call_later(POLL_INTERVAL_MS, self._poll)
         is_reading_late = self.unreceipted_reading and now_ms - self._reading_ms > SILENCE_TIMEOUT_MS
+        if is_reading_late:
+            self.submit_entry(self.unreceipted_reading, self.sessions[1:])
         if self.sessions and (is_reading_late or now_ms - self._progress_ms > SILENCE_TIMEOUT_MS):
             self._progress_ms = self._reading_ms = now_ms
             self.sessions[0].host.close_session(self.sessions[0])
@@ -165,7 +171,13 @@ class Site:
         reading = Reading(sequence, cluster.scheduler.time_ms, (1, 1, 1, 1), digest)
         self._reading = sign_entry(reading, get_key("meter", self.index), cluster.committee.district)
         self.unreceipted_reading, self._reading_ms = self._reading, cluster.scheduler.now_ms
+        self._recent_readings.append(self._reading)
         self.submit_entry(self._reading, self.sessions[:1])
+
+    def resend_history(self):
+        """Send the recent readings again through every validator, as a client that lost its receipts."""
+        for entry in self._recent_readings:
+            self.submit_entry(entry, self.sessions)
 
     def _replace_closed_sessions(self):
         hosts, previous_relay = self._cluster.hosts, self.sessions[:1]

@@ -2,18 +2,26 @@
 
 from collections import Counter
 
+import pytest
+from msgspec.structs import replace
+
+from gridquorum import market
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MIN_TIMEOUT_MS
 from gridquorum.validator.batches.dissemination import MAX_FETCHED_ENTRIES_PER_STEP
-from gridquorum.validator.messages import Status
+from gridquorum.validator.messages import BatchMessage, Proposal, Status
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.oversight import is_term_drawn
 from gridquorum.validator.voting.proposals import IDLE_BLOCK_BURST
+from tests.simulator.adversaries.base import Adversary
 from tests.simulator.adversaries.censor import Censor
+from tests.simulator.adversaries.digest_predictor import DigestPredictor
 from tests.simulator.adversaries.idle_spammer import IdleSpammer
 from tests.simulator.adversaries.silent import Silent
-from tests.simulator.checkers.progress import wait_until
+from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.scripting import FOREVER_MS, drop_messages, record_messages, run_to_height
 from tests.simulator.timing.run import time_solves
+
+MAX_TIME_MS = (1 << 60) - 1
 
 
 def test_leader_that_proposes_idle_blocks_too_fast_is_replaced(create_cluster):
@@ -128,3 +136,53 @@ def test_fetched_batches_are_checked_in_steps_and_not_requested_again(create_clu
     assert not transmissions
     node.step()
     assert list(node.dissemination.pool.batches) == digests
+
+
+def test_leader_that_predicts_the_relays_batches_halts_no_follower(create_cluster):
+    cluster = create_cluster(adversaries={0: [DigestPredictor]})
+    leader = cluster.hosts[0]
+    # It attacks between solves, where a relay's batch holds one entry.
+    leader.victims, leader.guessed_digests = set(leader.peers), {None}
+    wait_until(cluster, "the first schedule", 4000, lambda: cluster.ledger.schedules and cluster.is_idle)
+    for site in cluster.sites:
+        site.submit_reading = lambda: None
+    cluster.scheduler.run_for(3000)
+    transmissions, leader.guessed_digests = record_messages(cluster), set()
+    cluster.scheduler.run_for(1000)
+    assert {
+        sender.index
+        for sender, _, message in transmissions
+        if sender.is_honest
+        and type(message) is BatchMessage
+        and message.batch.digest in leader.guessed_digests
+    } == leader.victims
+    for site in cluster.sites:
+        del site.submit_reading
+    check_progress(cluster)
+
+
+class FutureLeader(Adversary):
+    """Proposes a block at the largest time, or only announces one."""
+
+    field_name = "time_ms"
+
+    def rewrite_message(self, peer, message):
+        if type(message) is not Proposal:
+            return [message]
+        if self.field_name == "time_ms":
+            return [replace(message, context=replace(message.context, time_ms=MAX_TIME_MS))]
+        return [replace(message, next_time_ms=MAX_TIME_MS)]
+
+
+@pytest.mark.parametrize("field_name", ["time_ms", "next_time_ms"])
+def test_leader_cannot_have_the_market_executed_at_a_distant_time(create_cluster, monkeypatch, field_name):
+    times_ms, execute_block = [], market.execute_block
+    monkeypatch.setattr(
+        market,
+        "execute_block",
+        lambda state, block: times_ms.append(block.time_ms) or execute_block(state, block),
+    )
+    monkeypatch.setattr(FutureLeader, "field_name", field_name)
+    cluster = create_cluster(adversaries={0: [FutureLeader]})
+    wait_until(cluster, "the first schedule", 4000, lambda: cluster.ledger.schedules)
+    assert max(times_ms) < MAX_TIME_MS

@@ -67,7 +67,11 @@ class Observer(Client):
             self._buffered[height] = header
         while self._next_height in self._buffered and not self._is_closed:
             self._next_height += 1
-            self._on_header(self._buffered.pop(self._next_height - 1))
+            try:
+                self._on_header(self._buffered.pop(self._next_height - 1))
+            except Exception as error:
+                # The header is verified, so closing its connection would only hide the error.
+                self._loop.call_exception_handler({"message": "`on_header` failed", "exception": error})
 
     async def _fill_gaps(self) -> None:
         while self._known_height >= self._next_height and not self._is_closed:
@@ -81,4 +85,4 @@ class Observer(Client):
 
     def _finish_gap_task(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled():
-            task.result()  # Passes an exception of `on_header` to the loop's exception handler.
+            task.result()  # Passes a SafetyError to the loop's exception handler.

@@ -5,6 +5,7 @@ connection until its TLS handshake ends, so unauthenticated connections could no
 """
 
 import asyncio
+import logging
 import ssl
 import time
 from typing import Final, cast
@@ -26,6 +27,13 @@ HANDSHAKE_LIMITS: Final = Limits(
 _TLS_RECORD_SIZE: Final = 16 * 1024
 # A memory BIO never shrinks, so a large frame passes through it in chunks.
 _SEND_CHUNK_SIZE: Final = 128 * 1024
+_TLS_RECORD_OVERHEAD: Final = 22
+# What a handler raises if it lacks a check of its input. No remote end causes others, such as a full disk.
+INPUT_ERRORS: Final = (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError)
+
+_logger: Final = logging.getLogger(__name__)
+# A remote end that can cause such an error can repeat it.
+_log_budget: Final = TokenBucket(rate=1 / 60, capacity=10)
 
 
 class ReceiveBudget:
@@ -35,6 +43,9 @@ class ReceiveBudget:
         self.limits = limits
         self.bytes = TokenBucket(limits.bytes_per_second, limits.bytes_per_second)
         self.frames = TokenBucket(limits.frames_per_second, limits.frames_per_second)
+        # Of TLS records that are not full. A record that has partly arrived counts as many.
+        rate = 2 * limits.frames_per_second
+        self.records = TokenBucket(rate, rate + _TLS_RECORD_SIZE // _TLS_RECORD_OVERHEAD)
 
 
 class TlsConnection(asyncio.Protocol):
@@ -57,7 +68,7 @@ class TlsConnection(asyncio.Protocol):
         self._requested_pause_s = 0.0
         self.traffic = Traffic()
         self._encoder, self._decoder = FrameEncoder(), FrameDecoder()
-        self._handshake_size = 0
+        self._ciphertext_size = self._plaintext_size = self._charged_record_count = 0
         self._corked_data = b""
         self._is_tls_up = self._is_paused = self._is_corked = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
@@ -123,13 +134,11 @@ class TlsConnection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self._incoming.write(data)
         self.traffic.received_bytes += len(data)
-        # Bytes are charged as ciphertext, so that padding and empty records are not free.
-        pause_s = self._budget.bytes.borrow(len(data), time.monotonic())
-        self._process_input(pause_s)
-        if not self.remote_key:
-            self._handshake_size += len(data)
-            if self._handshake_size > MAX_HANDSHAKE_SIZE:
-                self.close(f"the handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")
+        self._ciphertext_size += len(data)
+        # Bytes are charged as ciphertext, so that padding is not free.
+        self._process_input(self._budget.bytes.borrow(len(data), time.monotonic()))
+        if not self.remote_key and self._ciphertext_size > MAX_HANDSHAKE_SIZE:
+            self.close(f"the handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")
 
     def connection_lost(self, exc: Exception | None) -> None:
         if exc is not None and not self._is_closed:
@@ -145,9 +154,15 @@ class TlsConnection(asyncio.Protocol):
                 self._advance_tls_handshake()
             if self._is_tls_up:
                 self._decrypt()
-                pause_s = max(pause_s, self._deliver_frames())
+                pause_s = max(pause_s, self._charge_records(), self._deliver_frames())
         except DecodeError as error:
             self.close(str(error))
+        except INPUT_ERRORS as error:
+            self.close(repr(error))
+            if _log_budget.try_spend(1, time.monotonic()):
+                _logger.exception(
+                    "a frame of key %s caused an error; please report it", self.remote_key.hex()
+                )
         except Exception as error:
             # Reported here because a transport would discard an OSError, such as a handler's full disk.
             self.close(repr(error))
@@ -189,10 +204,23 @@ class TlsConnection(asyncio.Protocol):
                 if not plaintext:
                     raise DecodeError("the remote end closed the TLS session")
                 self._decoder.buffer += plaintext
+                self._plaintext_size += len(plaintext)
         except ssl.SSLWantReadError:
             pass
         except ssl.SSLError as error:
             raise DecodeError(f"invalid TLS record: {error}") from error
+
+    def _charge_records(self) -> float:
+        """Return the seconds to pause. A tiny record, or a KeyUpdate, takes CPU time but makes no frame.
+
+        OpenSSL does not show all records, so their number is estimated from their overhead.
+        """
+        overhead_size = self._ciphertext_size - self._plaintext_size
+        record_count = overhead_size // _TLS_RECORD_OVERHEAD - self._plaintext_size // _TLS_RECORD_SIZE
+        if (new_count := record_count - self._charged_record_count) <= 0:
+            return 0.0
+        self._charged_record_count = record_count
+        return self._budget.records.borrow(new_count, time.monotonic())
 
     def _deliver_frames(self) -> float:
         """Deliver complete frames until the peer is over its rate, and return the seconds to pause."""

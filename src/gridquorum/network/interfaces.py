@@ -60,7 +60,10 @@ class Connection(Protocol):
 
 
 class Handler(Protocol):
-    """A DecodeError closes the connection. Any other exception also goes to the loop's exception handler."""
+    """An exception closes the connection.
+
+    Unless it is a DecodeError or one of `connection.INPUT_ERRORS`, it goes to the loop's exception handler.
+    """
 
     def handle_connect(self, connection: Connection) -> None: ...
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 from collections.abc import Callable
 from typing import Final
 
@@ -36,6 +37,9 @@ class Listener:
         self._unauthenticated: dict[str, list[TlsConnection]] = {}
         self._authenticated: dict[PublicKey, list[TlsConnection]] = {}
         self._unauthenticated_count = 0
+        # Strangers must leave file descriptors for the members and the disk.
+        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._max_unauthenticated_count = min(MAX_UNAUTHENTICATED_COUNT, descriptor_count // 4)
         # One per key, kept across connections, so that reconnecting gains no tokens.
         self._budgets: dict[PublicKey, ReceiveBudget] = {}
 
@@ -56,7 +60,7 @@ class Listener:
                 connection.close()
 
     def register(self, connection: "_AcceptedConnection") -> None:
-        if self._unauthenticated_count >= MAX_UNAUTHENTICATED_COUNT:
+        if self._unauthenticated_count >= self._max_unauthenticated_count:
             # A flood from one address evicts only that address's connections.
             address = max(self._unauthenticated, key=lambda address: len(self._unauthenticated[address]))
             oldest = self._unauthenticated[address][0]

@@ -301,7 +301,7 @@ class Node:
             stage_times.mark(Stage.COLLECTION)
         if executed := self.voter.execute_next(timer):
             stage_times.mark(Stage.EXECUTION)
-        elif executed := self._speculator.execute_prediction():
+        elif executed := self._speculator.execute_prediction(timer.time_ms):
             stage_times.mark(Stage.PREDICTION)
         else:
             return False

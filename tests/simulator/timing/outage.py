@@ -6,7 +6,7 @@ import sys
 from random import Random
 from typing import NamedTuple
 
-from gridquorum.network.tcp import CONNECT_TIMEOUT_S
+from gridquorum.network.tcp import ACKNOWLEDGEMENT_TIMEOUT_MS, CONNECT_TIMEOUT_S
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.payloads import Bid, Reading
@@ -113,7 +113,8 @@ def time_recovery(seed, validator_count, site_count, split_ms, reading_period_ms
         for site in sites:
             scheduler.call_later(reading_period_ms * random.random(), site.run_meter, reading_period_ms)
         cut_hosts = random.sample(cluster.hosts, cluster.committee.max_faulty + 1)
-        cluster.network.split(cut_hosts + random.sample(sites, round(CUT_SITE_SHARE * site_count)))
+        cut_sites = random.sample(sites, round(CUT_SITE_SHARE * site_count))
+        cluster.network.split(cut_hosts + cut_sites, ACKNOWLEDGEMENT_TIMEOUT_MS)
         scheduler.run_for(split_ms)
         cluster.start_next_interval()
         return _heal_split(cluster)

@@ -14,6 +14,7 @@ from gridquorum.protocol.blocks import Context
 from gridquorum.protocol.encoding import Digest
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.messages import Proposal
 
@@ -63,12 +64,13 @@ class Speculator:
             self._credit = min(self._credit + 1, MAX_CREDIT) if is_hit else max(self._credit - MISS_COST, 0)
         self._latest_proposal, self._prediction = proposal, None
 
-    def execute_prediction(self) -> ExecutedBlock | None:
+    def execute_prediction(self, time_ms: int) -> ExecutedBlock | None:
         collection, latest, tip = self._dissemination.collection, self._latest_proposal, self._chain.tip
         if collection is None or collection.missing_sites or self._prediction or latest is None:
             return None
         parent, view = tip.context, self._simplex.view
-        if latest.context != parent or view != parent.view + 1 or latest.next_time_ms <= parent.time_ms:
+        is_time_plausible = parent.time_ms < latest.next_time_ms <= time_ms + MAX_CLOCK_SKEW_MS
+        if latest.context != parent or view != parent.view + 1 or not is_time_plausible:
             return None
         context = Context(
             parent.epoch, view, parent.height + 1, parent.view, tip.header.digest, latest.next_time_ms, True

@@ -136,7 +136,8 @@ class Voter:
         voters = simplex.tally.get_signers(Statement(VoteKind.NOTARIZE, context.epoch, context.view, digest))
         if (
             simplex.can_extend(parent)
-            and self._is_timely(candidate.proposal, timer)
+            and self._has_time_come(candidate.proposal, timer)
+            and timer.time_ms <= context.time_ms + MAX_CLOCK_SKEW_MS
             and self._dissemination.is_vouched_for(batches, context.view, voters)
             and (not context.closes_round or self._may_close_round(batches, len(voters), timer))
             and self._chain.resolve(digest)
@@ -144,13 +145,11 @@ class Voter:
             self._chain.append_to_log(digest)
             simplex.notarize(BlockId(context.view, digest), parent)
 
-    def _is_timely(self, proposal: Proposal, timer: Timer) -> bool:
+    def _has_time_come(self, proposal: Proposal, timer: Timer) -> bool:
         """A leader cannot choose less than its parent's time, however far ahead that is."""
         time_ms, parent = proposal.context.time_ms, self._find_parent(proposal)
         is_earliest = parent is not None and time_ms == parent.context.time_ms + 1
-        return timer.time_ms <= time_ms + MAX_CLOCK_SKEW_MS and (
-            is_earliest or timer.has_time_passed(time_ms - MAX_CLOCK_SKEW_MS)
-        )
+        return is_earliest or timer.has_time_passed(time_ms - MAX_CLOCK_SKEW_MS)
 
     def _execute(self, candidate: _Candidate, timer: Timer) -> bool:
         proposal = candidate.proposal
@@ -164,7 +163,8 @@ class Voter:
             candidate.executed = parent
             return True
         candidate.batches = self._gather_batches(candidate, timer)
-        if candidate.batches is None:
+        # The market's work and its sums grow with the time since the parent, which the leader chooses.
+        if candidate.batches is None or not self._has_time_come(proposal, timer):
             return False
         if sum(pooled.size for pooled in candidate.batches) > self._limits.max_block_bytes:
             self._reject(proposal.context.view)
