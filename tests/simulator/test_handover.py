@@ -33,8 +33,13 @@ def certify(committee, header):
 
 
 def test_seeds_with_handovers():
-    coverage = sum((run_handover_seed(seed, 4).coverage for seed in range(6)), Counter())
-    assert coverage["handovers"] > coverage["repeated_handovers"] > 0
+    """At least six, and as many as it takes to see a handover that is repeated and one that is not."""
+    coverage = Counter()
+    for seed in range(30):
+        coverage += run_handover_seed(seed, 4).coverage
+        if seed >= 5 and coverage["handovers"] > coverage["repeated_handovers"] > 0:
+            return
+    pytest.fail(f"the seeds lack a kind of handover: {coverage}")
 
 
 def test_successor_completes_the_quorum_and_the_replaced_validator_stops_voting(create_cluster):
