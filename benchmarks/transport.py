@@ -9,7 +9,7 @@ import time
 
 import uvloop
 
-from gridquorum.network import Limits, connect, listen
+from gridquorum.network import ConnectionLimits, connect, listen
 from gridquorum.network.tls import create_server_context, get_client_context
 from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
@@ -17,7 +17,7 @@ from gridquorum.protocol.keys import SigningKey
 CONNECTION_COUNT = 400
 FRAME_COUNT = 20_000
 FRAME_SIZES = (900, 7000)  # A bid and an update.
-LIMITS = Limits(1 << 20, 1 << 40, 1 << 30, 1 << 20)
+LIMITS = ConnectionLimits(1 << 20, 1 << 40, 1 << 30, 1 << 20)
 DISTRICT = bytes(32)
 TLS_KEY = SigningKey.generate()
 

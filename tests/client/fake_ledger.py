@@ -5,7 +5,7 @@ from collections import defaultdict
 import numpy as np
 from msgspec import structs
 
-from gridquorum.network import Limits, listen
+from gridquorum.network import ConnectionLimits, listen
 from gridquorum.protocol import client_messages as messages
 from gridquorum.protocol.blocks import (
     Batch,
@@ -41,7 +41,7 @@ from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKin
 
 SITE_COUNT = 3
 FIRST_INTERVAL = 96 * 20_000
-LIMITS = Limits(1 << 16, 1 << 30, 1 << 20, 1 << 24)
+LIMITS = ConnectionLimits(1 << 16, 1 << 30, 1 << 20, 1 << 24)
 
 
 def create_key(role, index=0):

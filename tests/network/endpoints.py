@@ -1,12 +1,12 @@
 """A listener and a dialer on the loopback interface."""
 
-from gridquorum.network import Limits, connect, listen
+from gridquorum.network import ConnectionLimits, connect, listen
 from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 
 DISTRICT = b"d" * 32
 TLS_KEY, MEMBER_KEY, OTHER_KEY = (SigningKey(bytes([index]) * 32) for index in range(3))
-LIMITS = Limits(1 << 20, 1 << 30, 1 << 20, 1 << 24)
+LIMITS = ConnectionLimits(1 << 20, 1 << 30, 1 << 20, 1 << 24)
 
 
 class RecordingHandler:

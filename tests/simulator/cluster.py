@@ -36,7 +36,7 @@ class Settings:
     # By validator index, the Host class of each machine that runs its key.
     adversaries: dict = field(default_factory=dict)
     min_round_count: int = 0
-    # It changes the district's fingerprint, and so which terms are drawn.
+    # It changes the district's fingerprint, and so which terms are sampled.
     district_name: str = "simulator"
     host_class: type = Host
     site_class: type = Site

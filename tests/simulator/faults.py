@@ -5,7 +5,7 @@ from gridquorum.validator import messages
 
 HOUR_MS = 3_600_000
 MESSAGE_TYPES = (
-    messages.Proposal,
+    messages.BlockProposal,
     messages.BatchMessage,
     messages.Acknowledgement,
     messages.Status,

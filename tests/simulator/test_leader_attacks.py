@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from gridquorum import market
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MIN_TIMEOUT_MS
 from gridquorum.validator.batches.dissemination import MAX_FETCHED_ENTRIES_PER_STEP
-from gridquorum.validator.messages import BatchMessage, Proposal, Status
+from gridquorum.validator.messages import BatchMessage, BlockProposal, Status
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.voting.oversight import is_term_drawn
+from gridquorum.validator.voting.leader_monitor import is_term_sampled
 from gridquorum.validator.voting.proposals import IDLE_BLOCK_BURST
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.adversaries.censor import Censor
@@ -52,7 +52,7 @@ def test_false_rejoins_stop_passing_the_lead_to_a_validator_that_keeps_failing(c
         cluster.scheduler.run_for(100)
         leader = cluster.get_leader()
         for host in cluster.honest_hosts:
-            host.node.oversight._rejoin_term = leader.node.simplex.term
+            host.node.leader_monitor._rejoin_term = leader.node.simplex.term
             host.queue_step()
         cluster.scheduler.run_for(100)
         start_ms = cluster.scheduler.now_ms
@@ -86,14 +86,14 @@ def test_censors_successors_get_one_round_each(create_cluster):
     assert [round_counts[1], round_counts[2], max(round_counts)] == [1, 1, 3]
 
 
-def test_only_drawn_leaders_are_tried_in_a_disrupted_solve(create_cluster):
+def test_only_sampled_leaders_are_tried_in_a_disrupted_solve(create_cluster):
     """Without the draw, each of the three successors would lead one round in every district."""
     adversaries, tried_terms = {index: [Censor] for index in range(4)}, []
     for name in "abcd":
         cluster = create_cluster(validator_count=13, adversaries=adversaries, district_name=name)
         round_counts = count_rounds_by_term(cluster)
         tried_terms.append([term for term in (1, 2, 3) if round_counts[term]])
-        assert tried_terms[-1] == [term for term in (1, 2, 3) if is_term_drawn(cluster.committee, 1, term)]
+        assert tried_terms[-1] == [term for term in (1, 2, 3) if is_term_sampled(cluster.committee, 1, term)]
     assert sum(map(len, tried_terms)) < 12
 
 
@@ -167,7 +167,7 @@ class FutureLeader(Adversary):
     field_name = "time_ms"
 
     def rewrite_message(self, peer, message):
-        if type(message) is not Proposal:
+        if type(message) is not BlockProposal:
             return [message]
         if self.field_name == "time_ms":
             return [replace(message, context=replace(message.context, time_ms=MAX_TIME_MS))]

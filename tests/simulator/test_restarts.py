@@ -4,7 +4,7 @@ import pytest
 
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.storage.store import StorageError, StoreLimits
-from gridquorum.validator.messages import Acknowledgement, BatchMessage, Proposal, Status
+from gridquorum.validator.messages import Acknowledgement, BatchMessage, BlockProposal, Status
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.checkers.progress import check_next_solve, check_progress, check_recovery, wait_until
 from tests.simulator.disk_faults import damage_disk
@@ -91,7 +91,7 @@ def test_crash_after_every_count_of_writes_and_every_kind_of_record(create_clust
 
 
 @pytest.mark.parametrize(
-    "kind", [BatchMessage, Acknowledgement, Proposal, VoteKind.NOTARIZE, VoteKind.FINALIZE]
+    "kind", [BatchMessage, Acknowledgement, BlockProposal, VoteKind.NOTARIZE, VoteKind.FINALIZE]
 )
 def test_halt_of_hours_at_each_step_heals_within_ten_seconds(create_cluster, kind):
     cluster = create_cluster()
@@ -157,7 +157,7 @@ def test_power_loss_keeps_a_rejoined_validator_in_the_term_from_which_it_votes(c
     host.crash(restart_delay_ms=0)
     host.disk.wipe()
     # Without a proposal in the next term, no vote syncs the nullification by the way.
-    drop_messages(cluster, lambda sender, _, message: sender.index == 1 and type(message) is Proposal)
+    drop_messages(cluster, lambda sender, _, message: sender.index == 1 and type(message) is BlockProposal)
     wait_until(cluster, "the rejoin", 20_000, lambda: host.node and host.node.simplex.is_voting)
     cluster.scheduler.run_for(5)
     host.disk.device.crash(surviving_bytes=0)

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from gridquorum.protocol.blocks import Context
 from gridquorum.validator import chain
-from gridquorum.validator.messages import Proposal
+from gridquorum.validator.messages import BlockProposal
 from gridquorum.validator.voting.speculation import MAX_TIME_ERROR_MS, MISS_COST, TimeAnnouncer
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import wait_until
@@ -17,7 +17,7 @@ class FalseAnnouncer(Adversary):
     """Announces another time than it will use, and repeats each proposal."""
 
     def rewrite_message(self, peer, message):
-        if not isinstance(message, Proposal):
+        if not isinstance(message, BlockProposal):
             return [message]
         return [structs.replace(message, next_time_ms=message.next_time_ms + 1 + peer)] * 2
 
@@ -72,7 +72,7 @@ def test_block_time_stays_close_to_the_leaders_clock_and_increases():
     announcer, tip_time_ms, kept_count = TimeAnnouncer(), 0, 0
     for now_ms in (10_000, 10_050, 10_110, 10_160, 10_165, 10_170, 10_700, 10_705, 20_000):
         context = Context(0, 1, 1, 0, bytes(32), max(now_ms, tip_time_ms + 1), True)
-        time_ms = announcer.set_times(Proposal(context, ()), now_ms, tip_time_ms).context.time_ms
+        time_ms = announcer.set_times(BlockProposal(context, ()), now_ms, tip_time_ms).context.time_ms
         assert time_ms > tip_time_ms and abs(time_ms - now_ms) <= MAX_TIME_ERROR_MS
         tip_time_ms, kept_count = time_ms, kept_count + (time_ms != context.time_ms)
     assert kept_count >= 2

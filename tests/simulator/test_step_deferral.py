@@ -4,7 +4,7 @@ import pytest
 
 from gridquorum.protocol.votes import Statement, Vote, VoteKind
 from gridquorum.validator.deferral import MAX_DEFERRAL_MS
-from gridquorum.validator.messages import Proposal, Status
+from gridquorum.validator.messages import BlockProposal, Status
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.district import get_key
 
@@ -93,7 +93,7 @@ def test_slow_validator_sends_both_votes_after_one_sync(cluster, monkeypatch):
     receive = node.receive_from_peer
 
     def filter_message(peer, message):
-        if isinstance(message, Proposal):
+        if isinstance(message, BlockProposal):
             proposals.append((peer, message))
         elif not (isinstance(message, Vote) and message.statement.kind == VoteKind.FINALIZE):
             receive(peer, message)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.validator.messages import HistoryResponse, Proposal, SyncRequest, SyncResponse
+from gridquorum.validator.messages import BlockProposal, HistoryResponse, SyncRequest, SyncResponse
 from tests.simulator.adversaries.certificate_hider import CertificateHider
 from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.adversaries.mutator import mutate_value
@@ -122,7 +122,7 @@ def test_nullification_missed_before_a_later_one_is_fetched(create_cluster):
 
     def is_dropped(_, receiver, message):
         is_first_term = get_kind(message) == VoteKind.NULLIFY and message.statement.view == 1
-        return type(message) in (Proposal, SyncRequest, SyncResponse) or (
+        return type(message) in (BlockProposal, SyncRequest, SyncResponse) or (
             receiver is laggard and is_first_term
         )
 

@@ -1,6 +1,6 @@
 """A block whose batches have each convinced other followers by MAC."""
 
-from gridquorum.validator.messages import Proposal
+from gridquorum.validator.messages import BlockProposal
 from tests.simulator.adversaries.mac_splitter import MacSplitter
 from tests.simulator.checkers.progress import wait_until
 from tests.simulator.scripting import record_messages
@@ -19,6 +19,6 @@ def test_block_is_notarized_although_no_follower_authenticates_all_its_batches(c
     assert any(
         all(relay.forged_digests.intersection(message.batch_digests) for relay in relays)
         for _, _, message in transmissions
-        if isinstance(message, Proposal)
+        if isinstance(message, BlockProposal)
     )
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {0}

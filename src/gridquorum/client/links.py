@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Collection
 from typing import Final, Protocol
 
-from gridquorum.network import Connection, Dialer, Limits, SystemClock
+from gridquorum.network import Connection, ConnectionLimits, Dialer, SystemClock
 from gridquorum.protocol.client_messages import ServerMessage
 from gridquorum.protocol.encoding import PublicKey, get_decoder
 from gridquorum.protocol.errors import DecodeError, VerificationError
@@ -14,7 +14,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Committee
 
 # The largest update has a proof of several thousand headers, or a receipt for each meter of a simulation.
-UPDATE_LIMITS: Final = Limits(
+UPDATE_LIMITS: Final = ConnectionLimits(
     max_frame_size=16 << 20,
     bytes_per_second=16 << 20,
     frames_per_second=4096,

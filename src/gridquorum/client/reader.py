@@ -8,7 +8,7 @@ from typing import Final, TypeVar
 
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError, VerifyingReader
-from gridquorum.network import Connection, HandshakeError, Limits, connect
+from gridquorum.network import Connection, ConnectionLimits, HandshakeError, connect
 from gridquorum.protocol.client_messages import (
     Query,
     Read,
@@ -22,7 +22,7 @@ from gridquorum.protocol.encoding import decode_union, encode
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
 
-READ_LIMITS: Final = Limits(
+READ_LIMITS: Final = ConnectionLimits(
     max_frame_size=64 << 20,
     bytes_per_second=256 << 20,
     frames_per_second=16_384,

@@ -4,17 +4,17 @@ from gridquorum.network.clock import Clock, SystemClock
 from gridquorum.network.compression import Compressor
 from gridquorum.network.dialer import Dialer, connect
 from gridquorum.network.handshake import HandshakeError
-from gridquorum.network.interfaces import Connection, Handler, Limits, Traffic
+from gridquorum.network.interfaces import Connection, ConnectionLimits, Handler, Traffic
 from gridquorum.network.listener import Listener, listen
 
 __all__ = [
     "Clock",
     "Compressor",
     "Connection",
+    "ConnectionLimits",
     "Dialer",
     "Handler",
     "HandshakeError",
-    "Limits",
     "Listener",
     "SystemClock",
     "Traffic",

@@ -13,7 +13,7 @@ from typing import Final, cast
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import Compressor
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
-from gridquorum.network.interfaces import Handler, Limits, Traffic
+from gridquorum.network.interfaces import ConnectionLimits, Handler, Traffic
 from gridquorum.network.tcp import configure_socket
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
@@ -21,7 +21,7 @@ from gridquorum.protocol.errors import DecodeError
 HANDSHAKE_TIMEOUT_S: Final = 10.0
 # Bytes received before authentication, TLS records included.
 MAX_HANDSHAKE_SIZE: Final = 16 * 1024
-HANDSHAKE_LIMITS: Final = Limits(
+HANDSHAKE_LIMITS: Final = ConnectionLimits(
     max_frame_size=1024, bytes_per_second=1 << 20, frames_per_second=16, max_send_buffer_size=16 * 1024
 )
 _TLS_RECORD_SIZE: Final = 16 * 1024
@@ -39,7 +39,7 @@ _log_budget: Final = TokenBucket(rate=1 / 60, capacity=10)
 class ReceiveBudget:
     """One second's worth of the bytes and frames that `limits` allow."""
 
-    def __init__(self, limits: Limits) -> None:
+    def __init__(self, limits: ConnectionLimits) -> None:
         self.limits = limits
         self.bytes = TokenBucket(limits.bytes_per_second, limits.bytes_per_second)
         self.frames = TokenBucket(limits.frames_per_second, limits.frames_per_second)

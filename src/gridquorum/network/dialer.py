@@ -7,7 +7,7 @@ from typing import Final
 
 from gridquorum.network.connection import ReceiveBudget, TlsConnection
 from gridquorum.network.handshake import HandshakeError, Verdict, answer_challenge
-from gridquorum.network.interfaces import Connection, Handler, Limits
+from gridquorum.network.interfaces import Connection, ConnectionLimits, Handler
 from gridquorum.network.tcp import open_transport
 from gridquorum.network.tls import get_client_context, get_server_key
 from gridquorum.protocol.encoding import Digest, decode
@@ -26,7 +26,12 @@ class DialedConnection(TlsConnection):
     """A connection that is its own handshake handler."""
 
     def __init__(
-        self, card: ValidatorCard, key: SigningKey, district: Digest, limits: Limits, handler: Handler
+        self,
+        card: ValidatorCard,
+        key: SigningKey,
+        district: Digest,
+        limits: ConnectionLimits,
+        handler: Handler,
     ) -> None:
         super().__init__(get_client_context(), is_server=False, handshake=self)
         self._card, self._key, self._district = card, key, district
@@ -68,7 +73,7 @@ class DialedConnection(TlsConnection):
 
 
 async def connect(
-    card: ValidatorCard, key: SigningKey, district: Digest, limits: Limits, handler: Handler
+    card: ValidatorCard, key: SigningKey, district: Digest, limits: ConnectionLimits, handler: Handler
 ) -> DialedConnection:
     """Make one attempt. Raises HandshakeError on a mismatch of key, version or district, else OSError."""
     name = f"validator {card.name!r} at {card.host}:{card.port}"
@@ -95,7 +100,12 @@ class Dialer:
     """Keeps one connection to a validator open. Create it inside a running event loop."""
 
     def __init__(
-        self, card: ValidatorCard, key: SigningKey, district: Digest, limits: Limits, handler: Handler
+        self,
+        card: ValidatorCard,
+        key: SigningKey,
+        district: Digest,
+        limits: ConnectionLimits,
+        handler: Handler,
     ) -> None:
         # Why the latest attempt failed; None before the first failure and while connected.
         self.last_error: Exception | None = None

@@ -7,7 +7,7 @@ from gridquorum.network.compression import Compressor
 from gridquorum.protocol.encoding import PublicKey
 
 
-class Limits(NamedTuple):
+class ConnectionLimits(NamedTuple):
     """What the remote end may cost. The first three fields limit received frames."""
 
     max_frame_size: int
@@ -36,7 +36,7 @@ class Connection(Protocol):
     # On a dialed connection, the validator's `tls_key`; on an accepted one, the key that the dialer proved.
     remote_key: PublicKey
 
-    # Of received frames. It starts as that of the connection's `Limits`.
+    # Of received frames. It starts as that of the connection's `ConnectionLimits`.
     max_frame_size: int
 
     # Replace it to add up several connections.

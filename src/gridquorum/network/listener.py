@@ -8,7 +8,7 @@ from typing import Final
 
 from gridquorum.network.connection import ReceiveBudget, TlsConnection
 from gridquorum.network.handshake import Verdict, encode_challenge, verify_response
-from gridquorum.network.interfaces import Connection, Handler, Limits
+from gridquorum.network.interfaces import Connection, ConnectionLimits, Handler
 from gridquorum.network.tls import create_server_context
 from gridquorum.protocol.encoding import DIGEST_SIZE, Digest, PublicKey, encode
 from gridquorum.protocol.keys import SigningKey
@@ -17,7 +17,7 @@ MAX_UNAUTHENTICATED_COUNT: Final = 2048
 MAX_CONNECTIONS_PER_KEY: Final = 8
 ACCEPT_BACKLOG: Final = 4096
 
-Authorize = Callable[[PublicKey], tuple[Limits, Handler] | None]
+Authorize = Callable[[PublicKey], tuple[ConnectionLimits, Handler] | None]
 
 
 class Listener:

@@ -85,7 +85,7 @@ class Omission(Record, frozen=True, tag=15):
     digests: BatchDigests
 
 
-class Proposal(Record, frozen=True, tag=16):
+class BlockProposal(Record, frozen=True, tag=16):
     """A block without its result, so that the leader and its followers execute it at the same time."""
 
     context: Context
@@ -134,7 +134,7 @@ PeerMessage = (
     | BatchRequest
     | Acknowledgement
     | Omission
-    | Proposal
+    | BlockProposal
     | SyncRequest
     | SyncResponse
     | HistoryRequest

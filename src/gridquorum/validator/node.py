@@ -38,7 +38,7 @@ from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 from gridquorum.validator.vote_queue import VoteQueue
-from gridquorum.validator.voting.oversight import Oversight
+from gridquorum.validator.voting.leader_monitor import LeaderMonitor
 from gridquorum.validator.voting.proposals import Proposer
 from gridquorum.validator.voting.recovery import Recovery, select_records
 from gridquorum.validator.voting.speculation import Speculator, TimeAnnouncer
@@ -87,7 +87,9 @@ class Node:
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, transport)
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
         self.voter = Voter(simplex, chain, dissemination, pacemaker, limits)
-        self.oversight = Oversight(index, simplex, chain, dissemination, peers, pacemaker, self.proposer)
+        self.leader_monitor = LeaderMonitor(
+            index, simplex, chain, dissemination, peers, pacemaker, self.proposer
+        )
         self.clients = ClientService(chain, store, self.relay, send_to_client)
         self.stage_times = StageTimes(clock)
         self._heartbeat = Heartbeat(
@@ -149,7 +151,7 @@ class Node:
                 )
             case messages.Acknowledgement():
                 pool.acknowledgements.add(peer, pool.select_unincluded(message.digests))
-            case messages.Proposal():
+            case messages.BlockProposal():
                 self.stage_times.mark(Stage.PROPOSAL)
                 self.voter.receive(peer, message, now_ms)
                 self._speculator.receive(peer, message)
@@ -157,7 +159,7 @@ class Node:
                 self.peers.record_status(peer, message, now_ms)
                 self.clock.record_status(peer, message, now_ms)
                 self.simplex.set_complaint(peer, message.complaint_term)
-                self.oversight.record_voting_floor(peer, message.voting_floor, now_ms)
+                self.leader_monitor.record_voting_floor(peer, message.voting_floor, now_ms)
             case messages.Omission():
                 self.dissemination.record_omissions(peer, pool.select_unincluded(message.digests))
             case messages.Greeting():
@@ -245,7 +247,7 @@ class Node:
             closes_round = blocks[-1].context.closes_round
             self.pacemaker.record_block(now_ms, self.stage_times.finish_block(closes_round), closes_round)
         if len(blocks) == 1:
-            self.oversight.record_block(blocks[0].block, now_ms)
+            self.leader_monitor.record_block(blocks[0].block, now_ms)
         for executed in blocks:
             self._commit_count += 1
             context, batches = executed.context, executed.block.batches
@@ -348,7 +350,9 @@ class Node:
         self.relay.submit(entry, self._key.public_key, self.chain.tip.state, now_ms, self._get_tick(now_ms))
 
     def _report_status(self, timer: Timer) -> None:
-        has_complaint = self.oversight.has_complaint(self.voter.faulty_term, self.store.voting_floor, timer)
+        has_complaint = self.leader_monitor.has_complaint(
+            self.voter.faulty_term, self.store.voting_floor, timer
+        )
         complaint_term = self.simplex.term if has_complaint else None
         self.simplex.set_complaint(self.index, complaint_term)
         self._heartbeat.step(complaint_term, timer)

@@ -3,7 +3,7 @@
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.protocol.votes import Vote
 from gridquorum.validator.batches.pool import MAX_BATCHES_PER_RELAY
-from gridquorum.validator.messages import Acknowledgement, Proposal
+from gridquorum.validator.messages import Acknowledgement, BlockProposal
 from tests.simulator.adversaries.base import Adversary
 
 
@@ -39,7 +39,7 @@ class BatchSpammer(Adversary):
         self.inject_message(leader, Acknowledgement(tuple(digests[:MAX_BLOCK_BATCH_COUNT])))
 
     def handle_peer_message(self, peer, message):
-        if isinstance(message, Proposal) and self._spam_digests.intersection(message.batch_digests):
+        if isinstance(message, BlockProposal) and self._spam_digests.intersection(message.batch_digests):
             self._spam_digests = set()
             self.send_spam([peer])
         super().handle_peer_message(peer, message)

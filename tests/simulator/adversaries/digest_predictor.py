@@ -5,7 +5,7 @@ from gridquorum.protocol.client_messages import Submit
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.payloads import Bid
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
-from gridquorum.validator.messages import BatchMessage, BatchRequest, Proposal
+from gridquorum.validator.messages import BatchMessage, BatchRequest, BlockProposal
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.sites import Session
 
@@ -41,7 +41,7 @@ class DigestPredictor(Adversary):
             ]
             digests = tuple(batch.digest for batch in self._guesses[peer] + self._fillers)
             self.guessed_digests.update(digests[:GUESS_COUNT])
-            self.inject_message(peer, Proposal(context, digests))
+            self.inject_message(peer, BlockProposal(context, digests))
 
     def handle_peer_message(self, peer, message):
         if isinstance(message, BatchRequest) and (guesses := self._guesses.pop(peer, None)):

@@ -71,7 +71,7 @@ class Flooder(Adversary):
         context = Context(
             0, view, tip.context.height + 1, tip.context.view, tip.header.digest, time_ms, False
         )
-        return messages.Proposal(replace(context, closes_round=tip.state.solve is not None), ())
+        return messages.BlockProposal(replace(context, closes_round=tip.state.solve is not None), ())
 
     def create_replay(self):
         node = self.node

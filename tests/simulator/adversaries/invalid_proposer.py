@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from gridquorum.protocol.votes import Vote
-from gridquorum.validator.messages import Proposal
+from gridquorum.validator.messages import BlockProposal
 from tests.simulator.adversaries.base import Adversary
 
 TIME_OFFSETS_MS = (-10_000, 10_000, 10**9, 1 << 59)
@@ -15,7 +15,7 @@ class InvalidProposer(Adversary):
         self._proposal = self._replacement = None
 
     def rewrite_message(self, peer, message):
-        if not isinstance(message, Proposal):
+        if not isinstance(message, BlockProposal):
             return [message]
         if message is not self._proposal:
             self._proposal, self._replacement = message, self._alter_proposal(message)

@@ -79,13 +79,13 @@ def _hand_over_to_adversary(cluster):
     Its earlier failures are forgotten, so that it is not skipped.
     """
     for node in filter(None, (host.node for host in cluster.hosts)):
-        node.oversight._reputation._last_skipped_terms.clear()
+        node.leader_monitor._reputation._last_skipped_terms.clear()
     for _ in cluster.hosts if cluster.settings.adversaries else ():
         leader = cluster.get_leader()
         if not leader.is_honest:
             return
         view = cluster.committee.get_next_term_start(leader.node.simplex.view)
-        leader.node.oversight.record_voting_floor(leader.index, view, leader.clock.get_monotonic_ms())
+        leader.node.leader_monitor.record_voting_floor(leader.index, view, leader.clock.get_monotonic_ms())
         leader.queue_step()
         cluster.scheduler.run_until(
             lambda leader=leader: cluster.get_leader() is not leader, HANDOVER_WAIT_MS

@@ -10,7 +10,7 @@ from gridquorum.network.tcp import ACKNOWLEDGEMENT_TIMEOUT_MS, CONNECT_TIMEOUT_S
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.payloads import Bid, Reading
-from gridquorum.validator.messages import BatchMessage, Proposal
+from gridquorum.validator.messages import BatchMessage, BlockProposal
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
 from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.district import get_key
@@ -63,7 +63,9 @@ class BudgetedHost(TimedHost):
     def handle_peer_message(self, peer, message):
         if isinstance(message, BatchMessage):
             self._spend_exactly(SIGNATURE_MS * count_other_entries([message.batch]))
-        digests = message.batch_digests if isinstance(message, Proposal) else getattr(message, "digests", ())
+        digests = (
+            message.batch_digests if isinstance(message, BlockProposal) else getattr(message, "digests", ())
+        )
         self._spend_exactly(DIGEST_MS * len(digests))
         super().handle_peer_message(peer, message)
 

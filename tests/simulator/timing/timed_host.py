@@ -7,7 +7,7 @@ from gridquorum.protocol.encoding import decode_union, encode
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.simulation import control
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
-from gridquorum.validator.messages import BatchMessage, PeerMessage, Proposal, SyncResponse
+from gridquorum.validator.messages import BatchMessage, BlockProposal, PeerMessage, SyncResponse
 from tests.simulator.host import Host
 from tests.simulator.timing.faults import FAULTS
 
@@ -48,7 +48,7 @@ class TimedHost(Host):
 
     def transmit(self, peer, message, frame):
         self._spend(SEND_MS)
-        if self.pauses_when_leading and isinstance(message, Proposal) and peer > len(self.links) // 2:
+        if self.pauses_when_leading and isinstance(message, BlockProposal) and peer > len(self.links) // 2:
             self.is_paused = True
         for passed in () if self.is_paused else self._fault.filter_to_peer(peer, frame):
             self._send_frame(peer, passed)

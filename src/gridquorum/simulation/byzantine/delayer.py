@@ -15,7 +15,7 @@ from gridquorum.protocol.votes import Vote
 from gridquorum.simulation.byzantine.colluder import Colluder
 from gridquorum.simulation.worker.message_fault import FaultContext
 from gridquorum.validator.batches.collection import Collection
-from gridquorum.validator.messages import PeerMessage, Proposal
+from gridquorum.validator.messages import BlockProposal, PeerMessage
 from gridquorum.validator.timer import Timer
 
 # The share of the timeout up to which the leader lets its lateness grow; the rest covers noise.
@@ -55,11 +55,11 @@ class Delayer(Colluder):
 
     def get_paced_deadline_ms(self, collection: Collection) -> float:
         """Return the latest finalization that keeps the lateness of the rounds within its share."""
-        oversight = self.node.oversight
-        credit_ms = LATENESS_SHARE * self.node.pacemaker.timeout_ms - oversight.pace.lateness_ms
-        return collection.opened_ms + oversight.get_expected_round_ms(collection) + credit_ms / 2
+        leader_monitor = self.node.leader_monitor
+        credit_ms = LATENESS_SHARE * self.node.pacemaker.timeout_ms - leader_monitor.pace.lateness_ms
+        return collection.opened_ms + leader_monitor.get_expected_round_ms(collection) + credit_ms / 2
 
-    def _create_proposal(self, timer: Timer) -> Proposal | None:
+    def _create_proposal(self, timer: Timer) -> BlockProposal | None:
         pacemaker = self.node.pacemaker
         if self._last_proposal and self.node.chain.tip.context.view >= self._last_proposal[0]:
             self._latency_ms += _LATENCY_WEIGHT * (timer.now_ms - self._last_proposal[1] - self._latency_ms)

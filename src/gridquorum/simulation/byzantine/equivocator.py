@@ -15,7 +15,7 @@ from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.simulation.byzantine.colluder import Colluder
 from gridquorum.simulation.worker.message_fault import FaultContext
-from gridquorum.validator.messages import BatchMessage, PeerMessage, Proposal
+from gridquorum.validator.messages import BatchMessage, BlockProposal, PeerMessage
 
 MAX_CACHED_VOTE_COUNT: Final = 64
 
@@ -35,7 +35,7 @@ class Equivocator(Colluder):
         if peer not in self._second_half:
             return [message]
         match message:
-            case Proposal():
+            case BlockProposal():
                 context = structs.replace(message.context, time_ms=message.context.time_ms + 1)
                 return [structs.replace(message, context=context)]
             case Vote() if self.is_colluder_leading:

@@ -10,7 +10,7 @@ from gridquorum.protocol.encoding import decode_union
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.simulation import control
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
-from gridquorum.validator.messages import BatchMessage, PeerMessage, Proposal
+from gridquorum.validator.messages import BatchMessage, BlockProposal, PeerMessage
 
 POLL_S: Final = 0.001
 _PHASE_BY_VOTE_KIND: Final = {VoteKind.NOTARIZE: "notarize", VoteKind.FINALIZE: "finalize"}
@@ -56,7 +56,7 @@ def _get_phase(message: PeerMessage) -> str | None:
     match message:
         case BatchMessage():
             return "collect"
-        case Proposal():
+        case BlockProposal():
             return "propose"
         case Vote():
             return _PHASE_BY_VOTE_KIND.get(message.statement.kind)

@@ -15,7 +15,7 @@ from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttle
 from gridquorum.validator.node import Node
 
-CLIENT_LIMITS: Final = network.Limits(
+CLIENT_LIMITS: Final = network.ConnectionLimits(
     MAX_CLIENT_MESSAGE_SIZE, bytes_per_second=2 << 20, frames_per_second=4000, max_send_buffer_size=16 << 20
 )
 PROOF_HISTORY_BYTES: Final = 16_000
@@ -46,7 +46,7 @@ class ClientLinks:
         self._idle_budget = TokenBucket(IDLE_CPU_SHARE, CPU_BURST_S)
         self._idle_slice_s = 0.0
 
-    def authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
+    def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         return (CLIENT_LIMITS, self) if self._node.recovery.has_seat and self._is_member(key) else None
 
     def close_connections(self) -> None:

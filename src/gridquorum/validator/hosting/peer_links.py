@@ -54,7 +54,7 @@ class PeerLinks:
         self._compressor = network.Compressor(node.limits.relay_bytes_per_tick)
         self._owed_response_counts: Counter[int] = Counter()
         self._throttles = [Throttle(ALL_PEERS_CPU_SHARE / committee.size) for _ in committee.cards]
-        self._limits = network.Limits(
+        self._limits = network.ConnectionLimits(
             MAX_UNREQUESTED_FRAME_BYTES,
             PEER_BYTES_PER_SECOND,
             PEER_FRAMES_PER_SECOND,
@@ -66,7 +66,7 @@ class PeerLinks:
         cards = self._committee.cards
         return next((peer for peer, card in enumerate(cards) if card.signing_key == key), None)
 
-    def authorize(self, peer: int) -> tuple[network.Limits, network.Handler]:
+    def authorize(self, peer: int) -> tuple[network.ConnectionLimits, network.Handler]:
         return self._limits, _PeerHandler(self, peer)
 
     def connect_committee(self) -> None:

@@ -11,7 +11,7 @@ from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.node import Node
 from gridquorum.validator.peers import STATUS_INTERVAL_MS
 
-PROBE_LIMITS: Final = network.Limits(
+PROBE_LIMITS: Final = network.ConnectionLimits(
     max_frame_size=1, bytes_per_second=1024, frames_per_second=1, max_send_buffer_size=1024
 )
 PROBE_TIMEOUT_S: Final = 3.0
@@ -29,7 +29,7 @@ class PortProbe:
         # By validator: its instance at the latest successful probe, and the time of the next probe.
         self._successes: dict[int, tuple[int | None, float]] = {}
 
-    def authorize(self, validator: int) -> tuple[network.Limits, network.Handler]:
+    def authorize(self, validator: int) -> tuple[network.ConnectionLimits, network.Handler]:
         self._has_accepted_own_probe |= validator == self._node.index
         return PROBE_LIMITS, self
 

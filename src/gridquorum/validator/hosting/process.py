@@ -181,7 +181,7 @@ class ValidatorProcess:
             problem_codes=tuple(problem.code for problem in self.list_problems()),
         )
 
-    def _authorize(self, key: PublicKey) -> tuple[network.Limits, network.Handler] | None:
+    def _authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         peer = self.peer_links.find_peer(key)
         if peer is None:
             return self.client_links.authorize(key)

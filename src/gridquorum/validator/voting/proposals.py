@@ -17,7 +17,7 @@ from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.chain import Chain
-from gridquorum.validator.messages import Proposal
+from gridquorum.validator.messages import BlockProposal
 from gridquorum.validator.timer import Timer
 
 # Blocks that may come faster than IDLE_BLOCK_INTERVAL_MS.
@@ -75,7 +75,7 @@ class Proposer:
         is_entry_due = self._dissemination.has_obligations and self.get_idle_since_ms(timer) is not None
         return is_entry_due or self._is_market_due(timer)
 
-    def create_proposal(self, timer: Timer) -> Proposal | None:
+    def create_proposal(self, timer: Timer) -> BlockProposal | None:
         simplex, view = self._simplex, self._simplex.view
         if view <= self._proposed_view or not simplex.can_vote(VoteKind.NOTARIZE):
             return None
@@ -99,7 +99,7 @@ class Proposer:
             max(timer.time_ms, parent.context.time_ms + 1),
             closes_round=parent is self._chain.tip and self._dissemination.collection is not None,
         )
-        return Proposal(context, tuple(pooled.batch.digest for pooled in batches))
+        return BlockProposal(context, tuple(pooled.batch.digest for pooled in batches))
 
     def _select_due_batches(self, timer: Timer) -> list[PooledBatch] | None:
         batches = self._dissemination.select_batches()

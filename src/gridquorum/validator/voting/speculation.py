@@ -16,7 +16,7 @@ from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.execution import ExecutedBlock
-from gridquorum.validator.messages import Proposal
+from gridquorum.validator.messages import BlockProposal
 
 # The leader keeps an announced time only if its clock is this close to it.
 MAX_TIME_ERROR_MS: Final = 100
@@ -32,7 +32,7 @@ class TimeAnnouncer:
     def __init__(self) -> None:
         self._proposal_time_ms = self._announced_time_ms = 0
 
-    def set_times(self, proposal: Proposal, now_ms: int, tip_time_ms: int) -> Proposal:
+    def set_times(self, proposal: BlockProposal, now_ms: int, tip_time_ms: int) -> BlockProposal:
         context = proposal.context
         is_close = abs(now_ms - self._announced_time_ms) <= MAX_TIME_ERROR_MS
         if context.closes_round and is_close and self._announced_time_ms > tip_time_ms:
@@ -40,7 +40,7 @@ class TimeAnnouncer:
         duration_ms = now_ms - self._proposal_time_ms if context.closes_round else MAX_TIME_ERROR_MS
         self._proposal_time_ms = now_ms
         self._announced_time_ms = max(now_ms + duration_ms, context.time_ms + 1)
-        return Proposal(context, proposal.batch_digests, self._announced_time_ms)
+        return BlockProposal(context, proposal.batch_digests, self._announced_time_ms)
 
 
 class Speculator:
@@ -48,11 +48,11 @@ class Speculator:
         self._simplex = simplex
         self._chain = chain
         self._dissemination = dissemination
-        self._latest_proposal: Proposal | None = None
+        self._latest_proposal: BlockProposal | None = None
         self._prediction: tuple[Context, tuple[Digest, ...]] | None = None
         self._credit = MISS_COST
 
-    def receive(self, sender: int, proposal: Proposal) -> None:
+    def receive(self, sender: int, proposal: BlockProposal) -> None:
         view, latest = proposal.context.view, self._latest_proposal
         # At most one prediction per view, whatever the leader repeats.
         if sender != self._simplex.leader or not self._simplex.view <= view <= self._simplex.view + 1:

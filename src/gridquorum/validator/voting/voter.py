@@ -16,7 +16,7 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.limits import Limits
-from gridquorum.validator.messages import Proposal
+from gridquorum.validator.messages import BlockProposal
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.proposals import IdleSpacing
 
@@ -26,7 +26,7 @@ MIN_FETCH_DELAY_MS: Final = 5.0
 
 @dataclass(slots=True)
 class _Candidate:
-    proposal: Proposal
+    proposal: BlockProposal
     arrival_ms: float
     batches: list[PooledBatch] | None = None
     executed: ExecutedBlock | None = None
@@ -99,7 +99,7 @@ class Voter:
             for view in [view for view in candidates if view < first_view]:
                 del candidates[view]
 
-    def receive(self, sender: int, proposal: Proposal, now_ms: float) -> None:
+    def receive(self, sender: int, proposal: BlockProposal, now_ms: float) -> None:
         context = proposal.context
         if (
             sender != self._simplex.committee.get_leader(context.view)
@@ -145,7 +145,7 @@ class Voter:
             self._chain.append_to_log(digest)
             simplex.notarize(BlockId(context.view, digest), parent)
 
-    def _has_time_come(self, proposal: Proposal, timer: Timer) -> bool:
+    def _has_time_come(self, proposal: BlockProposal, timer: Timer) -> bool:
         """A leader cannot choose less than its parent's time, however far ahead that is."""
         time_ms, parent = proposal.context.time_ms, self._find_parent(proposal)
         is_earliest = parent is not None and time_ms == parent.context.time_ms + 1
@@ -173,7 +173,7 @@ class Voter:
         candidate.executed = self._chain.execute_proposal(parent, proposal.context, batches)
         return True
 
-    def _find_parent(self, proposal: Proposal) -> ExecutedBlock | None:
+    def _find_parent(self, proposal: BlockProposal) -> ExecutedBlock | None:
         context = proposal.context
         if context.parent_digest == self._chain.tip.header.digest:
             return self._chain.tip
@@ -185,7 +185,7 @@ class Voter:
     def _is_repeated(self, parent: ExecutedBlock) -> bool:
         return parent.state.roster.committee.epoch > self._simplex.committee.epoch
 
-    def _is_well_formed(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
+    def _is_well_formed(self, proposal: BlockProposal, parent: ExecutedBlock) -> bool:
         context = proposal.context
         is_round_open = market.get_open_round(parent.state) is not None
         return (
@@ -196,12 +196,12 @@ class Voter:
             and (context.closes_round == is_round_open or self._is_leader_change(proposal))
         )
 
-    def _is_leader_change(self, proposal: Proposal) -> bool:
+    def _is_leader_change(self, proposal: BlockProposal) -> bool:
         """A new leader may not know that the parent is finalized, and then it must not close the round."""
         is_empty = not (proposal.batch_digests or proposal.context.closes_round)
         return is_empty and self._simplex.committee.is_term_start(proposal.context.view)
 
-    def _is_premature(self, proposal: Proposal, parent: ExecutedBlock) -> bool:
+    def _is_premature(self, proposal: BlockProposal, parent: ExecutedBlock) -> bool:
         """Whether an idle block comes faster than an honest leader's, which would bloat the ledger."""
         self._spacing.record_block(self._chain.tip.context)
         context = proposal.context

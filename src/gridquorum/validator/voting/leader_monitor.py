@@ -25,7 +25,7 @@ REJOIN_INTERVAL_MS: Final = 600_000
 REJOIN_BURST: Final = 8
 
 
-def is_term_drawn(committee: Committee, solve: int, term: int) -> bool:
+def is_term_sampled(committee: Committee, solve: int, term: int) -> bool:
     """Whether a term is among the one in sqrt(f) that are tried once a solve has been disrupted.
 
     Skipping a term costs a fraction of a timeout, and no fixed set of f leaders is then tried in full.
@@ -34,7 +34,7 @@ def is_term_drawn(committee: Committee, solve: int, term: int) -> bool:
     return int.from_bytes(digest, "big") % max(isqrt(committee.max_faulty), 1) == 0
 
 
-class Oversight:
+class LeaderMonitor:
     def __init__(
         self,
         index: int,
@@ -63,7 +63,7 @@ class Oversight:
         self._is_leader_failing = False
         # The solve in which a leader that was up has been removed.
         self._disrupted_solve: int | None = None
-        self._is_term_drawn = True
+        self._is_term_sampled = True
 
     def record_voting_floor(self, peer: int, view: int, now_ms: float) -> None:
         simplex = self._simplex
@@ -130,10 +130,10 @@ class Oversight:
         if was_removed and not self._is_leader_down(timer):
             self._disrupted_solve = solve
         self._term, self._leader = simplex.term, simplex.leader
-        self._is_term_drawn = (
+        self._is_term_sampled = (
             solve is None
             or solve != self._disrupted_solve
-            or is_term_drawn(simplex.committee, solve, self._term)
+            or is_term_sampled(simplex.committee, solve, self._term)
         )
 
     def _is_leader_down(self, timer: Timer) -> bool:
@@ -143,7 +143,7 @@ class Oversight:
 
     def _is_leader_skipped(self) -> bool:
         """A complaint that few others share must not stand for a whole term."""
-        is_skipped = not self._is_term_drawn or self._reputation.is_skipped(self._leader, self._term)
+        is_skipped = not self._is_term_sampled or self._reputation.is_skipped(self._leader, self._term)
         return is_skipped and not self._is_term_healthy()
 
     def _is_term_healthy(self) -> bool:
