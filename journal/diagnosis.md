@@ -33,4 +33,5 @@ repaired a validator that was already in this state, or one whose copy is damage
 are now fetched first, each with its own certificate.
 
 That made the second history request come 12 ms after the snapshot, and exposed an older flaw: the requester did not
-count the snapshot against the peer's budget, so the request was dropped and cost a 2 s timeout.
+count the snapshot against the peer's budget, so the request was dropped and cost a 2 s timeout. It also gave a
+peer that answers late more turns, so a block that the next page holds anyway is no longer requested by itself.

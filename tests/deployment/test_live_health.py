@@ -13,7 +13,6 @@ from typer.testing import CliRunner
 from gridquorum.cli.main import app
 from gridquorum.config.genesis_file import read_genesis_file
 from gridquorum.protocol.units import DAY_MS, HOUR_MS, INTERVAL_MS, MINUTE_MS
-from gridquorum.validator.hosting.service import HEALTH_POLL_S
 from tests.deployment import founders
 from tests.deployment.founders import create_forecast, run_command
 from tests.deployment.processes import TIMEOUT_S, Service, is_listening, wait_until
@@ -209,13 +208,12 @@ def test_site_that_starts_on_a_slow_clock_uses_the_validators_time(district):
 
 def test_halt_failed_solve_and_stale_schedule_are_reported(district):
     district.start()
+    district.step_clocks(3 * MINUTE_MS)
     district.wait_until_healthy()
     for validator in district.validators[2:]:
         validator.kill()
     assert "validator status" in district.wait_for_district_problem("halted")
-    for _ in range(2):
-        district.step_clocks(10 * MINUTE_MS)
-        time.sleep(2 * HEALTH_POLL_S)  # Otherwise the services would see one large step.
+    district.step_clocks(INTERVAL_MS)
     district.wait_for_district_problem("schedule_stale")
     for validator in district.validators[2:]:
         validator.start()

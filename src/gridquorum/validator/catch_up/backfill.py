@@ -13,7 +13,11 @@ from gridquorum.storage.store import Store
 from gridquorum.validator.catch_up import verification
 from gridquorum.validator.catch_up.peer_rotation import PeerRotation
 from gridquorum.validator.catch_up.serving import compute_refill_time_ms
-from gridquorum.validator.catch_up.sync_server import estimate_size
+from gridquorum.validator.catch_up.sync_server import (
+    BLOCK_OVERHEAD_BYTES,
+    TARGET_RESPONSE_BYTES,
+    estimate_size,
+)
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import HistoryRequest, HistoryResponse, PeerTransport, SyncResponse
@@ -21,6 +25,7 @@ from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
 
 HISTORY_TIMEOUT_MS: Final = 2000.0
+MAX_PAGE_BLOCK_COUNT: Final = TARGET_RESPONSE_BYTES // BLOCK_OVERHEAD_BYTES
 
 
 class Backfill:
@@ -95,7 +100,7 @@ class Backfill:
         )
 
     def _create_request(self, gap: range) -> HistoryRequest:
-        if height := self._chain.find_lacking_height():
+        if (height := self._chain.find_lacking_height()) and gap.stop - height > MAX_PAGE_BLOCK_COUNT:
             return HistoryRequest(height, None)
         # Damage shows only on reading, and a gap that grew meanwhile would void the response.
         while self._store.read_block(gap.stop) is None and gap.stop in (self._store.get_gap() or ()):
