@@ -39,6 +39,8 @@ the ledger ahead for up to half an hour. That costs one estimated bill, which th
   A block 1 ms after its parent is therefore never too far ahead.
 - A status that waited in a paused process's socket looks like a slow clock. A sample counts only if its echoed
   round trip is under 1 s.
+- At first only the median could confirm a held step. Two of four validators that were down while the clocks took two
+  small steps saw one large step, held it, and pulled the median back by 18 minutes. Now `f + 1` peers confirm it.
 - Filtering `meter sign` in the same way would have been wrong. It runs once per reading and has no validator to
   ask. It is enough that a reading from the future does not block the next one.
 

@@ -75,7 +75,7 @@ def test_validators_confirm_only_a_true_correction(machine):
     machine.error_ms = -HOUR_MS
     clock = machine.start_clock()
     for machine.error_ms, expected_ms in ((DAY_MS, -HOUR_MS), (0, 0)):
-        clock.confirm_wall_clock(machine.true_ms)
+        clock.confirm_wall_clock([machine.get_time_ms(), machine.true_ms, machine.true_ms], min_count=2)
         assert machine.get_error_ms(clock) == expected_ms
 
 

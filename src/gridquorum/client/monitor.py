@@ -83,7 +83,7 @@ class DistrictMonitor:
                 await self.poll_validators()
                 poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
-                self._local.confirm_wall_clock(self.get_time_ms())
+                self._local.confirm_wall_clock([self.get_time_ms()])
             self._local.save_state()
             log.log_changes(self.list_problems())
             await asyncio.sleep(TICK_S)
@@ -127,7 +127,7 @@ class DistrictMonitor:
         if len(samples) >= committee.quorum:
             district_ms = statistics.median_low(sample.offset_ms for sample in samples)
             error_ms = statistics.median_low(sample.error_ms for sample in samples)
-            self._local.confirm_wall_clock(round(self.get_monotonic_ms() + district_ms))
+            self._local.confirm_wall_clock([round(self.get_monotonic_ms() + district_ms)])
         is_local_wrong = (
             district_ms is not None
             and abs(self._get_local_offset_ms() - district_ms) > CLOCK_TOLERANCE_MS + error_ms

@@ -4,7 +4,7 @@ The monotonic clock shows every step of the wall clock. A step of up to MAX_IMME
 once. A larger one is subtracted until one of these holds:
 
 - The wall clock steps back.
-- The validators' median time confirms the wall clock (`confirm_wall_clock`).
+- Enough validators to include an honest one have the wall clock's time (`confirm_wall_clock`).
 - The step has lasted for 1 / HOLD_DIVISOR of its size. The larger the possible damage, the longer the hold.
 - The time before the step was impossible, as after a boot without a hardware clock.
 
@@ -13,6 +13,7 @@ A file carries the state across a restart. journal/clocks.md has the alternative
 
 import contextlib
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Final
 
@@ -79,9 +80,14 @@ class GuardedClock:
             self._held_step_ms = 0
         return wall_ms - self._held_step_ms
 
-    def confirm_wall_clock(self, district_time_ms: int) -> None:
-        """Follow a held step if the wall clock is close to the validators' median time."""
-        if abs(self.get_time_ms() + self._held_step_ms - district_time_ms) <= MAX_IMMEDIATE_STEP_MS:
+    def confirm_wall_clock(self, times_ms: Iterable[int], min_count: int = 1) -> None:
+        """Follow a held step if at least `min_count` of the validators' `times_ms` have taken it."""
+        time_ms = self.get_time_ms()
+        max_difference_ms = min(abs(self._held_step_ms) / 2, MAX_IMMEDIATE_STEP_MS)
+        if (
+            sum(abs(time_ms + self._held_step_ms - item) <= max_difference_ms for item in times_ms)
+            >= min_count
+        ):
             self._held_step_ms = 0
 
     def save_state(self) -> None:

@@ -5,7 +5,7 @@ Block times never decrease. If the ledger is ahead of that median, time continue
 CATCH_UP_RATE until the clocks have caught up.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 from gridquorum.health.clock import CLOCK_TOLERANCE_MS
 from gridquorum.network.clock import Clock
@@ -18,6 +18,14 @@ CATCH_UP_RATE: Final = 0.5
 # A status that has waited in a buffer says little about its sender's present time.
 MAX_SAMPLE_ROUND_TRIP_MS: Final = 1000.0
 MAX_SAMPLE_AGE_MS: Final = 5000.0
+
+
+class _Sample(NamedTuple):
+    """A peer's times, as offsets from this validator's monotonic clock."""
+
+    expiry_ms: float
+    clock_offset_ms: float
+    ledger_offset_ms: float
 
 
 class _Median:
@@ -36,8 +44,7 @@ class DistrictClock:
     def __init__(self, local: Clock, committee: Committee) -> None:
         self.local = local
         self._min_sample_count = committee.quorum - 1
-        # By peer: the monotonic time of the sample, and the offsets of its clock and of its ledger time.
-        self._samples: dict[int, tuple[float, float, float]] = {}
+        self._samples: dict[int, _Sample] = {}
         self._clock_median = self._ledger_median = _Median([])
         self._expiry_ms = float("inf")
         # The least ledger time is this plus CATCH_UP_RATE times the monotonic time.
@@ -65,6 +72,10 @@ class DistrictClock:
             return None
         return self._clock_median.get_time_ms(self.local.get_time_ms(), now_ms)
 
+    def list_peer_clocks_ms(self) -> list[int]:
+        now_ms = self._update_medians()
+        return [round(now_ms + sample.clock_offset_ms) for sample in self._samples.values()]
+
     def record_block(self, time_ms: int) -> None:
         """Some honest voter's time was within the skew, so no leader can push the floor past them all."""
         offset_ms = time_ms - MAX_CLOCK_SKEW_MS - CATCH_UP_RATE * self.local.get_monotonic_ms()
@@ -74,19 +85,19 @@ class DistrictClock:
         round_trip_ms = float("inf") if status.echo_us is None else now_ms - status.echo_us / 1000
         if abs(round_trip_ms) <= MAX_SAMPLE_ROUND_TRIP_MS:
             sent_ms = now_ms - round_trip_ms / 2
-            self._samples[peer] = (now_ms, status.time_ms - sent_ms, status.ledger_time_ms - sent_ms)
+            self._samples[peer] = _Sample(
+                now_ms + MAX_SAMPLE_AGE_MS, status.time_ms - sent_ms, status.ledger_time_ms - sent_ms
+            )
             self._expiry_ms = now_ms
 
     def _update_medians(self) -> float:
         """Return the monotonic time."""
         if (now_ms := self.local.get_monotonic_ms()) >= self._expiry_ms:
             self._samples = {
-                peer: sample
-                for peer, sample in self._samples.items()
-                if now_ms < sample[0] + MAX_SAMPLE_AGE_MS
+                peer: sample for peer, sample in self._samples.items() if now_ms < sample.expiry_ms
             }
-            self._expiry_ms = min(self._samples.values(), default=(float("inf"),))[0] + MAX_SAMPLE_AGE_MS
+            self._expiry_ms = min((item.expiry_ms for item in self._samples.values()), default=float("inf"))
             samples = list(self._samples.values()) if len(self._samples) >= self._min_sample_count else []
-            self._clock_median = _Median([sample[1] for sample in samples])
-            self._ledger_median = _Median([sample[2] for sample in samples])
+            self._clock_median = _Median([sample.clock_offset_ms for sample in samples])
+            self._ledger_median = _Median([sample.ledger_offset_ms for sample in samples])
         return now_ms

@@ -110,10 +110,11 @@ class Backfill:
     def _find_gap(self, response: HistoryResponse) -> range:
         """Return the gap that the response fills from its top or at a lacking height, or an empty range."""
         heights = [item.block.header.context.height for item in response.finalized_blocks]
-        if (height := self._chain.find_lacking_height()) and heights and heights[0] == height:
-            return self._store.get_gap(height) or range(0)
-        gap = self._store.get_gap()
-        return gap if gap and gap[-1] in heights else range(0)
+        # Not always the highest gap: a second snapshot may have opened another since the request.
+        gap = next(filter(None, map(self._store.get_gap, reversed(heights))), None)
+        if gap and (gap[-1] in heights or heights[0] == self._chain.find_lacking_height()):
+            return gap
+        return range(0)
 
     def _get_expected_digest(self, height: int) -> Digest | None:
         if height == self._chain.height:

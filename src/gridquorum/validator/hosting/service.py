@@ -150,8 +150,8 @@ class ValidatorService:
         previous: Health | None = None
         while True:
             await asyncio.sleep(HEALTH_POLL_S)
-            if (median_ms := process.node.clock.get_median_clock_ms()) is not None:
-                process.clock.confirm_wall_clock(median_ms)
+            node = process.node
+            process.clock.confirm_wall_clock(node.clock.list_peer_clocks_ms(), node.committee.max_faulty + 1)
             process.clock.save_state()
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
