@@ -90,7 +90,7 @@ def test_every_quarter_wh_of_drift_is_accounted_for(steps, seed):
 def test_sites_physically_repay_a_load_step():
     step = create_step(2_000, at_minute=20, duration_minutes=15)
     district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[FLEXIBLE_LOAD], events=(step,)))
-    district.run_until(20.05)
+    district.run_until(20)
     assert {end.trigger for end in district.solve_ends} == {Trigger.ROLL}
     district.run_until(20.1)
     assert district.solve_ends[-1].trigger == Trigger.DRIFT

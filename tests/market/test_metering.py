@@ -1,15 +1,18 @@
 """Register sequences as real meters produce them. True use is 60 kWh an interval, 480 kWh in all."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.metering import usage as usage_rules
+from gridquorum.market.metering.metering import replace_meters
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Clearance, Reason
 from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
 from gridquorum.simulation.physics.meters import SimulatedMeter
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
@@ -26,10 +29,10 @@ class Bench(MeteredDistrict):
         self.meter = self.physics.meters[0]
         self.check_meter = self.physics.get_check_meter(0)
 
-    def read(self, index, register_wh, meter=None):
+    def read(self, index, register_wh, meter=None, clock_offset_ms=0):
         """Commit the readings at a boundary, and the block that settles its interval."""
         time_ms = self.start_ms + index * INTERVAL_MS
-        self.entry = (meter or self.meter).sign_reading(time_ms, (register_wh, 0, 0, 0))
+        self.entry = (meter or self.meter).sign_reading(time_ms + clock_offset_ms, (register_wh, 0, 0, 0))
         check = self.check_meter.sign_reading(time_ms, (60_000 * index, 0, 0, 0))
         reasons = self.commit([self.entry, check], max(time_ms, self.time_ms))
         self.commit(time_ms=self.accounts.settlement_deadline_ms)
@@ -140,6 +143,104 @@ def test_small_rollback_is_not_taken_for_a_glitch():
     bench = Bench()
     bench.read_all([*CLEAN_WH[:3], CLEAN_WH[2] - 10_000, CLEAN_WH[2] + 50_000])
     assert [flag.rule for flag in bench.list_site_flags()] == ["meter_rollback"]
+
+
+@pytest.mark.parametrize("reading_count", [1, 2, 5])
+@pytest.mark.parametrize(
+    ("missing_wh", "missing_share"), [(0, 1 / 3), (70_000, 0)], ids=["phase", "submeter"]
+)
+def test_register_that_lacks_a_summed_part_recovers_without_a_flag(reading_count, missing_wh, missing_share):
+    bench, end = Bench(), 3 + reading_count
+    # The submeter's part is so small that the return to the whole sum is within the rating.
+    lost_wh = missing_wh + 60_000 * (reading_count - 1) * bool(missing_wh)
+    partial_wh = [int((1 - missing_share) * value) - lost_wh for value in CLEAN_WH[3:end]]
+    reasons = bench.read_all([*CLEAN_WH[:3], *partial_wh, *CLEAN_WH[end:]])
+    assert reasons == [[]] * 3 + [[Reason.IMPLAUSIBLE_REGISTER]] * reading_count + [[]] * (9 - end)
+    assert (bench.get_billed_wh(), bench.list_site_flags()) == (480_000, [])
+
+
+def test_register_that_is_reset_for_good_is_suspended():
+    bench = Bench()
+    reasons = bench.read_all([*CLEAN_WH[:2], *range(1000, 540_000, 60_000)])
+    assert reasons[2:] == [[Reason.IMPLAUSIBLE_REGISTER]] * 8 + [[Reason.METER_SUSPENDED]]
+    assert [flag.rule for flag in bench.list_site_flags()] == ["meter_rollback"]
+
+
+@pytest.mark.parametrize("settled_count", [0, 5])
+def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(settled_count):
+    """In the second case the false times are after the founding, but in settled intervals."""
+    bench, offset_ms = Bench(), -4 * INTERVAL_MS if settled_count else -156 * DAY_MS
+    for index in range(1, settled_count + 1):
+        bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
+        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    for index, value in enumerate(CLEAN_WH[:3], settled_count):
+        assert bench.read(index, value, clock_offset_ms=offset_ms) == [Reason.STALE_READING]
+    assert not any(bench.read_all(CLEAN_WH[3:7], settled_count + 3))
+    assert bench.get_billed_wh() == (settled_count + 3) * 50_000 + 3 * 60_000
+
+
+def test_backdated_readings_leave_nothing_in_the_state():
+    bench = Bench()
+    bench.commit(time_ms=bench.start_ms)
+    entries = [bench.meter.sign_reading(index * INTERVAL_MS, (0, 0, 0, 0)) for index in range(200)]
+    assert bench.commit(entries) == [Reason.STALE_READING] * 200
+    assert bench.accounts.metering.usage.span_batches == ()
+
+
+def test_spans_do_not_grow_with_the_rate_of_readings():
+    bench = Bench()
+    for second in range(600):
+        time_ms = bench.start_ms + 1000 * second
+        assert bench.commit([bench.meter.sign_reading(time_ms, (second, 0, 0, 0))], time_ms) == []
+    assert sum(map(len, bench.accounts.metering.usage.span_batches)) <= usage_rules.MAX_SPAN_BATCH_COUNT
+
+
+def test_clock_that_is_set_back_loses_no_energy_and_raises_no_flag():
+    """The load is 900 kW of the 1,200 kW rating, and the clock repeats ten minutes."""
+    bench = Bench()
+    for minute in range(56):
+        time_ms = bench.start_ms + 60_000 * (minute if minute < 12 else minute - 10)
+        bench.commit(
+            [bench.meter.sign_reading(time_ms, (15_000 * minute, 0, 0, 0))], max(time_ms, bench.time_ms)
+        )
+    bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    assert (bench.get_billed_wh(), bench.list_site_flags()) == (55 * 15_000, [])
+
+
+def test_reading_within_seconds_of_a_boundary_counts_as_complete():
+    bench = Bench()
+    for index in range(10):
+        bench.read(index, 60_000 * index, clock_offset_ms=700)
+    assert (bench.list_estimated(), bench.list_site_flags()) == ([0], [])
+
+
+def test_absurd_rating_cannot_overflow_a_bill():
+    bench = Bench()
+    metering = bench.accounts.metering
+    first, *others = metering.meters
+    first = replace(first, card=replace(first.card, rating_w=((1 << 60) - 1,) * 2))
+    bench.accounts = replace(bench.accounts, metering=replace_meters(metering, (first, *others)))
+    values_wh = [index * ((1 << 31) - 1) % REGISTER_MODULUS for index in range(2000)]
+    entries = [
+        bench.meter.sign_reading(bench.start_ms + i, (0, 0, 0, value)) for i, value in enumerate(values_wh)
+    ]
+    assert len(bench.commit(entries, bench.start_ms + 2000)) == 1999
+    bench.commit(time_ms=bench.start_ms + INTERVAL_MS)
+    bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    assert bench.bills[0][0].metered_wh == (50_000, 0)
+
+
+def test_correction_of_years_at_the_highest_rating_is_exact_and_billed_in_parts():
+    interval_count, step_wh, scheduled_w = 200_000, (1 << 31) - 1, np.zeros((1, 2), np.int64)
+    estimated_wh = np.array([[3 << 40, 0]])
+    spans = [
+        (0, 40_000 * i * INTERVAL_MS, 40_000 * (i + 1) * INTERVAL_MS, step_wh, 0, 0, 0) for i in range(5)
+    ]
+    usage = replace(usage_rules.create_usage(1, 0), estimated_wh=estimated_wh)
+    usage = usage_rules.add_spans(usage, np.array(spans))
+    usage, deliveries = usage_rules.settle_usage(usage, interval_count, scheduled_w, (0, 0), np.array([True]))
+    assert deliveries.correction_wh[0, 0] == -usage_rules.MAX_CORRECTION_WH
+    assert deliveries.correction_wh[0, 0] + usage.deferred_correction_wh[0, 0] == 5 * step_wh - (3 << 40)
 
 
 @pytest.mark.parametrize("sequence", [1, 2], ids=["same sequence", "broken chain"])

@@ -313,6 +313,53 @@ def test_quorum_ruling_takes_restitution_and_a_penalty():
     assert district.accounts.cases.open_cases == {}
 
 
+@pytest.mark.parametrize("lead_count", [0, 3, 20])
+@pytest.mark.parametrize("absence", ["suspended", "silent"])
+def test_thief_beside_an_absent_meter_has_its_money_held_within_two_hours(absence, lead_count):
+    """Site 5's connection spans 400 kW, and site 0 steals 1,250 kW."""
+    district = MeteredDistrict(create_scenario([5_000, *LOADS_KW[1:]], **NOISE))
+    district.publish()
+    district.run(8)
+    lost_meters = (5,) if absence == "silent" else ()
+    if absence == "suspended":
+        district.physics.start_event(SiteAttack(sites=("site-5",), mode="meter_rollback", at_minute=0))
+    district.run(lead_count, lost_meters)
+    assert not any(flag.site != 5 for flag in district.flags)
+    attack(district, "meter_scale", 0.75)
+    district.run(8, lost_meters)
+    assert set(list_held_sites(district)) - {5} == {0}
+    assert district.bills[-1][0].held_micros == pytest.approx(1_250 * 2 * 200_000, rel=0.2)
+
+
+@pytest.mark.parametrize("delta_kw", [-2_300, 700])
+@pytest.mark.parametrize("lost_meters", [(2,), (2, 7), (2, 6)], ids=["site", "check meter", "grid"])
+def test_absent_meter_whose_site_moves_within_its_connection_opens_no_gap(lost_meters, delta_kw):
+    district = start_district()
+    step = LoadStep(sites=("site-2",), market="electricity", delta_kw=delta_kw, at_minute=0)
+    district.physics.start_event(step)
+    district.run(12, lost_meters)
+    district.physics.end_event(step)
+    district.run(4)
+    assert {rule for rule, _ in list_findings(district)} == {"meter_silent"}
+    assert district.accounts.cases.open_cases == {}
+
+
+@pytest.mark.parametrize("silent_count", [1, 3, 12])
+def test_theft_behind_late_readings_is_found_when_they_arrive(silent_count):
+    district = start_district()
+    attack(district, "meter_scale", 0.75)
+    district.run(silent_count, lost_meters=(0,))
+    district.run(1)
+    assert (list_findings(district)[-1], list_held_sites(district)) == (("feeder_gap", None), [0])
+
+
+def test_district_is_checked_while_a_check_meter_is_silent():
+    district = start_district()
+    district.physics.meters[len(LOADS_KW)].adversaries.append(ScaledMeter(1.1))
+    district.run(4, lost_meters=(len(LOADS_KW) + 1,))
+    assert list_findings(district) == [("district_gap", None)]
+
+
 def test_rebasing_a_lying_check_meter_does_not_hide_the_lie():
     district = start_district()
     district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.5))

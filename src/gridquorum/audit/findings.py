@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import NamedTuple
 
+from gridquorum.audit.attribution import GainFits
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.outcome import DocumentKind, Flag, Outcome, SolveEnd
 
@@ -42,6 +43,7 @@ class Findings:
     # Each with its height.
     solve_ends: list[tuple[int, SolveEnd]] = field(default_factory=list)
     flags: list[tuple[int, Flag]] = field(default_factory=list)
+    gain_fits: GainFits = field(default_factory=GainFits)
     # What was checked: "signatures", "certificates", "schedules" and "billed intervals".
     counts: Counter[str] = field(default_factory=Counter)
 
@@ -57,6 +59,7 @@ class Findings:
         self.unsigned_bids += other.unsigned_bids
         self.solve_ends += other.solve_ends
         self.flags += other.flags
+        self.gain_fits.merge(other.gain_fits)
         self.counts.update(other.counts)
 
     def get_first_fault(self) -> Fault | None:

@@ -4,6 +4,7 @@ from gridquorum import market
 from gridquorum.audit.findings import FaultError, FaultKind, Findings
 from gridquorum.audit.ledger_copy import LedgerCopy, Snapshot
 from gridquorum.audit.tasks import Monitor
+from gridquorum.market.credit.cases import list_flags
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
@@ -37,6 +38,7 @@ def replay_heights(
         if executed.header != block.header:
             cause = f"the replay gives another {_list_differences(executed.header, block.header)}"
             raise FaultError(FaultKind.INVALID, height, copy, cause)
+        _record_gains(state, executed.state, findings)
         state = executed.state
         findings.record_outcome(height, executed.header.outcome)
 
@@ -49,6 +51,16 @@ def restore_snapshot(genesis: Genesis, copy: LedgerCopy, snapshot: Snapshot) -> 
         return restore_checkpoint(genesis, copy.read_block(height).block.header, state_bytes)
     except (VerificationError, DecodeError) as error:
         raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
+
+
+def _record_gains(parent: market.State, state: market.State, findings: Findings) -> None:
+    """A case that the interval opens is not the parent's. Its fit thus begins after the meter has changed."""
+    interval, last_interval = parent.accounts.unsettled_interval, state.accounts.metering.last_interval
+    if state.accounts.unsettled_interval > interval and last_interval is not None:
+        cases = {
+            flag.feeder: flag.case for flag in list_flags(parent.accounts.cases) if flag.feeder is not None
+        }
+        findings.gain_fits.add_interval(parent.roster.topology, interval, *last_interval, cases)
 
 
 def _list_differences(replayed: Header, stored: Header) -> str:

@@ -87,6 +87,10 @@ def run_audit(
 
 
 def _print_evidence(result: "AuditResult") -> None:
+    from gridquorum.audit.attribution import describe_attribution
+
+    for attribution in result.findings.gain_fits.list_attributions():
+        typer.echo(describe_attribution(attribution))
     genesis, by_party = result.genesis, defaultdict(list)
     site_ids = {card.bidding_key: card.site_id for card in genesis.sites}
     for bid in result.findings.unsigned_bids:

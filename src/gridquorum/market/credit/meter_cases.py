@@ -55,5 +55,6 @@ def _record_gap(cases: Cases, finding: Finding) -> Cases:
     if flag.site is not None:
         heights = (*(known.heights or ()), *(flag.heights or ()))
         named = replace(flag, heights=(min(heights), max(heights)), case=known.case)
-        return case_rules.amend_case(cases, known.case, flag=named, suspects=())
+        # As a suspect it still covers the whole gap, which flagged sites would share with an accomplice.
+        return case_rules.amend_case(cases, known.case, flag=named, suspects=(flag.site,))
     return case_rules.amend_case(cases, known.case, suspects=finding.suspects) if finding.suspects else cases

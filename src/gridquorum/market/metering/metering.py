@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import astuple, replace
 
+from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering import gap_checks, readings
@@ -37,6 +38,8 @@ class Metering(Record, frozen=True):
     gap_checks: GapChecks
     # The sum of the meters' service counts.
     service_count: int = 0
+    # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
+    last_interval: tuple[Int64Array, Mask] | None = None
 
 
 class MeasuredInterval(NamedTuple):
@@ -173,6 +176,7 @@ def measure_interval(
             topology, metering.drift, position, deliveries.net_wh[: topology.site_count]
         ),
         gap_checks=checks,
+        last_interval=(deliveries.net_wh, deliveries.is_estimated),
     )
     findings = [*_list_silent_meters(topology, metering, height), *gap_findings]
     return metering, MeasuredInterval(deliveries, findings, undecided_feeders)

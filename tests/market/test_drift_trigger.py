@@ -1,0 +1,56 @@
+"""A seeded slice of drift_model.py, and the allowance that bounds what one meter can trigger."""
+
+import pytest
+
+from gridquorum.market.metering.drift_trigger import ALLOWANCE_BURST_COUNT, ALLOWANCE_PERIOD_MS
+from gridquorum.protocol.encoding import ZERO_DIGEST
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.units import INTERVAL_MS
+from tests.market.drift_model import CASES, DriftModel, time_case
+from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.membership.changing_district import start_district
+
+
+def create_model():
+    return DriftModel(site_count=30, draw_kw=17_000, seed=5)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_step_of_two_percent_reaches_a_schedule_in_time(case):
+    delays_s = time_case(create_model(), case, 40 if case == "exhausted" else 16)
+    assert delays_s[:20].max() <= 15
+    assert (15 < delays_s.max() <= 60) == (case == "exhausted")
+
+
+def test_lying_meter_triggers_no_more_than_its_allowance():
+    honest, model = create_model(), create_model()
+    model.liar = 1
+    for each in (honest, model):
+        each.run(1800)
+    extra_count = len(model.solves) - len(honest.solves)
+    assert 40 < extra_count <= ALLOWANCE_BURST_COUNT + 1_800_000 // ALLOWANCE_PERIOD_MS
+
+
+def test_honest_forecast_errors_cost_at_most_two_more_solves_per_interval():
+    model = create_model()
+    model.run(4 * 900 - 1)
+    assert len(model.solves) <= 3 * 4 + 1
+
+
+def test_readings_before_the_first_interval_trigger_nothing():
+    district = MeteredDistrict(create_scenario([200]))
+    for time_ms in range(district.start_ms - 5_000, district.start_ms, 1_000):
+        assert district.commit([district.physics.meters[0].sign_reading(time_ms, (0,) * 4)], time_ms) == []
+    assert district.accounts.metering.drift.trigger.due_ms is None
+
+
+def test_header_does_not_change_with_a_reading():
+    district = start_district()
+    before, interval = district.outcome.drift, district.get_interval()
+    register_wh, _ = district.meters[1]
+    reading = Reading(
+        interval + 2, interval * INTERVAL_MS + 60_000, (register_wh + 4_321, 0, 0, 0), ZERO_DIGEST
+    )
+    outcome = district.commit([district.sign_with(reading, "meter", 1)], elapsed_ms=60_000)
+    assert outcome.rejections == () and district.state.accounts.metering.drift.accounts != before
+    assert outcome.drift == before
