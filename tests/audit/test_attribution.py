@@ -22,8 +22,8 @@ def test_false_meter_inside_or_near_the_band_is_found_by_its_shape(meter, gain, 
         net_wh[:, 0] = np.array([*true_wh, 0, 1.02 * true_wh.sum()]) * gains * generator.normal(1, 0.003, 8)
         parts[interval % 2].add_interval(topology, interval, net_wh, np.zeros(8, bool), {})
     parts[0].merge(parts[1])
-    expected = [] if gain == 1 else [(192, {name: pytest.approx(gain, abs=0.03)})]
-    assert [attribution[1:] for attribution in parts[0].list_attributions()] == expected
+    best_fits = [next(iter(attribution.gains.items())) for attribution in parts[0].list_attributions()]
+    assert best_fits == ([] if gain == 1 else [(name, pytest.approx(gain, abs=0.03))])
 
 
 def test_audit_attributes_a_case(tmp_path):

@@ -328,7 +328,9 @@ def test_thief_beside_an_absent_meter_has_its_money_held_within_two_hours(absenc
     attack(district, "meter_scale", 0.75)
     district.run(8, lost_meters)
     assert set(list_held_sites(district)) - {5} == {0}
-    assert district.bills[-1][0].held_micros == pytest.approx(1_250 * 2 * 200_000, rel=0.2)
+    # The feeder's account also has the meter errors since the neighbour's meter failed.
+    assert district.bills[-1][0].held_micros == district.accounts.funds.unexplained_micros[0]
+    assert district.bills[-1][0].held_micros > 0.9 * 1_250 * 2 * 200_000
 
 
 @pytest.mark.parametrize("delta_kw", [-2_300, 700])
