@@ -78,10 +78,17 @@ def run_simulate(
         workers,
         records_history,
         resumes=resumes,
+        reports_savings=True,
     )
     scenario = load_scenario(directory)
     print_warnings(scenario.warnings)
     report = run_or_exit(scenario, options, PrintingListener())
+    if savings := report.savings:
+        typer.echo(
+            f"Planned for {24 * savings.day_count} hours, with and without cooperation (see savings.csv): "
+            f"cost {savings.cost:,.2f} and {savings.standalone_cost:,.2f}; "
+            f"peak {savings.peak_kw:,.0f} kW and {savings.standalone_peak_kw:,.0f} kW"
+        )
     published_count = sum(solve.outcome == "published" for solve in report.solves)
     typer.echo(
         f"{published_count} of {len(report.solves)} solves published; {len(report.validators)} replicas "

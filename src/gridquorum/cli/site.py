@@ -1,9 +1,13 @@
 """`gridquorum site`: run a real site's agent."""
 
+from pathlib import Path
+from typing import Annotated
+
 import typer
 
 from gridquorum.cli.district import read_members
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
+from gridquorum.protocol.errors import InputError
 
 app = typer.Typer(help="Run the agent of one site.", no_args_is_help=True)
 
@@ -40,3 +44,59 @@ def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEX
         await run_site(load_site_setup(config_path), BootClock())
 
     run_service(load_and_run(), log_format)
+
+
+@app.command("savings")
+def run_savings(
+    config_path: ConfigPath,
+    import_price: Annotated[
+        str, typer.Option(help="Per kWh from the utility: a number, or a column of --tariff.")
+    ],
+    export_price: Annotated[str, typer.Option(help="Per kWh to the utility, likewise.")] = "0",
+    tariff_path: Annotated[Path | None, typer.Option("--tariff", help="A CSV file like a forecast.")] = None,
+    day_count: Annotated[int, typer.Option("--days", min=1, help="How many of the latest days.")] = 30,
+    is_json: Annotated[
+        bool, typer.Option("--json", help="Print a JSON list with one object per day.")
+    ] = False,
+) -> None:
+    """Compare the site's planned cost in the district with its cost alone, from this machine's data."""
+    import msgspec
+
+    from gridquorum.site.live.config import load_site_setup
+    from gridquorum.site.live.savings_log import list_savings
+    from gridquorum.site.savings import Tariff
+
+    tariff = Tariff(
+        _parse_price("--import-price", import_price), _parse_price("--export-price", export_price)
+    )
+    days = list_savings(load_site_setup(config_path), tariff, tariff_path, day_count)
+    if is_json:
+        typer.echo(msgspec.json.encode(days))
+        return
+    rows = [(day.start, day.cost, day.standalone_cost, day.peak_kw, day.standalone_peak_kw) for day in days]
+    _, costs, standalone_costs, peaks_kw, standalone_peaks_kw = zip(*rows, strict=True)
+    rows.append(("All", sum(costs), sum(standalone_costs), max(peaks_kw), max(standalone_peaks_kw)))
+    typer.echo(
+        f"{'24 hours from':25}{'Cost':>14}{'Cost alone':>14}{'Saving':>14}{'Peak kW':>11}{'Alone':>11}"
+    )
+    for start, cost, alone, peak_kw, alone_kw in rows:
+        typer.echo(
+            f"{start:25}{cost:14,.2f}{alone:14,.2f}{alone - cost:14,.2f}{peak_kw:11,.1f}{alone_kw:11,.1f}"
+        )
+    if congestion_cost := sum(day.congestion_cost for day in days):
+        typer.echo(
+            f"The cost includes {congestion_cost:,.2f} paid above the import price. If the connection was "
+            "full, your statement returns most of that as rent."
+        )
+
+
+def _parse_price(option: str, text: str) -> float | str:
+    from gridquorum.site.specification import MAX_MAGNITUDE
+
+    try:
+        price = float(text)
+    except ValueError:
+        return text
+    if not abs(price) <= MAX_MAGNITUDE:
+        raise InputError(f"{option} is {text}; expected a price per kWh")
+    return price

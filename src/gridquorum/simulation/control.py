@@ -152,6 +152,12 @@ class GetPlannerStates(Message, frozen=True):
     interval: int
 
 
+class CompareCosts(Message, frozen=True):
+    """`day` counts from 0 at the scenario's start."""
+
+    day: int
+
+
 class HashReplica(Message, frozen=True):
     """Read and verify what `validator` serves to an auditor at `height` and every `spacing` heights below."""
 
@@ -180,6 +186,7 @@ ProcessRequest = (
     | EndEvent
     | GetDeviceStates
     | GetPlannerStates
+    | CompareCosts
     | HashReplica
     | StartHistory
     | StopHistory
@@ -228,6 +235,18 @@ class ProjectedStates(Message, frozen=True):
     by_site: dict[int, list[float | None]]
 
 
+class MemberCosts(msgspec.Struct, frozen=True):
+    site: int
+    cost: float
+    standalone_cost: float
+    # Little-endian float32 by interval modulo a day: the draw, the standalone draw and the congestion price.
+    series: bytes
+
+
+class ComparedCosts(Message, frozen=True):
+    members: list[MemberCosts]
+
+
 class ReplicaHash(Message, frozen=True):
     """`error` says why the replica could not be read, and then the digests are empty."""
 
@@ -238,7 +257,15 @@ class ReplicaHash(Message, frozen=True):
 
 
 Result = (
-    Ports | ValidatorStatus | SiteHostStatus | Usage | DeviceStates | ProjectedStates | ReplicaHash | None
+    Ports
+    | ValidatorStatus
+    | SiteHostStatus
+    | Usage
+    | DeviceStates
+    | ProjectedStates
+    | ComparedCosts
+    | ReplicaHash
+    | None
 )
 
 

@@ -122,6 +122,32 @@ class HaltReport(Struct):
     is_caused_by_events: bool
 
 
+class MemberSavings(Struct):
+    """`standalone` is without cooperation. The peaks are of the electricity drawn."""
+
+    site_id: str
+    cost: float
+    standalone_cost: float
+    peak_kw: float
+    standalone_peak_kw: float
+
+
+class SavingsReport(Struct):
+    """Of all sites but the grid connection, over the first plan of each of `day_count` days."""
+
+    day_count: int
+    cost: float
+    standalone_cost: float
+    peak_kw: float
+    standalone_peak_kw: float
+    # Without cooperation nothing keeps the peak within it.
+    max_import_kw: float
+    # The grid connection's charge for a month with that peak, which the costs do not include.
+    peak_charge: float
+    standalone_peak_charge: float
+    members: list[MemberSavings]
+
+
 class Report(Struct, kw_only=True):
     site_count: int
     validator_count: int
@@ -142,3 +168,4 @@ class Report(Struct, kw_only=True):
     simulated_minutes: float
     wall_seconds: float
     sample_spacing: int = 1
+    savings: SavingsReport | None = None

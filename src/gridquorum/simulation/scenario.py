@@ -19,7 +19,7 @@ from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
 from gridquorum.site.inputs.profile_format import ProfileSource
 from gridquorum.site.inputs.profiles import read_profiles
-from gridquorum.site.specification import MAX_POWER_KW, Fraction, Name, SiteSpecification
+from gridquorum.site.specification import MAX_POWER_KW, Fraction, Grid, Name, SiteSpecification
 
 SCENARIO_FILE_NAME = "scenario.toml"
 MAX_SITE_COUNT = 20_000
@@ -96,6 +96,10 @@ def load_scenario(directory: Path) -> Scenario:
         end_interval=min((column.end_interval for column in profiles.columns.values()), default=None),
         warnings=tuple(checker.warnings),
     )
+
+
+def find_grid(scenario: ScenarioFile) -> Grid | None:
+    return next((item for site in scenario.sites for item in site.devices if isinstance(item, Grid)), None)
 
 
 def _check_sites(path: Path, sites: tuple[SiteSpecification, ...]) -> None:

@@ -11,10 +11,11 @@ import numpy as np
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.simulation.events import Event
 from gridquorum.simulation.founding import District
-from gridquorum.simulation.scenario import Scenario
+from gridquorum.simulation.scenario import Scenario, find_grid
 from gridquorum.site.devices.model import State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import list_column_names
+from gridquorum.site.savings import Tariff
 from gridquorum.site.specification import SiteSpecification
 
 # A round's work in units of one site's receiving, signing and sending. Other device types count 1.
@@ -54,6 +55,7 @@ class SiteHostSetup(msgspec.Struct, frozen=True):
     forecast_first_interval: int
     # Little-endian float64 values.
     forecast_columns: dict[str, bytes]
+    tariff: Tariff | None
 
     def create_forecast(self) -> Forecast:
         columns = {name: np.frombuffer(data, "<f8") for name, data in self.forecast_columns.items()}
@@ -69,6 +71,10 @@ def create_setup(
         for i in site_indexes
     )
     column_names = list_column_names(tuple(site.specification for site in sites))
+    grid = find_grid(scenario)
+    tariff = None if grid is None else Tariff(grid.import_price, grid.export_price)
+    if tariff is not None:
+        column_names |= {item for item in (tariff.import_price, tariff.export_price) if isinstance(item, str)}
     return SiteHostSetup(
         district.genesis,
         states.interval if states else scenario.start_interval,
@@ -79,6 +85,7 @@ def create_setup(
         scenario.timezone,
         forecast.first_interval,
         {name: forecast.columns[name].astype("<f8").tobytes() for name in column_names},
+        tariff,
     )
 
 

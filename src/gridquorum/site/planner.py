@@ -53,6 +53,7 @@ class SitePlanner:
 
     def reset(self, start_interval: int, origin_interval: int) -> None:
         """Forget all plans and states. Only `origin_interval`, the first run's start, cuts a window."""
+        self.origin_interval = origin_interval
         self.timelines = [
             DeviceTimeline(create_model(device, origin_interval), start_interval)
             for device in self.specification.devices

@@ -9,7 +9,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, MARKETS, PRICE_SCALE, FloatArray
+from gridquorum.protocol.units import (
+    ELECTRICITY,
+    HORIZON,
+    INTERVAL_HOURS,
+    MARKET_COUNT,
+    MARKETS,
+    PRICE_SCALE,
+    FloatArray,
+)
 from gridquorum.site.devices.model import DeviceModel, PlanContext, State
 from gridquorum.site.solver.active_set import Iterate
 from gridquorum.site.solver.program import Relaxation, Term
@@ -57,6 +65,10 @@ class LocalPlan:
             for controls in self.problem.controls
         ]
 
+    def compute_cost(self) -> float:
+        """Return the devices' own costs in currency, without any payment in the markets."""
+        return 0.0 if self.optimum is None else self.problem.compute_cost(self.optimum.values)
+
 
 class LocalProblem:
     def __init__(
@@ -99,6 +111,7 @@ class LocalProblem:
         for warning in self.warnings:
             _logger.warning("site %s: %s", self._site_id, warning)
 
+        self._constant_cost, self._unit_value = context.constant_cost, context.account_unit_value
         self._solver: SequenceSolver | None = None
         if markets:
             # With two markets, any subset of them is a slice, and so are their exchange variables.
@@ -134,6 +147,10 @@ class LocalProblem:
         shape = (MARKET_COUNT, HORIZON)
         step_w = np.broadcast_to(np.maximum(self.width_w, 1.0) * SELF_SCHEDULE_STEP_PER_WIDTH, shape)
         return self._solve_proximal(np.zeros(shape, dtype=np.int64), step_w, None, may_earn=False)
+
+    def compute_cost(self, values: FloatArray) -> float:
+        objective = float((self._program.cost + self._program.curvature * values / 2) @ values)
+        return INTERVAL_HOURS * (objective * self._unit_value + self._constant_cost)
 
     def _solve_proximal(
         self,

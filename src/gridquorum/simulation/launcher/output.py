@@ -22,10 +22,11 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.founding import DistrictKeys
-from gridquorum.simulation.report import Report
+from gridquorum.simulation.report import MemberSavings, Report
 from gridquorum.simulation.scenario import Scenario
 
 REPORT_FILE_NAME: Final = "report.json"
+SAVINGS_FILE_NAME: Final = "savings.csv"
 CHECKPOINT_FILE_NAME: Final = "checkpoint.bin"
 SCHEDULES: Final = "schedules"
 PRICES: Final = "prices"
@@ -128,6 +129,10 @@ class Output:
     def write_report(self, report: Report) -> None:
         data = msgspec.json.format(msgspec.json.encode(report), indent=2)
         (self._directory / REPORT_FILE_NAME).write_bytes(data + b"\n")
+        if report.savings is not None:
+            rows = [MemberSavings.__struct_fields__, *map(msgspec.structs.astuple, report.savings.members)]
+            with (self._directory / SAVINGS_FILE_NAME).open("w", encoding="utf-8", newline="") as file:
+                write_csv(file, rows)
 
     def write_schedule(self, schedule: Schedule) -> None:
         summary = schedule.summary

@@ -30,6 +30,7 @@ from gridquorum.simulation.launcher.output import Output
 from gridquorum.simulation.launcher.pacer import Pacer, compute_end_time_ms
 from gridquorum.simulation.launcher.recorder import Recorder
 from gridquorum.simulation.launcher.replicas import compare_replicas
+from gridquorum.simulation.launcher.savings import compute_savings
 from gridquorum.simulation.report import HaltReport, ProcessUsage, Report, convert_to_minute
 from gridquorum.simulation.scenario import Scenario
 
@@ -226,6 +227,9 @@ class _Run:
         self._listener.handle_message(f"comparing the replicas at {-(-recorder.height // spacing):,} heights")
         validators, are_identical = await compare_replicas(fleet, recorder.header, halt is not None, spacing)
         self._meters.energy.close_intervals(time_ms // INTERVAL_MS, self._output)
+        savings = (
+            await compute_savings(self._scenario, fleet, time_ms) if self._options.reports_savings else None
+        )
         return Report(
             site_count=len(self._scenario.sites),
             validator_count=self._options.validator_count,
@@ -244,6 +248,7 @@ class _Run:
             simulated_minutes=convert_to_minute(time_ms, self._scenario.start_interval),
             wall_seconds=round(self._get_wall_seconds(), 3),
             sample_spacing=spacing,
+            savings=savings,
         )
 
     def _get_wall_seconds(self) -> float:

@@ -6,10 +6,13 @@ They share the certificate checks and the sync of a solve's number: a real site 
 import asyncio
 import fcntl
 from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Final
+
+import numpy as np
 
 from gridquorum.client import Reader, VerifiedRow, Verifier
 from gridquorum.protocol.encoding import decode, encode
@@ -25,6 +28,7 @@ from gridquorum.simulation.worker.replica_hash import hash_replica
 from gridquorum.simulation.worker.simulated_site import SimulatedSite
 from gridquorum.site.agent import PREPARATION_DELAY_S
 from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
+from gridquorum.site.savings import DayPlan, compare_costs, create_day_plan, get_day_number
 from gridquorum.validator.hosting.runtime import tune_runtime
 from gridquorum.validator.limits import Limits
 
@@ -66,6 +70,7 @@ class SiteHost(ControlledProcess):
         self._sites: list[SimulatedSite] = []
         self._held_rows: defaultdict[int, dict[int, float]] = defaultdict(dict)
         self._fallback_time_s = 0.0
+        self._day_plans: defaultdict[SimulatedCore, list[DayPlan]] = defaultdict(list)
         self._history = History()
         self._history_chunks: list[bytes] = []
         forecast = setup.create_forecast()
@@ -96,7 +101,7 @@ class SiteHost(ControlledProcess):
         for core in self._cores:
             await self._wait_for_connections()
             events = events_by_site_id[core.planner.specification.id]
-            callbacks = partial(self._record_row, core.site), self._record_adoption
+            callbacks = partial(self._record_row, core.site), partial(self._record_adoption, core)
             self._sites.append(
                 SimulatedSite(core, self._verifier, recorder, *callbacks, events, self._history)
             )
@@ -137,6 +142,8 @@ class SiteHost(ControlledProcess):
             case control.GetPlannerStates():
                 by_site = {core.site: core.planner.project_states(request.interval) for core in self._cores}
                 return control.ProjectedStates(by_site)
+            case control.CompareCosts():
+                return control.ComparedCosts(list(self._compare_costs(request.day)))
             case control.HashReplica():
                 reader = Reader(self._verifier, SigningKey(self._setup.auditor_seed), AUDIT_READ_TIMEOUT_S)
                 limits = Limits(len(self._setup.genesis.sites), self._verifier.committee.size)
@@ -181,7 +188,25 @@ class SiteHost(ControlledProcess):
                 asyncio.get_running_loop().call_soon(self._report_rows)
             self._held_rows[schedule.solve][site] = self.clock.get_monotonic_ms()
 
-    def _record_adoption(self, row: VerifiedRow) -> None:
+    def _compare_costs(self, day: int) -> Iterator[control.MemberCosts]:
+        genesis, tariff = self._setup.genesis, self._setup.tariff
+        for core, plans in self._day_plans.items():
+            for plan in plans:
+                if tariff is not None and get_day_number(genesis, plan.first_interval) == day:
+                    planner = core.planner
+                    cost, standalone_cost, *series = compare_costs(
+                        genesis, planner.specification, planner.forecast, tariff, plan
+                    )
+                    data = np.roll(np.array(series, "<f4"), plan.first_interval, axis=1).tobytes()
+                    yield control.MemberCosts(core.site, cost, standalone_cost, data)
+
+    def _record_adoption(self, core: SimulatedCore, row: VerifiedRow) -> None:
+        if not core.genesis.sites[core.site].is_grid_connection:
+            plans = self._day_plans[core]
+            if plan := create_day_plan(
+                core.genesis, core.planner, row, plans[-1].first_interval if plans else None
+            ):
+                plans[:] = [*(item for item in plans if item.first_interval < plan.first_interval), plan]
         self._fallback_time_s = asyncio.get_running_loop().time() + PREPARATION_DELAY_S + TIMER_MARGIN_S
 
     def _report_rows(self) -> None:

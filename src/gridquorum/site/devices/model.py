@@ -43,6 +43,8 @@ class PlanContext:
     account_unit_value: float = 1.0
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
+    # The terms of the objective that no variable changes.
+    constant_cost: float = 0.0
 
     def get_series(self, series: Series) -> FloatArray:
         return self.forecast.get_series(series, self.first_interval, HORIZON)

@@ -26,7 +26,9 @@ class CurtailableLoadModel(DeviceModel[CurtailableLoad]):
         load = self.device
         demand_kw = load.scale_kw * context.get_series(load.profile)
         lower_kw = np.minimum(load.min_fraction * demand_kw, demand_kw)
-        # The curtailment cost, expanded in the served power and without its constant term.
+        # The curtailment cost, expanded in the served power.
+        unit_cost = load.cost_per_kwh * context.demand_cost_factor + load.quadratic_cost * demand_kw
+        context.constant_cost += float(unit_cost @ demand_kw)
         cost = -load.cost_per_kwh * context.demand_cost_factor - 2 * load.quadratic_cost * demand_kw
         return [context.builder.add_variable(lower_kw, demand_kw, cost, 2 * load.quadratic_cost)]
 

@@ -24,6 +24,7 @@ from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Status
 from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
 from gridquorum.site.live.optimizer_thread import OptimizerThread
+from gridquorum.site.live.savings_log import store_day_plan
 from gridquorum.site.live.signed_readings import parse_readings
 from gridquorum.site.planner import SitePlanner
 
@@ -157,9 +158,13 @@ class LiveSite:
         controller.on_change = partial(self._save_change, controller)
         core = AgentCore(setup.genesis, setup.index, setup.key, controller, self._solve_store, self._clock)
         verifier = self._monitor.verifier if self._monitor else Verifier(setup.genesis)
-        self._agent = SiteAgent(core, verifier, on_adoption=_log_adoption)
+        self._agent = SiteAgent(core, verifier, on_adoption=partial(self._record_adoption, planner))
         self._has_agent.set()
         self._save_change(controller)
+
+    def _record_adoption(self, planner: SitePlanner, verified: VerifiedRow) -> None:
+        _log_adoption(verified)
+        store_day_plan(self.setup, planner, verified)
 
     def _resume_planning(self) -> None:
         if self._agent is not None:

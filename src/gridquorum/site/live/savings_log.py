@@ -1,0 +1,116 @@
+"""Keeps one plan per day in a live site's state directory, and compares their costs on request."""
+
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from gridquorum.client import VerifiedRow
+from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
+from gridquorum.config.times import format_offset_time
+from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.inputs.device_file import is_grid_connection
+from gridquorum.site.inputs.profiles import read_profiles
+from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.planner import SitePlanner
+from gridquorum.site.savings import DayPlan, Tariff, compare_costs, create_day_plan
+from gridquorum.site.specification import SiteSpecification
+
+MAX_STORED_DAY_COUNT: Final = 400
+_KIND: Final = "day plan"
+# Column names of a forecast have no line break, so these cannot collide with one.
+_TARIFF_COLUMNS: Final = ("import\nprice", "export\nprice")
+
+
+class _StoredDay(msgspec.Struct, frozen=True):
+    plan: DayPlan
+    site: SiteSpecification
+    columns: dict[str, list[float]]
+
+
+class DaySavings(msgspec.Struct, frozen=True):
+    start: str
+    cost: float
+    standalone_cost: float
+    # The part of `cost` that was paid above the import price.
+    congestion_cost: float
+    peak_kw: float
+    standalone_peak_kw: float
+
+
+def store_day_plan(setup: SiteSetup, planner: SitePlanner, verified: VerifiedRow) -> None:
+    paths = _list_paths(setup)
+    if plan := create_day_plan(setup.genesis, planner, verified, int(paths[-1].stem) if paths else None):
+        forecast, path = planner.forecast, _get_directory(setup) / f"{plan.first_interval:010}.json"
+        columns = {
+            key: forecast.get_series(key, plan.first_interval, HORIZON).tolist() for key in forecast.columns
+        }
+        path.parent.mkdir(exist_ok=True)
+        replace_file(
+            path, encode_versioned_file(_KIND, _StoredDay(plan, setup.specification, columns)), PRIVATE_MODE
+        )
+        for old_path in paths[:-MAX_STORED_DAY_COUNT]:
+            old_path.unlink()
+
+
+def list_savings(
+    setup: SiteSetup, tariff: Tariff, tariff_path: Path | None, day_count: int
+) -> list[DaySavings]:
+    """The names in `tariff` are columns of the file at `tariff_path`."""
+    if setup.config.optimizer or is_grid_connection(setup.specification):
+        cause = (
+            "only its own optimizer knows its costs"
+            if setup.config.optimizer
+            else "it is the grid connection"
+        )
+        raise InputError(f"{setup.config_path}: the site's costs cannot be compared, since {cause}")
+    paths = _list_paths(setup)[-day_count:]
+    if not (days := [read_versioned_file(path, _KIND).decode_content(_StoredDay) for path in paths]):
+        raise InputError(
+            f"{setup.state_directory}: the agent has had no schedule yet; run `gridquorum site run`"
+        )
+    intervals = range(days[0].plan.first_interval, days[-1].plan.first_interval + HORIZON)
+    prices = _read_tariff(setup, tariff, tariff_path, intervals)
+    savings = []
+    for day in days:
+        first_interval = day.plan.first_interval
+        columns = {name: np.array(values) for name, values in day.columns.items()}
+        for name, series in zip(_TARIFF_COLUMNS, (tariff.import_price, tariff.export_price), strict=True):
+            columns[name] = prices.get_series(series, first_interval, HORIZON)
+        forecast = Forecast(first_interval, columns, setup.timezone)
+        costs = compare_costs(setup.genesis, day.site, forecast, Tariff(*_TARIFF_COLUMNS), day.plan)
+        savings.append(
+            DaySavings(
+                format_offset_time(first_interval * INTERVAL_MS, setup.timezone),
+                round(costs.cost, 2),
+                round(costs.standalone_cost, 2),
+                round(INTERVAL_HOURS * float(costs.draw_kw.clip(0) @ costs.congestion_prices.clip(0)), 2),
+                round(float(costs.draw_kw.max()), 1),
+                round(float(costs.standalone_draw_kw.max()), 1),
+            )
+        )
+    return savings
+
+
+def _read_tariff(setup: SiteSetup, tariff: Tariff, path: Path | None, intervals: range) -> Forecast:
+    names = {series for series in (tariff.import_price, tariff.export_price) if isinstance(series, str)}
+    layouts = {} if path is None else {path: setup.config.forecast}
+    profiles = read_profiles(layouts, names, setup.timezone, intervals.start, intervals)
+    for name in names - profiles.columns.keys():
+        location = "pass its file as --tariff" if path is None else f"{path} has no such column"
+        raise InputError(
+            f"the price {name!r} is not a number, and as a column name it is unknown: {location}"
+        )
+    return profiles.create_forecast(intervals.start, setup.timezone)
+
+
+def _get_directory(setup: SiteSetup) -> Path:
+    return setup.state_directory / "days"
+
+
+def _list_paths(setup: SiteSetup) -> list[Path]:
+    return sorted(_get_directory(setup).glob("[0-9]*.json"))

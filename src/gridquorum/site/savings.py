@@ -1,0 +1,110 @@
+"""A site's cost for one day's plan, in the district and as it would be alone. Only the site can compute it.
+
+Alone, the site plans the same day from the same states, and trades electricity at the utility's tariff. It
+delivers and pays for the same heat both ways, since heat has no supplier outside the district.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import structs
+
+from gridquorum.client import VerifiedRow
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.protocol.encoding import Vector32, Vector64, decode_vector32
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_HOURS, FloatArray
+from gridquorum.site.devices import create_model
+from gridquorum.site.devices.model import PlanContext, State
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.planner import SitePlanner
+from gridquorum.site.problem import W_PER_KW, DeviceInput, LocalProblem
+from gridquorum.site.specification import ConnectionLimits, Grid, Series, SiteSpecification
+
+
+class Tariff(msgspec.Struct, frozen=True):
+    """Per kWh."""
+
+    import_price: Series
+    export_price: Series
+
+
+class DayPlan(msgspec.Struct, frozen=True):
+    """A row with its prices, and by device what it was planned from."""
+
+    first_interval: int
+    power_w: Vector32
+    prices: Vector64
+    origin_interval: int
+    states: list[State]
+    is_in_service: list[bool]
+
+
+class DayCosts(NamedTuple):
+    """Each cost has the devices' own, such as fuel and discomfort, and payments. Arrays are by interval."""
+
+    cost: float
+    standalone_cost: float
+    draw_kw: FloatArray
+    standalone_draw_kw: FloatArray
+    # How far the district's price is above the import price, or below the export price.
+    congestion_prices: FloatArray
+
+
+def get_day_number(genesis: Genesis, interval: int) -> int:
+    return (interval - genesis.first_interval) // HORIZON
+
+
+def create_day_plan(
+    genesis: Genesis, planner: SitePlanner, verified: VerifiedRow, previous_interval: int | None
+) -> DayPlan | None:
+    """Call after adopting a row. Return its plan if it is a day's first, or replaces that one."""
+    row, outcome = verified.row, verified.header.outcome
+    first_interval = row.first_interval
+    if previous_interval not in (None, first_interval) and (
+        get_day_number(genesis, first_interval) <= get_day_number(genesis, previous_interval or 0)
+    ):
+        return None
+    # During a solve, a header has that solve's prices.
+    if outcome.open_solve is not None or first_interval < planner.first_interval:
+        return None
+    states = [None if state is None else float(state) for state in planner.project_states(first_interval)]
+    is_in_service = [timeline.is_in_service for timeline in planner.timelines]
+    return DayPlan(
+        first_interval, row.power_w, outcome.prices, planner.origin_interval, states, is_in_service
+    )
+
+
+def compare_costs(
+    genesis: Genesis, site: SiteSpecification, forecast: Forecast, tariff: Tariff, day: DayPlan
+) -> DayCosts:
+    unit, power_w = genesis.parameters.account_unit, decode_vector32(day.power_w)
+    cap = unit.value * genesis.parameters.billing.price_cap_micros_per_kwh / MICROS_PER_CURRENCY
+    prices = unit.convert_prices(day.prices).clip(-cap, cap)
+    devices = [
+        DeviceInput(create_model(device, day.origin_interval), state, is_in_service)
+        for device, state, is_in_service in zip(site.devices, day.states, day.is_in_service, strict=True)
+    ]
+    context = PlanContext(forecast, day.first_interval, account_unit_value=unit.value)
+    plan = LocalProblem(site, context, devices).find_nearest_plan(power_w)
+
+    # Alone, the site has a grid connection of its own in place of the district's electricity market.
+    limits = site.electricity
+    grid = Grid(limits.max_draw_kw, limits.max_supply_kw, tariff.import_price, tariff.export_price)
+    standalone = LocalProblem(
+        structs.replace(site, electricity=ConnectionLimits()),
+        PlanContext(forecast, day.first_interval, account_unit_value=unit.value),
+        [*devices, DeviceInput(create_model(grid, day.origin_interval), None, True)],
+    ).find_nearest_plan(power_w * np.array([[0], [1]]))
+    import_kw, export_kw = standalone.get_controls()[-1]
+
+    payments = INTERVAL_HOURS * (prices * power_w).sum(axis=1) / W_PER_KW
+    import_prices, export_prices = map(context.get_series, (tariff.import_price, tariff.export_price))
+    return DayCosts(
+        plan.compute_cost() + float(payments.sum()),
+        standalone.compute_cost() + float(payments[HEAT]),
+        power_w[ELECTRICITY] / W_PER_KW,
+        import_kw - export_kw,
+        prices[ELECTRICITY] - prices[ELECTRICITY].clip(export_prices, import_prices),
+    )

@@ -1,0 +1,137 @@
+"""A scenario as a real district in two shares. Its processes have a wall clock that the test sets."""
+
+import datetime
+import json
+import os
+import random
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.events import DeviceOutage, SiteSilent
+from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.scenario import load_scenario
+from gridquorum.simulation.scenario_events import add_events, create_load_step
+from gridquorum.simulation.trial.founding import found_trial, load_trial
+from gridquorum.site.planner import SitePlanner
+from tests.deployment.founders import run_command
+from tests.deployment.processes import TIMEOUT_S, is_listening, wait_until
+from tests.scenario.builders import NIGHT_LOAD, build_document, build_scenario
+
+SITE_COUNT = 5
+CLOCK_MODULE = """
+import os, pathlib, time
+
+get_true_ns, path = time.time_ns, pathlib.Path(__file__).with_name("offset")
+time.time_ns = lambda: get_true_ns() + int(os.readlink(path))
+time.time = lambda: time.time_ns() / 1e9
+"""
+
+
+def find_port_range(count):
+    """Below the ports that the kernel gives to outgoing connections."""
+    starts = random.sample(range(20_000, 30_000, count), 20)
+    return next(start for start in starts if not any(map(is_listening, range(start, start + count))))
+
+
+def test_moved_scenario_has_the_same_plans(tmp_path):
+    scenario = build_scenario(tmp_path, build_document([NIGHT_LOAD]))
+    # In summer time, and at another time of day.
+    start_ms = round(datetime.datetime(2031, 7, 2, 13, 7, tzinfo=datetime.UTC).timestamp() * 1000)
+    found_trial(scenario, tmp_path / "trial", ["a", "b"], 4, 7400, start_ms)
+    trial = load_trial(tmp_path / "trial")
+    assert trial.scenario.start_interval == start_ms // INTERVAL_MS + 1
+    addresses = [(card.host, card.port) for card in trial.district.genesis.validators]
+    assert addresses == [("a", 7400), ("b", 7401), ("a", 7402), ("b", 7403)]
+    plans = [
+        [
+            SitePlanner(site, item.forecast, item.start_interval)
+            .compute_fallback(item.start_interval)
+            .tolist()
+            for site in item.sites
+        ]
+        for item in (scenario, trial.scenario)
+    ]
+    assert plans[0] == plans[1]
+
+
+def test_invalid_arguments_are_explained(tmp_path):
+    generate_scenario(tmp_path, SITE_COUNT)
+    add_events(tmp_path, [SiteSilent(sites=("factory-000",), at_minute=1)])
+    found = ("trial", "found", tmp_path, tmp_path / "trial")
+    assert "without a port" in run_command(*found, "--hosts", "a:1", exit_code=2)
+    assert "lower --first-port" in run_command(*found, "--first-port", 65_530, exit_code=2)
+    assert "1 of the events are left out" in run_command(*found)
+    assert "already holds a trial" in run_command(*found, exit_code=2)
+    run = ("trial", "run", tmp_path / "trial", "--data-directory", tmp_path / "data")
+    assert "within 0-4" in run_command(*run, "--sites", "3-5", exit_code=2)
+    assert "no site-*.log" in run_command("trial", "report", tmp_path / "trial", tmp_path, exit_code=2)
+
+
+@pytest.mark.district
+def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
+    generate_scenario(tmp_path, SITE_COUNT)
+    scenario, directory = load_scenario(tmp_path), tmp_path / "trial"
+    outage = DeviceOutage(sites=("energy-centre-003",), device_type="chp", at_minute=5)
+    scenario = add_events(tmp_path, [create_load_step(scenario, 0.2, 60), outage])
+    first_port = find_port_range(4 + 1 + SITE_COUNT)
+    trial = found_trial(scenario, directory, ["127.0.0.1"], 4, first_port, time.time_ns() // 1_000_000)
+    (tmp_path / "sitecustomize.py").write_text(CLOCK_MODULE)
+
+    def set_minute(minute):
+        offset_ns = trial.scenario.convert_minute_to_ms(minute) * 1_000_000 - time.time_ns()
+        (tmp_path / "offset.tmp").symlink_to(str(offset_ns))
+        (tmp_path / "offset.tmp").replace(tmp_path / "offset")
+
+    def wait_for_set_points(trigger, minute):
+        def read_report():
+            report = json.loads(run_command("trial", "report", directory, tmp_path, "--json"))
+            start_ms = trial.scenario.convert_minute_to_ms(minute)
+            solves = (item for item in report["solves"] if item["start_ms"] >= start_ms)
+            results = [(item["trigger"], item["site_count"] - item["held_site_count"]) for item in solves]
+            return (
+                any(count == SITE_COUNT and trigger in (None, cause) for cause, count in results) and report
+            )
+
+        return wait_until(read_report)
+
+    set_minute(-10)
+    with ExitStack() as stack:
+        shares = []
+        for name, validators, sites in (("a", "0,1", "0-1"), ("b", "2-3", "2-4")):
+            command = ["trial", "run", directory, "--data-directory", tmp_path / name]
+            shares.append(
+                subprocess.Popen(
+                    [
+                        sys.executable,
+                        "-m",
+                        "gridquorum",
+                        *command,
+                        "--validators",
+                        validators,
+                        "--sites",
+                        sites,
+                    ],
+                    env={**os.environ, "PYTHONPATH": str(tmp_path)},
+                )
+            )
+            stack.callback(shares[-1].kill)
+        wait_until(lambda: len(list(tmp_path.rglob("site-*.log"))) == SITE_COUNT)
+        wait_for_set_points(None, -15)
+        set_minute(0)
+        [step] = wait_for_set_points("drift", 0.2)["load_steps"]
+        assert (step["delta_kw"], step["duration_seconds"] > 0) == (400, True)
+        set_minute(5)
+        wait_for_set_points("request", 5)
+        for share in shares:
+            share.terminate()
+            assert share.wait(TIMEOUT_S) == 0
+
+    arguments = ("site", "savings", tmp_path / "a" / "site-0000" / "site.toml", "--import-price")
+    [day] = json.loads(run_command(*arguments, 2, "--json"))
+    assert 0 < day["cost"] < day["standalone_cost"]
+    assert "pass its file as --tariff" in run_command(*arguments, "spot", exit_code=2)

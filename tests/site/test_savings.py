@@ -1,0 +1,51 @@
+"""Costs with and without the district, in cases that can be computed by hand."""
+
+import numpy as np
+import pytest
+
+from gridquorum.protocol.encoding import encode_vector32, encode_vector64
+from gridquorum.protocol.units import PRICE_SCALE
+from gridquorum.site import specification as spec
+from gridquorum.site.savings import DayPlan, Tariff, compare_costs
+from tests.client.fake_ledger import create_genesis
+from tests.site.builders import answer_prices, create_planner, create_steps, create_vector
+from tests.site.random_sites import START_INTERVAL
+
+LOAD = spec.FixedLoad("electricity", 1.0, 100)
+TARIFF = Tariff(0.3, 0.05)
+
+
+def compare(*devices, electricity=0.2, heat=0.0, tariff=TARIFF, **columns):
+    planner = create_planner(*devices, **columns)
+    row_w = answer_prices(planner.create_problem(START_INTERVAL), electricity, heat).power_w
+    prices = create_vector(np.rint(electricity * PRICE_SCALE), np.rint(heat * PRICE_SCALE))
+    states, is_in_service = planner.project_states(START_INTERVAL), [True] * len(devices)
+    day = DayPlan(
+        START_INTERVAL, encode_vector32(row_w), encode_vector64(prices), START_INTERVAL, states, is_in_service
+    )
+    return compare_costs(create_genesis([1] * 4), planner.specification, planner.forecast, tariff, day)
+
+
+@pytest.mark.parametrize(
+    ("devices", "expected_per_hour"),
+    [
+        ([LOAD], (20, 30)),
+        ([LOAD, spec.Pv(1.0, 300)], (-40, -10)),
+        # It runs only for its own load, and only when that would cost 0.3.
+        ([LOAD, spec.Generator("electricity", 300, 0.25)], (20, 25)),
+        # It is served at 0.2, and half of it is shed at 0.3.
+        ([spec.CurtailableLoad("electricity", 1.0, 100, 0.5, 0.25)], (20, 27.5)),
+        ([LOAD, spec.FixedLoad("heat", 1.0, 50)], (25, 35)),
+    ],
+)
+def test_site_alone_trades_at_the_tariff_and_plans_for_it(devices, expected_per_hour):
+    costs = compare(*devices, heat=0.1)
+    assert (costs.cost / 24, costs.standalone_cost / 24) == pytest.approx(expected_per_hour, abs=0.01)
+
+
+def test_battery_alone_raises_the_peak_that_a_congested_price_prevents():
+    prices = 0.3 - create_steps((0.2, 2))
+    battery = spec.Storage("electricity", 100, 200, 0, cost_per_kwh=0.01)
+    costs = compare(LOAD, battery, electricity=0.3, tariff=Tariff("utility", 0.0), utility=prices)
+    assert (costs.draw_kw.max(), costs.standalone_draw_kw.max()) == pytest.approx((100, 300), abs=0.1)
+    assert costs.congestion_prices[:3] == pytest.approx([0.2, 0.2, 0], abs=1e-6)
