@@ -7,7 +7,6 @@ from hypothesis import strategies as st
 from msgspec import structs
 
 from gridquorum import market
-from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode, decode_union, encode
 from gridquorum.protocol.entries import parse_entry, sign_entry
 from gridquorum.protocol.errors import DecodeError
@@ -17,6 +16,7 @@ from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.validator.execution import execute_batches
 from tests.audit.ledgers import get_ledger
 from tests.fuzz.strategies import build_values, create_settings, mutate_structure
+from tests.fuzz.test_extreme_entries import check_bills
 
 ELAPSED_TIMES_MS = [1, 100, 5_000, 61_000, INTERVAL_MS, 200 * INTERVAL_MS]
 # Each field that must match the state is drawn as an offset, and `move_to_state` adds the state's value.
@@ -94,13 +94,7 @@ def execute_checked(state, height, time_ms, entries):
     assert decode(encode(transition.outcome), Outcome) == transition.outcome
     for kind, document in zip(transition.outcome.document_kinds, transition.documents, strict=True):
         if kind == DocumentKind.BILLS:
-            summary, bills = decode(document.leaves[0], BillsSummary), document.leaves[1:]
-            others = (
-                summary.escrow_payment_micros
-                + summary.balancing_payment_micros
-                + sum(summary.feeder_payments_micros)
-            )
-            assert sum(decode(leaf, Bill).total_micros for leaf in bills) + others == 0
+            check_bills(document)
     if transition.is_checkpoint:
         snapshot = market.encode_state(transition.state)
         restored = market.restore_state(get_ledger().genesis, snapshot, transition.state_root)
