@@ -63,11 +63,24 @@ def run_service(service: Coroutine[Any, Any, None], log_format: LogFormat) -> No
     from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 
     async def run_until_signal() -> None:
+        loop, forks = asyncio.get_running_loop(), list[SafetyError]()
         task, watchdog = asyncio.create_task(service), asyncio.create_task(feed_watchdog())
+
+        def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+            """A fork shows in a connection's callback, whose errors asyncio only logs."""
+            if isinstance(error := context.get("exception"), SafetyError):
+                forks.append(error)
+                task.cancel()
+            else:
+                loop.default_exception_handler(context)
+
+        loop.set_exception_handler(handle_exception)
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            loop.add_signal_handler(signal_number, task.cancel)
         await asyncio.wait([task])
         watchdog.cancel()
+        if forks:
+            raise forks[0]
         if not task.cancelled():
             task.result()
 
