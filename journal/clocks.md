@@ -44,6 +44,10 @@ the ledger ahead for up to half an hour. That costs one estimated bill, which th
 - Filtering `meter sign` in the same way would have been wrong. It runs once per reading and has no validator to
   ask. It is enough that a reading from the future does not block the next one.
 
+## Cost
+Reading a validator's time takes 2.6 µs instead of 0.2 µs (`timeit`, best of seven, on a busy machine), once or twice
+per step of the node.
+
 ## What is checked
 `tests/simulator/test_clocks.py`: three wrong clocks of seven (a day, 5 s, 10 minutes) neither halt nor move the
 ledger; a ledger that is an hour ahead saves readings and publishes schedules, also across staggered restarts.

@@ -116,8 +116,7 @@ def pause_host(cluster, duration_ms):
 
 def skew_clock(cluster, duration_ms):
     host, skew_ms = draw_host(cluster), cluster.random.choice([-HOUR_MS, -5000, -2500, 2500, 5000, HOUR_MS])
-    # Block time never decreases, so a quorum that is an hour ahead would halt the ledger for that hour.
-    # Its members need not be ahead at the same time, since a proposal waits for their votes.
+    # A ledger that is an hour ahead skips the solves that the progress checks await. test_clocks.py has that.
     if skew_ms == HOUR_MS:
         faulty_indexes = cluster.fast_clock_indexes | cluster.byzantine_indexes | {host.index}
         if len(faulty_indexes) >= cluster.committee.quorum:

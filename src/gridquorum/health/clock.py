@@ -1,6 +1,6 @@
 """A wall clock that follows a large step only on evidence.
 
-The monotonic clock shows every step of the wall clock. A step of up to MAX_IMMEDIATE_STEP_MS is followed at
+The monotonic clock shows every step of the wall clock. A step of up to MAX_CLOCK_STEP_MS is followed at
 once. A larger one is subtracted until one of these holds:
 
 - The wall clock steps back.
@@ -22,10 +22,8 @@ import msgspec
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.network import Clock, SystemClock
-from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import MAX_CLOCK_STEP_MS
 
-# A false step of this size starts one interval early, and the readings correct that interval's bill.
-MAX_IMMEDIATE_STEP_MS: Final = INTERVAL_MS + MINUTE_MS
 HOLD_DIVISOR: Final = 12
 # Two clocks that differ by no more than this agree. Half of the skew at which a validator refuses to vote.
 CLOCK_TOLERANCE_MS: Final = 1000
@@ -70,12 +68,12 @@ class GuardedClock:
         wall_ms, now_ms = self._source.get_time_ms(), self._source.get_monotonic_ms()
         previous_time_ms = now_ms + self._wall_offset_ms - self._held_step_ms
         step_ms, self._wall_offset_ms = wall_ms - now_ms - self._wall_offset_ms, wall_ms - now_ms
-        if abs(step_ms) > MAX_IMMEDIATE_STEP_MS:
+        if abs(step_ms) > MAX_CLOCK_STEP_MS:
             self._held_step_ms, self._hold_start_ms = self._held_step_ms + round(step_ms), now_ms
         if self._held_step_ms and (
-            abs(self._held_step_ms) <= MAX_IMMEDIATE_STEP_MS
+            abs(self._held_step_ms) <= MAX_CLOCK_STEP_MS
             or now_ms >= self._hold_end_ms
-            or (self._held_step_ms > 0 and previous_time_ms < self._min_time_ms - MAX_IMMEDIATE_STEP_MS)
+            or (self._held_step_ms > 0 and previous_time_ms < self._min_time_ms - MAX_CLOCK_STEP_MS)
         ):
             self._held_step_ms = 0
         return wall_ms - self._held_step_ms
@@ -83,7 +81,7 @@ class GuardedClock:
     def confirm_wall_clock(self, times_ms: Iterable[int], min_count: int = 1) -> None:
         """Follow a held step if at least `min_count` of the validators' `times_ms` have taken it."""
         time_ms = self.get_time_ms()
-        max_difference_ms = min(abs(self._held_step_ms) / 2, MAX_IMMEDIATE_STEP_MS)
+        max_difference_ms = min(abs(self._held_step_ms) / 2, MAX_CLOCK_STEP_MS)
         if (
             sum(abs(time_ms + self._held_step_ms - item) <= max_difference_ms for item in times_ms)
             >= min_count

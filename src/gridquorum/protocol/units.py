@@ -18,6 +18,9 @@ DAY_MS: Final = 24 * HOUR_MS
 INTERVAL_MS: Final = 15 * MINUTE_MS
 INTERVAL_SECONDS: Final = INTERVAL_MS // 1000
 INTERVAL_HOURS: Final = INTERVAL_MS / HOUR_MS
+# The largest step of a wall clock that a service follows at once. A false one starts one interval early, and
+# the readings correct that interval's bill.
+MAX_CLOCK_STEP_MS: Final = INTERVAL_MS + MINUTE_MS
 HORIZON: Final = 96
 VECTOR_SHAPE: Final = (MARKET_COUNT, HORIZON)
 

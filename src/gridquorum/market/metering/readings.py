@@ -26,14 +26,12 @@ from gridquorum.protocol.encoding import Digest, Record
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REGISTER_MODULUS, Reading
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_CLOCK_STEP_MS, MINUTE_MS
 
 ROUNDING_ALLOWANCE_WH: Final = 2
 RECENT_READING_COUNT: Final = 4
 # Whatever its card says. An interval's energy times any price then fits int64.
 MAX_RATING_W: Final = 1 << 32
-# The largest step back that a meter's clock follows at once.
-MAX_CLOCK_STEP_MS: Final = INTERVAL_MS + MINUTE_MS
 MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 # A sum of three phases can fall twice before it reads 0.
 MAX_GLITCH_FALL_COUNT: Final = 2
