@@ -2,16 +2,23 @@
 
 import datetime
 
+import msgspec
 import numpy as np
 import pytest
 
+from gridquorum.protocol.bills import Bill
+from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation.scenario import load_scenario
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.messages import Measurement
+from gridquorum.site.control.records import Commitment, SiteRecord
+from gridquorum.site.live.deviation_monitor import describe_deviations
 from gridquorum.site.specification import ChargingSession, EvCharger, FixedLoad, Grid, Storage
 from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 from tests.scenario.builders import START, build_document, build_load, build_rows, write_scenario
-from tests.site.builders import adopt_answer, create_planner
+from tests.site.builders import adopt_answer, answer_prices, create_planner
 from tests.site.random_sites import START_INTERVAL
 
 RISING_PRICES = np.linspace(0.1, 0.2, 96)
@@ -87,3 +94,57 @@ def test_higher_export_price_never_pays_for_importing_and_exporting_at_once():
         {"import_kw": 30, "export_kw": 0}, abs=0.01
     )
     assert (adopt_answer(planner, START_INTERVAL, 0.1).power_w[0] == -100_000).all()
+
+
+def create_controller(device, record=None, interval=START_INTERVAL):
+    return Controller(create_planner(device), ["device"], record or SiteRecord(), interval)
+
+
+def report(controller, minute, **values):
+    time_ms = START_INTERVAL * 900_000 + minute * 60_000
+    controller.set_interval(time_ms // 900_000)
+    time = datetime.datetime.fromtimestamp(time_ms / 1000, datetime.UTC)
+    controller.apply_measurement("test", Measurement("device", time, **values), time_ms)
+
+
+def list_charging_kw(controller):
+    return controller.planner.list_controls(range(controller.interval, controller.interval + 5))[0][
+        0
+    ].tolist()
+
+
+def test_live_sessions_are_planned_survive_a_restart_and_end_early():
+    controller = create_controller(EvCharger(10))
+    report(controller, 5, sessions=(create_session(5, 80, 8),))
+    assert controller.record.needs_solve
+    plan = answer_prices(controller.planner.create_problem(START_INTERVAL + 1), RISING_PRICES)
+    row = encode_vector32(plan.power_w)
+    controller.adopt_commitment(Commitment(1, 1, START_INTERVAL + 1, START_INTERVAL + 1, row), plan)
+    assert list_charging_kw(controller) == pytest.approx([0, 10, 10, 10, 2], abs=0.01)
+
+    report(controller, 30, delivered_kwh=4.0)
+    record = msgspec.json.decode(msgspec.json.encode(controller.update_record()), type=SiteRecord)
+    controller = create_controller(EvCharger(10), record, START_INTERVAL + 2)
+    assert list_charging_kw(controller) == pytest.approx([10, 6, 0, 0, 0], abs=0.01)
+
+    with pytest.raises(InputError, match="overlap"):
+        report(controller, 31, sessions=(create_session(5, 80, 8),) * 2)
+    report(controller, 32, sessions=())
+    assert list_charging_kw(controller) == [0] * 5
+
+
+def test_measured_peak_replaces_the_planned_one():
+    controller = create_controller(Grid(1000, 0, 0.1, 0.0, peak_charge_per_kw=10, base_peak_kw=150))
+    report(controller, 20, peak_kw=640.0)
+    assert controller.planner.project_states(START_INTERVAL + 2) == [640]
+    with pytest.raises(InputError, match="a grid has no `peak_kw`"):
+        report(create_controller(Grid(1000, 0, 0.1, 0.0)), 20, peak_kw=640.0)
+
+
+@pytest.mark.parametrize(
+    ("metered_wh", "expected_hint"), [(16_000, None), (60_000, "kWh per"), (0, "equipment")]
+)
+def test_meter_far_from_the_schedule_is_a_warning(metered_wh, expected_hint):
+    bill = Bill(0, START_INTERVAL, (60_000, 0), (metered_wh, 100), (0, 0), False, (), 0, 0)
+    warnings = describe_deviations(create_planner().specification, bill)
+    assert [expected_hint in warning for warning in warnings] == [True] * bool(expected_hint)

@@ -79,11 +79,14 @@ class ChargingSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise ValueError(f"`departure` = {self.departure} must be after `arrival` = {self.arrival}")
 
 
+Sessions = Annotated[tuple[ChargingSession, ...], Meta(max_length=MAX_SESSION_COUNT)]
+
+
 class EvCharger(_Device, frozen=True, tag="ev_charger"):
     """One charging point, which serves one vehicle at a time."""
 
     max_kw: PowerKw
-    sessions: Annotated[tuple[ChargingSession, ...], Meta(max_length=MAX_SESSION_COUNT)] = ()
+    sessions: Sessions = ()
 
     def __post_init__(self) -> None:
         for first, second in itertools.pairwise(sorted(self.sessions, key=lambda item: item.arrival)):

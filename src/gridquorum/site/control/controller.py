@@ -17,12 +17,13 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.messages import Measurement, NetPower, Override, SetPoints, Source, TimedSetPoint
-from gridquorum.site.control.records import Commitment, DeviceRecord, SiteRecord
+from gridquorum.site.control.records import FILE_NAME, Commitment, DeviceRecord, SiteRecord
+from gridquorum.site.devices.ev_charger import EvChargerModel, describe_unreachable_session
 from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner, rotate_profile
 from gridquorum.site.problem import W_PER_KW
-from gridquorum.site.specification import ThermalZone
+from gridquorum.site.specification import Sessions, ThermalZone
 
 # Replaced schedules are kept this long, since the clock may be set back.
 KEPT_INTERVAL_COUNT: Final = 4
@@ -106,6 +107,8 @@ class Controller:
             raise InputError(
                 f"{location}: a later measurement, of {format_time(record.measured_ms)}, is in use"
             )
+        if measurement.sessions is not None:
+            self._replace_sessions(location, index, record, measurement.sessions)
         if state is not None and isinstance(device, ThermalZone):
             self._check_temperature_step(location, index, record, state, measured_ms)
             is_active = record.protection is not None and record.protection.expiry_ms > time_ms
@@ -208,6 +211,9 @@ class Controller:
         planner.reset(self.interval, record.origin_interval)
         is_continued = record.interval == self.interval
         for timeline, device in zip(planner.timelines, record.devices.values(), strict=True):
+            if device.sessions is not None and isinstance(timeline.model, EvChargerModel):
+                charger = device_inputs.replace_sessions(FILE_NAME, timeline.model.device, device.sessions)
+                timeline.model = EvChargerModel(charger, record.origin_interval)
             timeline.set_service(self.interval, device.is_in_service)
             if device.state is not None:
                 timeline.record_state(self.interval, device.state, is_continued * device.elapsed_fraction)
@@ -242,6 +248,25 @@ class Controller:
         self.interval = interval
         if not self.has_schedule:
             self.planner.discard_plan(interval)
+
+    def _replace_sessions(self, location: str, index: int, record: DeviceRecord, sessions: Sessions) -> None:
+        timeline, forecast = self.planner.timelines[index], self.planner.forecast
+        previous = timeline.model
+        charger = device_inputs.replace_sessions(location, previous.device, sessions)
+        record.sessions = sessions
+        if charger == previous.device or not isinstance(previous, EvChargerModel):
+            return
+        for problem in filter(None, (describe_unreachable_session(charger, item) for item in sessions)):
+            _logger.warning("%s: %s", location, problem)
+        delivered_kwh = require_state(self.planner.project_states(self.interval)[index])
+        timeline.model = model = EvChargerModel(charger, previous.start_interval)
+        is_same_stay = model.get_arrival(forecast, self.interval) == previous.get_arrival(
+            forecast, self.interval
+        )
+        timeline.record_state(
+            self.interval, delivered_kwh * is_same_stay, timeline.get_elapsed_fraction(self.interval)
+        )
+        self.record.needs_solve = True
 
     def _check_temperature_step(
         self, location: str, index: int, record: DeviceRecord, temperature_c: float, measured_ms: int

@@ -1,5 +1,6 @@
 """Checks measurements and overrides against a device, and applies its hard temperature limits."""
 
+import math
 from collections.abc import Sequence
 from typing import Final
 
@@ -11,7 +12,7 @@ from gridquorum.site.control.records import DeviceRecord, TimedControls
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import DeviceModel
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.specification import Device, Pv, Storage, ThermalZone
+from gridquorum.site.specification import Device, EvCharger, Grid, Pv, Sessions, Storage, ThermalZone
 
 MAX_MEASUREMENT_AGE_MS: Final = INTERVAL_MS
 MAX_MEASUREMENT_LEAD_MS: Final = 60_000
@@ -19,6 +20,7 @@ MAX_MEASUREMENT_LEAD_MS: Final = 60_000
 MIN_TEMPERATURE_C: Final = -100.0
 MAX_TEMPERATURE_C: Final = 250.0
 MAX_CHARGE_PER_CAPACITY: Final = 1.05
+MAX_PEAK_PER_LIMIT: Final = 2.0
 # How far inside a hard limit the temperature must be before its enforcement ends.
 HYSTERESIS_K: Final = 0.25
 # A zone does not change this much within this time, but a sensor that resets reports 85 or 0.
@@ -27,11 +29,13 @@ SPIKE_PERIOD_MS: Final = 4 * INTERVAL_MS
 # An override must be possible for this share of an interval, after which the next measurement is awaited.
 OVERRIDE_LOOKAHEAD_FRACTION: Final = 1 / 15
 
+_STATE_KEYS: Final = ("temperature_c", "stored_kwh", "delivered_kwh", "peak_kw")
+
 ControlException = tuple[Source, TimedControls]
 
 
 def check_measurement(location: str, device: Device, measurement: Measurement, time_ms: int) -> float | None:
-    """Return the measured state, or None if there is only `in_service`."""
+    """Return the measured state, or None if there is none."""
     age_ms = time_ms - convert_to_ms(measurement.time)
     if not -MAX_MEASUREMENT_LEAD_MS <= age_ms <= MAX_MEASUREMENT_AGE_MS:
         raise InputError(
@@ -43,9 +47,13 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
         ranges["temperature_c"] = (MIN_TEMPERATURE_C, MAX_TEMPERATURE_C)
     elif isinstance(device, Storage):
         ranges["stored_kwh"] = (0.0, MAX_CHARGE_PER_CAPACITY * device.capacity_kwh)
+    elif isinstance(device, EvCharger):
+        ranges["delivered_kwh"] = (0.0, math.inf)
+    elif isinstance(device, Grid) and device.peak_charge_per_kw:
+        ranges["peak_kw"] = (0.0, MAX_PEAK_PER_LIMIT * device.max_import_kw)
     state = None
-    for key, value in (("temperature_c", measurement.temperature_c), ("stored_kwh", measurement.stored_kwh)):
-        if value is None:
+    for key in _STATE_KEYS:
+        if (value := getattr(measurement, key)) is None:
             continue
         if key not in ranges:
             raise InputError(f"{location}: a {device.type_name} has no `{key}`")
@@ -53,9 +61,18 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
         if not lowest <= value <= highest:
             raise InputError(f"{location}: `{key}` = {value:g} is not between {lowest:g} and {highest:g}")
         state = value
-    if state is None and measurement.in_service is None:
-        raise InputError(f"{location}: expected `temperature_c`, `stored_kwh` or `in_service`")
+    if state is None and measurement.in_service is None and measurement.sessions is None:
+        raise InputError(f"{location}: expected `{'`, `'.join(_STATE_KEYS)}`, `sessions` or `in_service`")
     return state
+
+
+def replace_sessions(location: str, device: Device, sessions: Sessions) -> EvCharger:
+    if not isinstance(device, EvCharger):
+        raise InputError(f"{location}: a {device.type_name} has no `sessions`")
+    try:
+        return EvCharger(device.max_kw, sessions, name=device.name)
+    except ValueError as error:
+        raise InputError(f"{location}: {error}") from error
 
 
 def check_override(location: str, device: Device, override: Override, time_ms: int) -> TimedControls | None:

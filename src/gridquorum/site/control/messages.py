@@ -5,7 +5,7 @@ from enum import StrEnum
 import msgspec
 
 from gridquorum.config.times import Timestamp
-from gridquorum.site.specification import NonNegative, Number, PowerKw
+from gridquorum.site.specification import NonNegative, Number, PowerKw, Sessions
 
 
 class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -14,6 +14,10 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     time: Timestamp
     temperature_c: Number | None = None
     stored_kwh: NonNegative | None = None
+    delivered_kwh: NonNegative | None = None
+    peak_kw: PowerKw | None = None
+    # Replaces all of a charging point's sessions.
+    sessions: Sessions | None = None
     in_service: bool | None = None
 
 

@@ -9,6 +9,7 @@ from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.encoding import Vector32
 from gridquorum.protocol.units import HORIZON
+from gridquorum.site.specification import Sessions
 
 FILE_NAME: Final = "devices.json"
 _KIND: Final = "site state"
@@ -44,6 +45,8 @@ class DeviceRecord(msgspec.Struct):
     # The latest measurement that had a state, and its time.
     measured_state: tuple[float, int] | None = None
     is_in_service: bool = True
+    # None while those of the device file apply.
+    sessions: Sessions | None = None
     override: TimedControls | None = None
     # Set while a hard temperature limit is enforced.
     protection: TimedControls | None = None

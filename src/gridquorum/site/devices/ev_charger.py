@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from zoneinfo import ZoneInfo
 
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_HOURS, INTERVAL_SECONDS
-from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling
+from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling, State, require_state
 from gridquorum.site.devices.windowed_load import Window, WindowedLoadModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import ChargingSession, EvCharger
@@ -26,6 +26,19 @@ class EvChargerModel(WindowedLoadModel[EvCharger]):
             for intervals, energy_kwh in self._windows
             if max(intervals.start, first, self.start_interval) < min(intervals.stop, end)
         ]
+
+    def get_arrival(self, forecast: Forecast, interval: int) -> int | None:
+        """Return the first interval of the session that `interval` belongs to."""
+        windows = self.find_windows(forecast.timezone, interval, interval + 1)
+        return windows[0].intervals.start if windows else None
+
+    def limit_controls(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
+    ) -> list[float]:
+        """A vehicle that has left, or has its energy, takes no more."""
+        windows = self.find_windows(forecast.timezone, interval, interval + 1)
+        remaining_kwh = max(windows[0].energy_kwh - require_state(state), 0.0) if windows else 0.0
+        return [min(controls_kw[0], remaining_kwh / (INTERVAL_HOURS * fraction))]
 
 
 def get_session_intervals(session: ChargingSession) -> range:

@@ -44,6 +44,11 @@ class GridModel(DeviceModel[Grid]):
         is_month_over = _get_month(forecast, interval + 1) != _get_month(forecast, interval)
         return 0.0 if is_month_over else max(state, controls_kw[0])
 
+    def advance_part(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
+    ) -> State:
+        return self.advance_state(forecast, interval, state, controls_kw)
+
     def _add_peak_charge(self, context: PlanContext, imported: int, peak_kw: float) -> None:
         """A month's `excess` over the peak that is already paid for is one value, and bounds each import."""
         builder, base_kw = context.builder, self.device.base_peak_kw or 0.0

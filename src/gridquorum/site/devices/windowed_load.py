@@ -74,6 +74,11 @@ class WindowedLoadModel(DeviceModel[LoadT]):
             return require_state(state) + INTERVAL_HOURS * controls_kw[0]
         return 0.0
 
+    def advance_part(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
+    ) -> State:
+        return self.advance_state(forecast, interval, state, [fraction * controls_kw[0]])
+
     def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:
         """Return what the window in progress still needs, if there is one."""
         for window, energy_kwh in self.find_windows(forecast.timezone, interval, interval + 1):

@@ -59,7 +59,12 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
     config = site.setup.config
     files = config.files and FileGateway(site, site.setup.resolve_path(config.files.directory))
     mqtt = config.mqtt and MqttGateway(site, config.mqtt)
-    tasks = [monitor.run(), site.keep_time(), site.submit_readings()]
+    tasks = [
+        monitor.run(),
+        site.keep_time(),
+        site.submit_readings(),
+        site.deviations.run(monitor.verifier, monitor),
+    ]
     if files:
         tasks += [files.poll_inbox(), files.write_outputs()]
     if config.http:

@@ -20,6 +20,7 @@ from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
 from gridquorum.site.control.records import read_site_record, write_site_record
 from gridquorum.site.live.config import SiteSetup
+from gridquorum.site.live.deviation_monitor import DeviationMonitor
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Status
 from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
@@ -44,6 +45,7 @@ class LiveSite:
         self.set_points = SetPoints(setup.specification.id, {}, [])
         self._solve_store, self._clock = solve_store, clock
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS)
+        self.deviations = DeviationMonitor(setup)
         self._readings = ReadingQueue(setup.state_directory)
         self._optimizer: OptimizerThread | None = None
         if name := setup.config.optimizer:
@@ -102,6 +104,7 @@ class LiveSite:
             forecast_expires=None if forecast_end is None else format_time(forecast_end * INTERVAL_MS),
             queued_reading_count=len(self._readings),
             input_errors=dict(self._input_errors),
+            warnings=self.deviations.warnings,
             problems=format_problems(self._monitor.list_problems() if self._monitor else ()),
         )
 
