@@ -2,7 +2,7 @@ import pytest
 
 from tests.audit.ledgers import OFFICE, get_ledger, write_copy
 from tests.gateway.incidents import create_incident_ledger
-from tests.gateway.support import serve_recording
+from tests.gateway.support import serve_ledger, serve_recording
 
 
 @pytest.fixture(scope="session")
@@ -24,8 +24,5 @@ def auditor_api(ledger_directory):
 
 @pytest.fixture(scope="session")
 def incident_api(tmp_path_factory):
-    ledger = create_incident_ledger(tmp_path_factory.mktemp("scenario"))
-    directory = write_copy(tmp_path_factory.mktemp("incidents"), ledger)
-    with serve_recording(directory, ledger.district.keys.sites[OFFICE].owner, genesis=ledger.genesis) as api:
-        api.ledger, api.directory = ledger, directory
+    with serve_ledger(tmp_path_factory.mktemp("incidents"), create_incident_ledger) as api:
         yield api

@@ -1,7 +1,11 @@
 """A ledger of a district that counts in EUR, in which solves fail and sites lie."""
 
+from msgspec.structs import replace
+
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.audit.ledgers import OFFICE, PLANT, seal_run
 from tests.scenario.builders import GENERATOR, START, build_document, build_load, build_rows, build_scenario
@@ -29,14 +33,14 @@ def create_scenario(directory, events):
     for site_id in ("office", "shop", "depot"):
         document["sites"].append({**document["sites"][PLANT], "id": site_id, "devices": [build_load(40)]})
     return build_scenario(
-        directory, document | {"currency": "EUR", "events": events}, build_rows(START, 2 * 96)
+        directory, document | {"currency": "EUR", "events": events}, build_rows(START, 3 * 96)
     )
 
 
-def start_run(directory, events):
+def start_run(directory, events, **options):
     inputs = []
     scenario = create_scenario(directory, events)
-    return InProcessDistrict(scenario, on_block=lambda block, _: inputs.append(block)), inputs
+    return InProcessDistrict(scenario, on_block=lambda block, _: inputs.append(block), **options), inputs
 
 
 def create_incident_ledger(directory):
@@ -66,6 +70,16 @@ def create_scheduleless_ledger(directory):
     """The outage begins in the first solve, so no schedule is ever published."""
     run, inputs = start_run(directory, create_outage(at_solve=1, at_round=1))
     run.run_until(5)
+    return seal_run(run, inputs)
+
+
+def create_invoiced_ledger(directory):
+    """A billing period of one day has ended, and the shop's meter has read low for its last hours."""
+    defaults = MarketParameters()
+    parameters = replace(defaults, billing=replace(defaults.billing, period_day_count=1))
+    attack = create_attack("shop", "meter_scale", at_minute=20 * 60, magnitude=0.5)
+    run, inputs = start_run(directory, [attack], parameters=parameters, reading_period_ms=INTERVAL_MS)
+    run.run_until(24 * 60 + 35)
     return seal_run(run, inputs)
 
 

@@ -28,7 +28,7 @@ from gridquorum.gateway.background import BackgroundGateway
 from gridquorum.gateway.follower import Follower
 from gridquorum.gateway.replay import Recording
 from gridquorum.gateway.server import Binding
-from tests.audit.ledgers import get_ledger
+from tests.audit.ledgers import OFFICE, get_ledger, write_copy
 from tests.district.support import COMMAND, read_until, wait_until
 
 TOKEN = "a-token-for-the-tests"
@@ -146,6 +146,17 @@ def serve_recording(directory, key, tls_context=None, genesis=None):
         Follower(Credentials(genesis, key), reader, lambda: Recording(reader)), tls_context
     ) as api:
         wait_until(lambda: api.follower.documents)
+        yield api
+
+
+@contextmanager
+def serve_ledger(directory, create_ledger):
+    """Serve the office of the ledger that `create_ledger` makes in a scenario directory."""
+    ledger, ledger_directory = create_ledger(directory / "scenario"), directory / "ledger"
+    ledger_directory.mkdir()
+    key = ledger.district.keys.sites[OFFICE].owner
+    with serve_recording(write_copy(ledger_directory, ledger), key, genesis=ledger.genesis) as api:
+        api.ledger, api.directory = ledger, ledger_directory
         yield api
 
 

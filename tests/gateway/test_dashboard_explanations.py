@@ -9,7 +9,6 @@ import gridquorum.market
 from gridquorum.gateway.health import Condition
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.outcome import FailureCause, Trigger
-from tests.audit.ledgers import write_copy
 from tests.gateway import incidents
 from tests.gateway.support import (
     PHONE,
@@ -17,7 +16,7 @@ from tests.gateway.support import (
     load_dashboard,
     open_page,
     read_table,
-    serve_recording,
+    serve_ledger,
 )
 
 
@@ -52,15 +51,7 @@ def test_failed_solve_is_explained_while_it_lasts_and_afterwards(incident_api):
 
 
 def test_failure_before_the_first_schedule_claims_none(tmp_path):
-    ledger = incidents.create_scheduleless_ledger(tmp_path / "scenario")
-    directory = tmp_path / "ledger"
-    directory.mkdir()
-    with (
-        serve_recording(
-            write_copy(directory, ledger), ledger.district.keys.auditor, genesis=ledger.genesis
-        ) as api,
-        open_page() as page,
-    ):
+    with serve_ledger(tmp_path, incidents.create_scheduleless_ledger) as api, open_page() as page:
         load_dashboard(page, api)
         assert "There is no schedule yet" in page.inner_text("#notices")
         assert "in force" not in page.inner_text("#notices") + page.inner_text("#failures")
@@ -131,6 +122,18 @@ def test_bill_has_each_intervals_energy_price_and_lines(incident_api):
         # An opened bill stays open while others are added or removed above it.
         seek_minute(page, incident_api, incidents.OUTAGE_MINUTE + 15)
         assert page.inner_text("#bill .interval[open] b") == "Mon 11 Jan 00:00\N{EN DASH}00:15"
+
+
+def test_day_old_district_shows_its_invoice_and_a_gap_in_words(tmp_path):
+    with serve_ledger(tmp_path, incidents.create_invoiced_ledger) as api, open_page(**PHONE) as page:
+        load_dashboard(page, api)
+        account = api.get_json("v1/site")["intervals"][95]["bill"]["account"]
+        rows, amount = dict(read_table(page, "#bill .account")), float(account["invoices"][0]["amount"])
+        assert rows["Invoice for Mon 11 Jan 00:00 to Tue 12 Jan 00:00, due Thu 11 Feb"] == f"{amount:.2f} EUR"
+        assert rows["To pay now"] == f"{float(account['due']):.2f} EUR" and float(account["due"]) > 100
+        assert re.search(r"meter showed [\d.]+ kWh more electricity than", page.inner_text("#cases"))
+        assert page.locator("#electricity .date").all_text_contents()[-2:] == ["Tue 12 Jan", "Wed 13 Jan"]
+        assert list_overflowing_texts(page) == []
 
 
 def test_every_name_of_the_ledger_has_an_explanation(site_api):

@@ -4,9 +4,9 @@ import { MARKETS, formatCount, formatEnergy, formatNumber } from "./format.js";
 
 const formatRegister = (energyWh) => `${formatNumber(energyWh / 1000, 3)} kWh`;
 
-function describeGap({ market, residual_wh: gapWh, residual_ppm: gapPpm }, meter, members) {
-  const amount = `${formatEnergy(Math.abs(gapWh) / 1000)} (${formatNumber(Math.abs(gapPpm) / 10_000, 1)}%)`;
-  return `${meter} shows ${amount} ${gapWh < 0 ? "less" : "more"} ${MARKETS[market]} than ${members}.`;
+function describeGap({ market, residual_wh: gapWh }, meter, others) {
+  const amount = `${formatEnergy(Math.abs(gapWh) / 1000)} ${gapWh < 0 ? "less" : "more"} ${MARKETS[market]}`;
+  return `In one interval, ${meter} showed ${amount} than ${others} explain.`;
 }
 
 export const RULES = {
@@ -31,17 +31,17 @@ export const RULES = {
   feeder_gap: {
     name: "Unexplained energy on a feeder",
     describe: (numbers) =>
-      `${describeGap(numbers, "The feeder's check meter", "its sites' meters")} No single site explains that yet.`,
+      `${describeGap(numbers, "the feeder's check meter", "its sites' meters")} No site is named yet.`,
   },
   district_gap: {
     name: "Unexplained energy in the district",
     describe: (numbers) =>
-      `${describeGap(numbers, "The grid connection's meter", "the feeders")} No single site explains that yet.`,
+      `${describeGap(numbers, "the grid connection's meter", "the feeders")} No site is named yet.`,
   },
   false_meter: {
     name: "Meter reads wrong",
     describe: (numbers) =>
-      `${describeGap(numbers, "The check meter", "the meters behind it")} The gap follows this site's load.`,
+      `${describeGap(numbers, "the check meter", "the meters behind it")} The gap follows this site's load.`,
   },
   quarantine: {
     name: "Conflicting bids",

@@ -26,8 +26,8 @@ function listSeries(period, market) {
   const planned = period.listPoints((interval) => interval.scheduled_kw[market]);
   return [
     { label: formatName(market), tone: market, kind: "area", points: planned },
-    { label: "Metered", tone: "ink", kind: "dots", points: listMeterPoints(false) },
-    { label: "Estimated", tone: "warning", kind: "rings", points: listMeterPoints(true) },
+    { label: "Metered", tone: market, kind: "dots", points: listMeterPoints(false) },
+    { label: "Estimated", tone: market, kind: "rings", points: listMeterPoints(true) },
   ].filter(({ kind, points }) => kind !== "rings" || points.length);
 }
 

@@ -42,7 +42,7 @@ export function summarizeValidators({ validators, quorum, tolerable_failure_coun
   if (isHalted || spareCount < 0) return { value: "Too few vote", note, tone: "bad" };
   return {
     value: spareCount ? `${spareCount} more may fail` : "None to spare",
-    note: `${describeShare(quorum + spareCount, "is healthy", "are healthy")}; a block needs ${quorum}`,
+    note: `${describeShare(quorum + spareCount, "is healthy", "are healthy")}; ${quorum} needed`,
     tone: spareCount ? "good" : "warning",
   };
 }
