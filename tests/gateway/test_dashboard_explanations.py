@@ -130,7 +130,7 @@ def test_day_old_district_shows_its_invoice_and_a_gap_in_words(tmp_path):
         account = api.get_json("v1/site")["intervals"][95]["bill"]["account"]
         rows, amount = dict(read_table(page, "#bill .account")), float(account["invoices"][0]["amount"])
         assert rows["Invoice for Mon 11 Jan 00:00 to Tue 12 Jan 00:00, due Thu 11 Feb"] == f"{amount:.2f} EUR"
-        assert rows["To pay now"] == f"{float(account['due']):.2f} EUR" and float(account["due"]) > 100
+        assert rows["To pay now"] == f"{float(account['due']):,.2f} EUR" and float(account["due"]) > 100
         assert re.search(r"meter showed [\d.]+ kWh more electricity than", page.inner_text("#cases"))
         assert page.locator("#electricity .date").all_text_contents()[-2:] == ["Tue 12 Jan", "Wed 13 Jan"]
         assert list_overflowing_texts(page) == []

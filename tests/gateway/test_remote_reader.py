@@ -91,7 +91,7 @@ async def test_lying_gateway_is_detected(site_api, method, forge, message):
     application = web.Application()
     application.router.add_get("/v1/proof", answer_falsely)
     async with (
-        listen_http(application, "127.0.0.1", 0, None, "port") as port,
+        listen_http(application, TOKEN, "127.0.0.1", 0, None, "port") as port,
         open_reader(f"http://127.0.0.1:{port}") as reader,
     ):
         with pytest.raises(ReadError, match=message):
