@@ -20,7 +20,7 @@ def run_in_loop(test):
                 with mock.patch.object(connection, "INPUT_ERRORS", ()):
                     await test(**arguments)
         finally:
-            assert contexts == []
+            assert contexts == [], contexts
 
     @functools.wraps(test)
     def run_test(**arguments):

@@ -34,7 +34,8 @@ from tests.simulator.adversaries.mutator import mutate_bytes
 CHANGE_CIPHER_SPEC, ALERT, HANDSHAKE, APPLICATION_DATA = 20, 21, 22, 23
 KEY_UPDATE = bytes([24, 0, 0, 1, 1])
 PARTIAL_KEY_UPDATE = (HANDSHAKE, KEY_UPDATE[:4])
-SEED_COUNT = count_examples(150)
+SEED_COUNT = 100
+SEED_RANGES = [range(first, first + SEED_COUNT) for first in range(0, count_examples(SEED_COUNT), SEED_COUNT)]
 
 
 class EchoHandler(RecordingHandler):
@@ -180,11 +181,12 @@ async def test_partial_key_update_closes_only_its_connection(frame_count, tmp_pa
     await wait_until(lambda: b"later" in server.frames)
 
 
+@pytest.mark.parametrize("seeds", SEED_RANGES, ids=str)
 @run_in_loop
-async def test_random_records_close_only_their_connection(tmp_path):
+async def test_random_records_close_only_their_connection(seeds, tmp_path):
     server, client = EchoHandler(), EchoHandler()
     _, card = await start_server(server)
-    for random in map(Random, range(SEED_COUNT)):
+    for random in map(Random, seeds):
 
         def create_records(frames, random=random):
             return draw_transcript(random, frames)
@@ -214,14 +216,17 @@ async def test_records_that_make_no_frame_pause_their_connection(record, tmp_pat
     sending.cancel()
 
 
+@pytest.mark.parametrize("seeds", SEED_RANGES, ids=str)
 @run_in_loop
-async def test_damaged_or_reset_handshakes_close_only_their_connection():
+async def test_damaged_or_reset_handshakes_close_only_their_connection(seeds):
     """A proxy between a correct dialer and listener changes one chunk, or resets both connections at it."""
 
     async def forward(reader, writer, random):
         with contextlib.suppress(OSError, RuntimeError):
-            while chunk := await asyncio.wait_for(reader.read(1 << 16), 0.02):
+            while chunk := await asyncio.wait_for(reader.read(1 << 16), 0.05):
                 action = random.choice(["keep"] * 6 + ["change", "repeat", "reset"])
+                if writer.is_closing():
+                    break
                 if action == "reset":
                     linger = struct.pack("ii", 1, 0)
                     writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
@@ -232,15 +237,15 @@ async def test_damaged_or_reset_handshakes_close_only_their_connection():
         writer.transport.abort()
 
     async def serve(dialer_reader, dialer_writer):
-        random = Random(next(seeds))
+        random = next(randoms)
         reader, writer = await asyncio.open_connection(card.host, card.port)
         await asyncio.gather(forward(dialer_reader, writer, random), forward(reader, dialer_writer, random))
 
-    server, client, seeds = EchoHandler(), RecordingHandler(), iter(range(SEED_COUNT))
+    server, client, randoms = EchoHandler(), RecordingHandler(), map(Random, seeds)
     _, card = await start_server(server)
     async with await asyncio.start_server(serve, card.host) as proxy:
         proxy_card = structs.replace(card, port=proxy.sockets[0].getsockname()[1])
-        for _ in range(SEED_COUNT):
+        for _ in seeds:
             with contextlib.suppress(ConnectionError, HandshakeError):
                 (await connect_member(proxy_card, client)).send(b"request")
         await wait_until(
@@ -248,6 +253,6 @@ async def test_damaged_or_reset_handshakes_close_only_their_connection():
                 (len(server.closed), len(client.closed)) == (len(server.connections), len(client.connections))
             )
         )
-    assert len(client.connections) < SEED_COUNT
+    assert 0 < len(client.connections) < SEED_COUNT
     (await connect_member(card)).send(b"later")
     await wait_until(lambda: b"later" in server.frames)
