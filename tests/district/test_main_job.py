@@ -3,6 +3,7 @@ import pytest
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteAttack, SiteSlow
 from gridquorum.simulation.scenario_events import create_load_step
 from tests.district.support import SIZES, District, list_outcomes
+from tests.oracle.central import solve_central
 
 pytestmark = pytest.mark.district
 
@@ -103,3 +104,15 @@ def test_meter_attack_reaches_the_ledger_as_rejections(tmp_path):
     assert {item["site_id"] for item in report["rejections"] if item["reason"] == "implausible_register"} == {
         site_id
     }
+
+
+def test_members_costs_with_cooperation_sum_to_the_central_optimum(tmp_path):
+    district = District(tmp_path)
+    savings, optimum = district.simulate()["savings"], solve_central(district.scenario)
+
+    assert savings["cost"] == pytest.approx(optimum.cost, abs=0.003 * optimum.absolute_cost)
+    assert savings["cost"] == pytest.approx(sum(member["cost"] for member in savings["members"]), abs=0.2)
+    assert savings["peak_kw"] <= savings["max_import_kw"] + district.scenario.balance_tolerance_kw
+    assert savings["cost"] < savings["standalone_cost"]
+    rows = (district.output_directory / "savings.csv").read_text().splitlines()
+    assert len(rows) == 1 + len(savings["members"]) == district.size.site_count
