@@ -27,13 +27,9 @@ out the wrong one. Consensus does not read it.
 
 ## When a schedule binds
 
-A row arrives with the publishing block, but the next block's time sets `binding_interval`. Options:
-
-- Estimate it from the local clock. It costs nothing, and is right unless the ledger halts between the two blocks.
-  The core does this, and simulated sites rely on it.
-- Push the confirming block to every site. That adds 400 messages to every solve.
-- Read the next header before adopting. The live agent does this. It costs 0.25 s and one connection, for a
-  schedule that begins a minute later at the earliest.
+A row arrives with the publishing block, but the next block's time sets `binding_interval`. Release 0.1.0 had two
+answers: simulated sites estimated it from their clocks, and the live agent read the next header after 0.25 s. Validators
+now push it; see [one-agent.md](one-agent.md).
 
 ## Hard temperature limits
 
@@ -44,7 +40,8 @@ plan cannot see an open door, so a second guard acts on measurements.
 
 ## Restart state
 
-The agent stores device states and verified rows, not set-points, and plans towards the row again after a restart.
+Release 0.1.0 stored device states and verified rows, not set-points, and planned towards the row again after a restart
+([one-agent.md](one-agent.md) says why that changed).
 That also works after the device file has changed. The net draw is the same, but the split between devices may
 differ: a first test expected equal battery set-points and saw 19.4 kW of charge instead of 14.7.
 A planner that started at the restart would cut a shiftable load's window there and deliver too little, so the
