@@ -283,6 +283,15 @@ def test_schedule_does_not_bind_intervals_that_began_before_its_finality_or_arri
     assert draws_kw == pytest.approx([100, 100, 30, 30], abs=0.01)
 
 
+def test_site_without_a_row_asks_for_a_solve_once_the_schedule_binds(ledger):
+    core, requests = create_core(ledger), []
+    ledger.open_round()
+    for header in (ledger.publish(), confirm_schedule(ledger, FIRST_INTERVAL)):
+        context = structs.replace(header.context, time_ms=FIRST_INTERVAL * INTERVAL_MS)
+        requests.append(core.request_solve(SimpleNamespace(outcome=header.outcome, context=context)))
+    assert [entry is not None for entry in requests] == [False, True]
+
+
 def test_held_site_asks_for_one_solve_per_schedule_and_for_three_per_interval(ledger, monkeypatch):
     core, requests = create_core(ledger), []
     for index in range(10):

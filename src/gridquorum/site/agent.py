@@ -45,6 +45,7 @@ class SiteAgent:
         self._recorder = recorder or SolveRecorder(core.store)
         self._loop = asyncio.get_running_loop()
         self._latest_row: VerifiedRow | None = None
+        self._handled_row: VerifiedRow | None = None
         self._logged_solve = 0
         self._is_recording = self._is_closed = False
         self._loop.call_soon(self._prepare_next_solve)
@@ -58,7 +59,9 @@ class SiteAgent:
         """Call after each input to the controller, and about once a second."""
         self.core.advance_time()
         header, is_connected = self.client.header, self.client.links.relay is not None
-        if header is not None and is_connected and (entry := self.core.request_solve(header)):
+        # A row that is about to be adopted may show that the site needs no solve.
+        is_ready = is_connected and self.client.row is self._handled_row
+        if header is not None and is_ready and (entry := self.core.request_solve(header)):
             self.submit_entry(entry)
 
     def resume_planning(self) -> None:
@@ -90,6 +93,7 @@ class SiteAgent:
         self._loop.call_soon(self._adopt_row, row)
 
     def _adopt_row(self, row: VerifiedRow) -> None:
+        self._handled_row = row
         if self._is_closed or not self.core.adopt_row(*row):
             return
         if self._on_adoption is not None:

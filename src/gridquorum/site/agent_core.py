@@ -207,10 +207,13 @@ class AgentCore:
             return False
         outcome, genesis = header.outcome, self.genesis
         solve = -1 if outcome.schedule is None else outcome.schedule.solve
+        # A site that has just joined has no row in the schedule in force, so it does not wait for one.
+        is_binding = outcome.schedule is None or outcome.schedule.binding_interval is not None
+        is_row_coming = not is_binding or (self.row is not None and solve != self._schedule_solve)
         first_solve_ms = (genesis.first_interval - 1) * INTERVAL_MS + genesis.parameters.roll_delay_ms
         is_solve_coming = outcome.open_solve is not None or header.context.time_ms < first_solve_ms
         # The ledger keeps a request until a solve starts, so repeating it only uses up the site's allowance.
-        if is_solve_coming or solve != self._schedule_solve or solve == self._held_request_solve:
+        if is_solve_coming or is_row_coming or solve == self._held_request_solve:
             return False
         time_ms = self.clock.get_time_ms()
         times_ms = [
