@@ -13,7 +13,7 @@ from gridquorum.audit.replay import restore_snapshot
 from gridquorum.audit.tasks import Monitor
 from gridquorum.config.installation import Installation
 from gridquorum.protocol.bills import Bill, BillsSummary
-from gridquorum.protocol.blocks import Block, FinalizedBlock
+from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import decode, decode_vector32
 from gridquorum.protocol.errors import DecodeError, InputError, SafetyError
 from gridquorum.protocol.genesis import Genesis
@@ -79,11 +79,9 @@ def replay_earlier_heights(
 ) -> None:
     """Execute `heights` in their own release, and then the next block, which repeats the migration."""
     with closing(EarlierRelease(installation, genesis)) as earlier:
-        block: Block | None = None
         if start is not None:
-            block, state_bytes = copy.read_block(start.height).block, copy.read_state(start)
-            restore_snapshot(genesis, copy, start)
-            earlier.add_snapshot(block.header, state_bytes or b"")
+            state = restore_snapshot(genesis, copy, start)
+            earlier.add_snapshot(copy.read_block(start.height).block.header, copy.read_state(start) or b"")
         for height in heights:
             block = copy.read_block(height).block
             if not earlier.can_execute(block.header):
@@ -92,9 +90,9 @@ def replay_earlier_heights(
                 earlier.execute_block(block, height - 1)
             except SafetyError as error:
                 raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
-        if block is not None and heights.stop <= copy.height:
+        if heights.stop <= copy.height:
             first = copy.read_block(heights.stop).block
-            state = earlier.migrate_result(block).state
+            state = earlier.migrate_result(copy.read_block(heights[-1]).block).state if heights else state
             if execute_batches(state, first.header.context, first.batches).header != first.header:
                 raise FaultError(FaultKind.INVALID, heights.stop, copy, "the migration gives another result")
 

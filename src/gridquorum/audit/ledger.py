@@ -7,7 +7,6 @@ another copy, a proof or height that the auditor has, or the copy's own snapshot
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import pairwise
 from typing import Final, NamedTuple
 
 from gridquorum.audit.authenticity import check_heights
@@ -82,19 +81,24 @@ def audit_ledger(
     for version, all_heights in list_rules_heights(copy).items():
         if not (heights := range(max(all_heights.start, base_height + 1), all_heights.stop)):
             continue
+        start, replayed = intact.get(heights.start - 1), heights
+        if heights.start == all_heights.start > 1:
+            # The first block after an upgrade has its own state as a document.
+            start, replayed = Snapshot(heights.start, is_archived=False, is_document=True), heights[1:]
         if version == RULES_VERSION:
-            tasks += _list_replays(
-                genesis, copy, heights, intact, follows_upgrade=heights.start == all_heights.start > 1
-            )
-            continue
+            starts = [start, *(intact[height] for height in sorted(intact) if height in replayed)]
+            stops = [*(item.height for item in starts[1:] if item), copy.height]
+            tasks += [
+                partial(replay_heights, genesis, copy, *span) for span in zip(starts, stops, strict=True)
+            ]
+            heights = range(heights.start, replayed.start)
+        elif earlier and earlier.rules_version == version:
+            tasks.insert(0, partial(replay_earlier_heights, genesis, copy, earlier, start, replayed))
+        else:
+            unexecuted_heights[version] = heights
         tasks += [
             partial(check_stored_results, genesis, copy, part) for part in _split_heights(heights, job_count)
         ]
-        if earlier and earlier.rules_version == version:
-            start = intact.get(heights.start - 1)
-            tasks.insert(0, partial(replay_earlier_heights, genesis, copy, earlier, start, heights))
-        else:
-            unexecuted_heights[version] = heights
     heights, genesis_header = range(base_height + 1, copy.height + 1), execute_genesis(genesis).header
     tasks += [
         partial(check_heights, epochs, genesis_header, copies, part)
@@ -114,23 +118,6 @@ def audit_ledger(
     is_readable = copy.height > 0 and not findings.faults
     tip = copy.read_block(copy.height).block.header if is_readable else None
     return AuditResult(genesis, findings, tip, heights.start, unexecuted_heights)
-
-
-def _list_replays(
-    genesis: Genesis, copy: LedgerCopy, heights: range, intact: dict[int, Snapshot], follows_upgrade: bool
-) -> list[Task]:
-    """Each runs from one snapshot to the next."""
-    tasks: list[Task] = []
-    start_height = heights.start - 1
-    if follows_upgrade:
-        # The first block has its own state as a document, which the next replay starts from.
-        tasks.append(partial(check_stored_results, genesis, copy, heights[:1]))
-        start_height = heights.start
-        intact = intact | {start_height: Snapshot(start_height, is_archived=False, is_document=True)}
-    bounds = [start_height, *sorted(height for height in intact if height > start_height), heights[-1]]
-    return tasks + [
-        partial(replay_heights, genesis, copy, intact.get(start), stop) for start, stop in pairwise(bounds)
-    ]
 
 
 def _split_heights(heights: range, job_count: int) -> list[range]:
