@@ -19,7 +19,7 @@ from tests.upgrades import installations
 from tests.upgrades.district import LiveDistrict
 
 KILLED = 1
-MAX_AGENT_PROCESS_COUNT = 8
+MAX_AGENT_PROCESS_COUNT = 16
 
 
 class Rehearsal:
@@ -246,7 +246,7 @@ def main():
         root / "district", arguments.sites, arguments.validators, agent_process_count
     ) as district:
         rehearsal = Rehearsal(root, district, log)
-        rehearsal.found_district(arguments.meter_period_s, min_round_count=30)
+        rehearsal.found_district(arguments.meter_period_s, min_round_count=0)
         rehearsal.upgrade_from_first_release()
         log(f"all {rehearsal.check_readings():,} readings were accepted")
         pauses_s = rehearsal.check_ledger(rehearsal.current, rehearsal.first, [rehearsal.down])

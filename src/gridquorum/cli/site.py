@@ -1,13 +1,17 @@
 """`gridquorum site`: run a real site's agent."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from gridquorum.cli.district import read_members
+from gridquorum.cli.district import load_credentials, read_members
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
-from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.errors import InputError, ServiceError
+
+if TYPE_CHECKING:
+    from gridquorum.protocol.members import Members
+    from gridquorum.site.live.config import SiteSetup
 
 app = typer.Typer(help="Run the agent of one site.", no_args_is_help=True)
 
@@ -18,14 +22,14 @@ def run_init(config_path: ConfigPath) -> None:
     from gridquorum.config.key_files import KeyRole
     from gridquorum.config.toml_files import read_toml
     from gridquorum.protocol.members import Members
-    from gridquorum.site.live.config import SiteConfig, load_site_setup
+    from gridquorum.site.live.config import SiteConfig
     from gridquorum.site.live.service import initialize_site
 
     credentials = read_toml(config_path, SiteConfig).load_credentials(config_path, KeyRole.BIDDING)
     members = Members(credentials.genesis)
     if credentials.key.public_key not in members.client_keys:
         members = read_members(config_path, credentials)
-    setup = load_site_setup(config_path, members)
+    setup = _load_setup(config_path, members)
     initialize_site(setup)
     typer.echo(
         f"Initialized {setup.state_directory} for site {setup.specification.id}\n"
@@ -36,12 +40,13 @@ def run_init(config_path: ConfigPath) -> None:
 @app.command("run")
 def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEXT) -> None:
     """Bid, follow the schedule and exchange data with the site's equipment, until SIGTERM or SIGINT."""
+    import asyncio
+
     from gridquorum.health.clock import BootClock
-    from gridquorum.site.live.config import load_site_setup
     from gridquorum.site.live.service import run_site
 
     async def load_and_run() -> None:
-        await run_site(load_site_setup(config_path), BootClock())
+        await run_site(await asyncio.to_thread(_load_setup, config_path), BootClock())
 
     run_service(load_and_run(), log_format)
 
@@ -88,6 +93,24 @@ def run_savings(
             f"The cost includes {congestion_cost:,.2f} paid above the import price. If the connection was "
             "full, your statement returns most of that as rent."
         )
+
+
+def _load_setup(config_path: Path, members: "Members | None" = None) -> "SiteSetup":
+    """Only a connection limit that differs from the stored card needs a validator."""
+    from gridquorum.config.roster_file import write_roster_file
+    from gridquorum.site.live.config import LimitMismatchError, load_site_setup
+
+    try:
+        return load_site_setup(config_path, members)
+    except LimitMismatchError as mismatch:
+        try:
+            members = read_members(config_path, load_credentials(config_path, None, None))
+        except ServiceError as error:
+            raise ServiceError(f"{mismatch}. No validator could show an increase: {error}") from error
+    setup = load_site_setup(config_path, members)
+    if setup.state_directory.exists():
+        write_roster_file(setup.state_directory, members)
+    return setup
 
 
 def _parse_price(option: str, text: str) -> float | str:

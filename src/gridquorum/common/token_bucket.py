@@ -8,6 +8,10 @@ class TokenBucket:
         self._level = capacity
         self._updated = float("-inf")
 
+    def set_limits(self, rate: float, capacity: float) -> None:
+        self._level += capacity - self._capacity
+        self._rate, self._capacity = rate, capacity
+
     def get_level(self, now: float) -> float:
         if now > self._updated:
             self._level = min(self._level + (now - self._updated) * self._rate, self._capacity)

@@ -65,6 +65,7 @@ class TlsConnection(asyncio.Protocol):
         self._handler = handshake
         self._budget = ReceiveBudget(HANDSHAKE_LIMITS)
         self.max_frame_size = HANDSHAKE_LIMITS.max_frame_size
+        self.max_send_buffer_size = HANDSHAKE_LIMITS.max_send_buffer_size
         self._requested_pause_s = 0.0
         self.traffic = Traffic()
         self._encoder, self._decoder = FrameEncoder(), FrameDecoder()
@@ -78,6 +79,7 @@ class TlsConnection(asyncio.Protocol):
         self._cancel_timer()
         self.remote_key, self._budget, self._handler = remote_key, budget, handler
         self.max_frame_size = budget.limits.max_frame_size
+        self.max_send_buffer_size = budget.limits.max_send_buffer_size
         handler.handle_connect(self)
 
     def get_unsent_size(self) -> int:
@@ -102,7 +104,7 @@ class TlsConnection(asyncio.Protocol):
         self._is_corked, self._corked_data = False, b""
         if not data or self._is_closed or transport.is_closing():
             return
-        if transport.get_write_buffer_size() > self._budget.limits.max_send_buffer_size:
+        if transport.get_write_buffer_size() > self.max_send_buffer_size:
             self.close("the send buffer exceeds `max_send_buffer_size`")
             return
         try:

@@ -36,8 +36,9 @@ class Connection(Protocol):
     # On a dialed connection, the validator's `tls_key`; on an accepted one, the key that the dialer proved.
     remote_key: PublicKey
 
-    # Of received frames. It starts as that of the connection's `ConnectionLimits`.
+    # Both start as those of the connection's `ConnectionLimits`. The frames are the received ones.
     max_frame_size: int
+    max_send_buffer_size: int
 
     # Replace it to add up several connections.
     traffic: Traffic

@@ -113,5 +113,6 @@ class Heartbeat:
             self._instance,
             receiver.is_duplicated(now_ms),
             receiver.is_port_unreachable,
+            len(self._chain.tip.state.roster.sites),
         )
         self._transport.send(peer, status)

@@ -1,6 +1,6 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Final
 
 from gridquorum.common.token_bucket import TokenBucket
@@ -27,6 +27,11 @@ def get_entry_weight(entry: Entry) -> int:
     return _COSTLY_ENTRY_WEIGHT if type(entry.payload) in _COSTLY_PAYLOAD_TYPES else 1
 
 
+def compute_max_peer_frame_bytes(site_count: int) -> int:
+    """A snapshot, or a sync response of several blocks, travels in one frame."""
+    return 32_768 * site_count + (32 << 20)
+
+
 class RelayBudget:
     """Limits a relay's entries, whose weight stands for CPU time, and their bytes, which fill blocks."""
 
@@ -50,9 +55,15 @@ class RelayBudget:
 
 
 class Limits:
-    """Limits that depend on the district's size."""
+    """Limits that depend on the district's size. They grow as sites join, so read them at each use."""
 
     def __init__(self, site_count: int, validator_count: int) -> None:
+        self._validator_count = validator_count
+        self._buckets: list[tuple[TokenBucket, Callable[[], tuple[float, float]]]] = []
+        self.set_site_count(site_count)
+
+    def set_site_count(self, site_count: int) -> None:
+        validator_count = self._validator_count
         # Four times an even share, for sites that fail over and for meters.
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
         self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
@@ -75,8 +86,14 @@ class Limits:
         self.max_pool_batches_per_relay = min(
             MAX_BATCHES_PER_RELAY, (MAX_BLOCK_BATCH_COUNT - 2 * validator_count) // max_faulty
         )
-        # A snapshot, or a sync response of several blocks, travels in one frame.
-        self.max_peer_frame_bytes = 32_768 * site_count + (32 << 20)
+        self.max_peer_frame_bytes = compute_max_peer_frame_bytes(site_count)
+        for bucket, get_limits in self._buckets:
+            bucket.set_limits(*get_limits())
+
+    def create_bucket(self, get_limits: Callable[[], tuple[float, float]]) -> TokenBucket:
+        """`get_limits` returns its rate and capacity, and is called again when sites have joined."""
+        self._buckets.append((bucket := TokenBucket(*get_limits()), get_limits))
+        return bucket
 
     def get_usual_share(self, entries: Iterable[Entry]) -> float:
         """Return the share of a block's execution that counts as necessary. A leader can pad its blocks."""
@@ -86,6 +103,8 @@ class Limits:
 
     def create_relay_budget(self, burst_factor: int) -> RelayBudget:
         return RelayBudget(
-            TokenBucket(self.relay_entries_per_tick, burst_factor * self.relay_entry_burst),
-            TokenBucket(self.relay_bytes_per_tick, burst_factor * self.max_pool_bytes_per_relay / 2),
+            self.create_bucket(lambda: (self.relay_entries_per_tick, burst_factor * self.relay_entry_burst)),
+            self.create_bucket(
+                lambda: (self.relay_bytes_per_tick, burst_factor * self.max_pool_bytes_per_relay / 2)
+            ),
         )

@@ -50,6 +50,8 @@ class Status(Record, frozen=True, tag=11):
     instance: Counter = 0
     is_receiver_duplicated: bool = False
     is_receiver_port_unreachable: bool = False
+    # It bounds the size of the sender's snapshot.
+    site_count: Counter = 0
 
 
 class BatchMessage(Record, frozen=True, tag=12):

@@ -31,7 +31,7 @@ from gridquorum.validator.clients import Client, ClientService
 from gridquorum.validator.deferral import StepDeferral
 from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.heartbeat import Heartbeat
-from gridquorum.validator.limits import TICK_MS, Limits
+from gridquorum.validator.limits import TICK_MS, Limits, compute_max_peer_frame_bytes
 from gridquorum.validator.messages import PeerMessage, PeerTransport
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.stages import Stage, StageTimes, Work
@@ -71,8 +71,8 @@ class Node:
         self.genesis = genesis
         self.index = index
         self.store = store
-        self.limits = limits = Limits(len(genesis.sites), len(genesis.validators))
         self.chain = chain = Chain(genesis, store, earlier)
+        self.limits = limits = Limits(len(chain.tip.state.roster.sites), len(genesis.validators))
         self.committee = committee = chain.epochs.committee
         self.clock = DistrictClock(clock, committee)
         self.clock.record_block(chain.tip.context.time_ms)
@@ -101,7 +101,7 @@ class Node:
         self._speculator = Speculator(simplex, chain, dissemination)
         self._peer_service = PeerService(simplex, chain, store, dissemination, limits, transport)
         self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, transport, self._commit)
-        self._backfill = Backfill(nonce, committee, chain, store, peers, transport)
+        self._backfill = Backfill(nonce, committee, chain, store, peers, limits, transport)
         self._key = key
         self._clock = clock
         self._transport = transport
@@ -121,7 +121,12 @@ class Node:
         """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
         ahead = self.peers.list_ahead(self.chain.height + messages.MAX_SYNC_DIGEST_COUNT)
         if len(ahead) > self.committee.max_faulty:
-            return self.limits.max_peer_frame_bytes
+            # Sites may have joined meanwhile. One of the f + 1 highest claims is honest.
+            statuses = (self.peers.by_index[peer].status for peer in ahead)
+            site_counts = sorted(status.site_count if status else 0 for status in statuses)
+            return compute_max_peer_frame_bytes(
+                max(site_counts[-1 - self.committee.max_faulty], len(self.roster.sites))
+            )
         return (messages.MAX_SYNC_DIGEST_COUNT + 2) * self.limits.max_block_bytes
 
     def connect_peer(self, peer: int) -> None:
@@ -263,6 +268,7 @@ class Node:
         if self.roster is self.chain.tip.state.roster:
             return
         self.roster = self.chain.tip.state.roster
+        self.limits.set_site_count(len(self.roster.sites))
         self._authenticator.set_sites(self.roster.sites)
         self.clients.unsubscribe_revoked()
         if self.roster.committee.epoch != self.committee.epoch:

@@ -100,7 +100,7 @@ class MemoryChecker:
         host = self._host
         self._node, limits = host.node, _create_limits(host)
         self._owners, self._attributes, self._limits = [], [], []
-        default_limit = max(MIN_DEFAULT_LIMIT, host.node.committee.size, len(host.cluster.sites))
+        default_limit = max(MIN_DEFAULT_LIMIT, host.node.committee.size, len(host.node.roster.sites))
         for name, container, owner in _iterate_containers("Node", host.node, set()):
             class_name, _, attribute = name.partition(".")
             if isinstance(container, BoundedMap):

@@ -31,6 +31,10 @@ class FilesConfig(Table, frozen=True, kw_only=True):
     directory: PathText
 
 
+class LimitMismatchError(InputError):
+    """The members that the agent has stored may predate an increase of the limit."""
+
+
 class SiteConfig(ClientConfig, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """`key` is the bidding key."""
 
@@ -99,7 +103,6 @@ def _check_against_card(path: Path, site: SiteSpecification, card: SiteCard) -> 
     for subject, is_equal in (
         ("`id`", site.id == card.site_id),
         ("`feeder`", site.feeder == card.feeder),
-        ("a connection limit", create_bounds(site) == card.bounds),
         ("the presence of a `grid` device", is_grid_connection(site) == card.is_grid_connection),
     ):
         if not is_equal:
@@ -107,3 +110,8 @@ def _check_against_card(path: Path, site: SiteSpecification, card: SiteCard) -> 
                 f"{path}: {subject} differs from the card of site {card.site_id!r}; "
                 "restore the value that `gridquorum genesis show` prints"
             )
+    if create_bounds(site) != card.bounds:
+        raise LimitMismatchError(
+            f"{path}: a connection limit differs from the card of site {card.site_id!r}; restore the value "
+            "that `gridquorum member list` prints, or see `member propose raise-limit`"
+        )

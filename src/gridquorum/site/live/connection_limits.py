@@ -1,4 +1,4 @@
-"""Finds mistakes in a site's connection limits before they are on its card, where they cannot change."""
+"""Finds mistakes in a site's connection limits before they are on its card, where a change needs a quorum."""
 
 from pathlib import Path
 
@@ -49,5 +49,5 @@ def _check_blocked_devices(path: Path, site: SiteSpecification) -> None:
                 raise InputError(
                     f"{path}, device {min(blocked) + 1} ({site.devices[min(blocked)].type_name}): it could "
                     f"never {verb} {market}, since `{market}.max_{verb}_kw` is 0 and no other device "
-                    "balances it; set that limit, which cannot change later"
+                    "balances it; set that limit"
                 )

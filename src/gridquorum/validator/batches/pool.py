@@ -1,7 +1,7 @@
 """Batches that await inclusion, and which validators vouch for each."""
 
 from collections import OrderedDict, defaultdict
-from collections.abc import Container, Iterable, Sequence, Set
+from collections.abc import Callable, Container, Iterable, Sequence, Set
 from dataclasses import dataclass
 from itertools import islice, takewhile
 from typing import Final
@@ -108,20 +108,20 @@ class Attestations:
 class _Quota:
     """The pooled batches of one source, oldest first."""
 
-    def __init__(self, max_count: int, max_size: int) -> None:
+    def __init__(self, max_count: int, get_max_size: Callable[[], int]) -> None:
         self.sizes: OrderedDict[Digest, int] = OrderedDict()
         self._max_count = max_count
-        self._free_size = max_size
+        self._get_max_size, self._size = get_max_size, 0
 
     def has_room(self, size: int) -> bool:
-        return len(self.sizes) < self._max_count and size <= self._free_size
+        return len(self.sizes) < self._max_count and self._size + size <= self._get_max_size()
 
     def add(self, digest: Digest, size: int) -> None:
         self.sizes[digest] = size
-        self._free_size -= size
+        self._size += size
 
     def remove(self, digest: Digest) -> None:
-        self._free_size += self.sizes.pop(digest)
+        self._size -= self.sizes.pop(digest)
 
 
 class BatchPool:
@@ -133,10 +133,10 @@ class BatchPool:
         self.acknowledgements = Attestations(committee.quorum, committee.size)
         self.omissions = Attestations(committee.max_faulty + 1, committee.size)
         self._quotas: dict[int | None, _Quota] = {
-            relay: _Quota(limits.max_pool_batches_per_relay, limits.max_pool_bytes_per_relay)
+            relay: _Quota(limits.max_pool_batches_per_relay, lambda: limits.max_pool_bytes_per_relay)
             for relay in range(committee.size)
         }
-        self._quotas[None] = _Quota(MAX_BLOCK_BATCH_COUNT, limits.max_block_bytes)
+        self._quotas[None] = _Quota(MAX_BLOCK_BATCH_COUNT, lambda: limits.max_block_bytes)
         self._included: BoundedMap[Digest, None] = BoundedMap(MAX_INCLUDED_DIGEST_COUNT)
 
     def is_known(self, digest: Digest) -> bool:

@@ -36,6 +36,7 @@ class Backfill:
         chain: Chain,
         store: Store,
         peers: Peers,
+        limits: Limits,
         transport: PeerTransport,
     ) -> None:
         self._chain = chain
@@ -44,7 +45,7 @@ class Backfill:
         self._transport = transport
         self._rotation = PeerRotation(nonce, committee)
         self._deadline_ms = 0.0
-        self._limits = Limits(len(chain.genesis.sites), committee.size)
+        self._limits = limits
         # By peer, the time of its unanswered request.
         self._request_times_ms: dict[int, float] = {}
         # By peer. An earlier request could exceed its budget, and would be dropped and cost a timeout.

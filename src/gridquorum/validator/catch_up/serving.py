@@ -2,7 +2,6 @@
 
 from typing import Final
 
-from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
@@ -44,9 +43,14 @@ class PeerService:
         self._store = store
         self._dissemination = dissemination
         self._transport = transport
-        rate = SERVED_BLOCKS_PER_TICK * limits.max_block_bytes
-        burst = SERVED_BLOCK_BURST * limits.max_block_bytes
-        self._budgets = [TokenBucket(rate, burst) for _ in range(simplex.committee.size)]
+
+        def get_limits() -> tuple[float, float]:
+            return (
+                SERVED_BLOCKS_PER_TICK * limits.max_block_bytes,
+                SERVED_BLOCK_BURST * limits.max_block_bytes,
+            )
+
+        self._budgets = [limits.create_bucket(get_limits) for _ in range(simplex.committee.size)]
 
     def serve(self, peer: int, request: PeerRequest, tick: float) -> bool:
         """Return whether the peer's budget allowed an answer."""

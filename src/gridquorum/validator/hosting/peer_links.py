@@ -95,6 +95,7 @@ class PeerLinks:
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         if connection := self.connections.get(peer):
+            connection.max_send_buffer_size = self._node.limits.max_peer_frame_bytes
             connection.send(frame, self._compressor, messages.get_batch_end(frame))
 
     def deliver_frame(self, peer: int, frame: bytes) -> None:
