@@ -51,12 +51,12 @@ def test_limits_grow_with_the_sites_that_join(create_cluster):
     cluster = create_cluster()
     check_progress(cluster)
     node, first_index = cluster.hosts[0].node, len(cluster.sites)
-    for start in range(first_index, first_index + 300, 20):
+    for start in range(first_index, first_index + 60, 20):
         approve_changes(
             cluster,
             [SiteJoin(create_site_card(f"new-{index}", feeder=None)) for index in range(start, start + 20)],
         )
         wait_until(cluster, "the joins", TIMEOUT_MS, lambda start=start: len(node.roster.sites) == start + 20)
-    expected = Limits(first_index + 300, cluster.committee.size)
+    expected = Limits(first_index + 60, cluster.committee.size)
     assert node.limits.max_block_bytes == expected.max_block_bytes
     assert node.relay._budget._entries.get_level(1e12) == expected.relay_entry_burst

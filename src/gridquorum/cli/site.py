@@ -106,7 +106,7 @@ def _load_setup(config_path: Path, members: "Members | None" = None) -> "SiteSet
         try:
             members = read_members(config_path, load_credentials(config_path, None, None))
         except ServiceError as error:
-            raise ServiceError(f"{mismatch}. No validator could show an increase: {error}") from error
+            raise InputError(f"{mismatch}. No validator could show an increase: {error}") from error
     setup = load_site_setup(config_path, members)
     if setup.state_directory.exists():
         write_roster_file(setup.state_directory, members)
