@@ -1,7 +1,10 @@
 """Turns the findings of a measured interval into cases."""
 
 from collections.abc import Sequence
+from functools import reduce
+from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.credit import cases as case_rules
@@ -13,22 +16,37 @@ from gridquorum.market.metering.gap_checks import (
     RULE_FEEDER_GAP,
     Finding,
 )
-from gridquorum.market.metering.metering import RULE_SILENT_METER, Metering, is_flagged_meter_complete
+from gridquorum.market.metering.metering import Metering, create_meter_flag
+from gridquorum.market.metering.readings import Violation
 from gridquorum.protocol.outcome import Clearance
+
+RULE_SILENT_METER: Final = "meter_silent"
+MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
 
 
 def record_findings(
-    topology: Topology, cases: Cases, metering: Metering, findings: Sequence[Finding]
+    topology: Topology, cases: Cases, metering: Metering, findings: Sequence[Finding], height: int
 ) -> Cases:
+    return reduce(_record_gap, findings, _flag_silent_meters(topology, cases, metering, height))
+
+
+def _flag_silent_meters(topology: Topology, cases: Cases, metering: Metering, height: int) -> Cases:
+    counts = metering.usage.incomplete_counts
     for flag in case_rules.list_flags(cases):
-        if flag.rule == RULE_SILENT_METER and is_flagged_meter_complete(topology, metering, flag):
+        index = topology.site_count + (flag.feeder or 0) if flag.site is None else flag.site
+        if flag.rule == RULE_SILENT_METER and not counts[index]:
             cases = case_rules.close_case(cases, flag.case)
+    # If most meters are missing, the ledger or its network failed and not a site.
+    if 2 * np.count_nonzero(counts) > len(counts):
+        return cases
     flagged_sites = {flag.site for flag in case_rules.list_flags(cases) if flag.feeder is not None} - {None}
-    for finding in findings:
-        if finding.flag.rule != RULE_SILENT_METER:
-            cases = _record_gap(cases, finding)
-        elif finding.flag.site not in flagged_sites:
-            cases = case_rules.open_case(cases, finding.flag)
+    for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
+        if topology.get_meter_site(index) not in flagged_sites:
+            numbers = (("meter", index), ("incomplete_interval_count", int(counts[index])))
+            base = metering.meters[index].base
+            violation = Violation(RULE_SILENT_METER, base.height if base else 0, numbers)
+            flag = create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS)
+            cases = case_rules.open_case(cases, flag)
     return cases
 
 

@@ -94,14 +94,12 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
     earlier = (*drift.earlier_used_qwh, used_qwh)[-REPAYMENT_INTERVAL_COUNT:]
     accounts = []
     for account, power_w in zip(drift.accounts, draw_w, strict=True):
-        kept_qwh = clip_magnitude(
-            account.carried_qwh, MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(topology, power_w)
-        )
+        max_carry_qwh = MAX_CARRY_INTERVAL_COUNT * _get_shift_cap_w(topology, power_w)
+        kept_qwh = clip_magnitude(account.carried_qwh, max_carry_qwh)
         accounts.append(_write_off(account, account.carried_qwh - kept_qwh))
-    share_ppm, zeros = topology.parameters.drift_threshold_ppm, np.zeros_like(used_qwh)
-    thresholds_qwh = tuple(
-        max(power_w * share_ppm // PPM, _get_min_drift_qwh(topology)) for power_w in draw_w
-    )
+    share_ppm, min_qwh = topology.parameters.drift_threshold_ppm, _get_min_drift_qwh(topology)
+    thresholds_qwh = tuple(max(power_w * share_ppm // PPM, min_qwh) for power_w in draw_w)
+    zeros = np.zeros_like(used_qwh)
     return replace(
         drift,
         accounts=tuple(accounts),
@@ -128,13 +126,11 @@ def count_drift(
     sites, reversed_indexes, rows = np.unique(spans[::-1, METER], return_index=True, return_inverse=True)
     last_indexes, rows = len(spans) - 1 - reversed_indexes, rows[::-1]
     deviations_qwh, last_spans = _compute_deviations_qwh(spans, positions), spans[last_indexes]
-    is_believed = ~np.isin(sites, list(flagged_sites))[:, None]
+    is_believed = np.array([[site not in flagged_sites] for site in sites.tolist()])
     believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
 
-    limits_qwh, previous_qwh = (
-        _compute_limits_qwh(topology, drift, positions, sites),
-        drift.counted_qwh[sites],
-    )
+    limits_qwh = _compute_limits_qwh(topology, drift, positions, sites)
+    previous_qwh = drift.counted_qwh[sites]
     lowest_qwh = np.minimum(drift.planned_qwh[sites].clip(0) - limits_qwh, previous_qwh)
     highest_qwh = np.maximum(drift.planned_qwh[sites].clip(max=0) + limits_qwh, previous_qwh)
     counted_qwh, projected_qwh = drift.counted_qwh.copy(), drift.projected_qwh.copy()
@@ -151,9 +147,8 @@ def count_drift(
     lengths_ms = (last_spans[:, END_MS] - last_spans[:, START_MS]).clip(MIN_POWER_SPAN_MS)
     is_current = is_believed & (last_spans[:, END_MS] > start_ms)[:, None]
     power_w = deviations_qwh[last_indexes] * INTERVAL_MS // lengths_ms[:, None] * is_current
-    projected_qwh[sites] = (
-        power_w * (end_ms - last_spans[:, END_MS]).clip(0, INTERVAL_MS)[:, None] // INTERVAL_MS
-    )
+    remaining_ms = (end_ms - last_spans[:, END_MS]).clip(0, INTERVAL_MS)
+    projected_qwh[sites] = power_w * remaining_ms[:, None] // INTERVAL_MS
     overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
     durations_ms = sum_rows(overlaps_ms, rows, len(sites)) * is_believed[:, 0]
     trigger = drift_trigger.record_drift(drift.trigger, sites, believed_qwh, durations_ms, power_w, time_ms)
@@ -200,7 +195,7 @@ def record_shifts(drift: Drift, positions: Positions, shift_w: Int64Array) -> Dr
 def record_repayment(
     topology: Topology, drift: Drift, position: ScheduledInterval, metered_wh: Int64Array
 ) -> Drift:
-    """Account for a settled interval; `metered_wh` is by site and market.
+    """Account for a settled interval; `metered_wh` is by meter and market.
 
     The grid's meter shows a repayment as less import than the last unshifted plan had. The interval's own
     new drift, and the losses as the previous interval showed them, are taken out first.
@@ -211,7 +206,7 @@ def record_repayment(
         )
         for account, shift_w in zip(drift.accounts, position.shift_w, strict=True)
     ]
-    metered_qwh, members = QWH_PER_WH * metered_wh[:, ELECTRICITY], topology.member_sites
+    members, metered_qwh = topology.member_sites, QWH_PER_WH * metered_wh[: topology.site_count, ELECTRICITY]
     if topology.grid_sites and position.shift_w[ELECTRICITY]:
         new_drift_qwh = int((metered_qwh[members] - position.power_w[members, ELECTRICITY]).sum())
         saved_import_qwh = int(metered_qwh[topology.grid_sites].sum()) - position.unshifted_grid_w

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
@@ -24,7 +24,6 @@ from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QW
 RULE_FEEDER_GAP: Final = "feeder_gap"
 RULE_DISTRICT_GAP: Final = "district_gap"
 RULE_FALSE_METER: Final = "false_meter"
-_REPORTED_FIELDS: Final = ("residual_wh", "band_wh", "step_wh", "step_bound_wh")
 
 
 class GapChecks(Record, frozen=True):
@@ -59,11 +58,8 @@ def check_gaps(
 ) -> tuple[GapChecks, list[Finding], set[int | None]]:
     """Also return the feeders whose gap may yet be corrected or lead to a finding; None is the district."""
     feeders, district = _create_feeder_balances(topology), _create_district_balance(topology)
-    scheduled_wh, slack_wh = scheduled_w // QWH_PER_WH, _compute_slack_wh(topology, feeders, deliveries)
-    sample, parameters = (
-        Sample(deliveries, scheduled_wh, slack_wh, is_incomplete, is_suspended),
-        topology.parameters,
-    )
+    parameters, slack_wh = topology.parameters, _compute_slack_wh(topology, feeders, deliveries)
+    sample = Sample(deliveries, scheduled_w // QWH_PER_WH, slack_wh, is_incomplete, is_suspended)
     feeder_monitor, result = gaps.check_balances(checks.feeders, feeders, sample, parameters)
     # The sites' meters bound the energy of an absent check meter more tightly than their connections do.
     site_slack_wh = feeders.sum_meters(slack_wh * (feeders.signs < 0))
@@ -86,10 +82,8 @@ def check_gaps(
         *_list_findings(topology, checks.feeder_evidence, result, deliveries.gross_wh, height),
         *_list_findings(topology, checks.district_evidence, witness, deliveries.gross_wh, height),
     ]
-    undecided: set[int | None] = {index - 1 for index in _list_undecided(feeders, result, is_incomplete)}
-    if _list_undecided(district, witness, is_incomplete):
-        undecided.add(None)
-    return checks, findings, undecided
+    undecided: set[int | None] = {index - 1 for index in np.flatnonzero(result.is_undecided).tolist()}
+    return checks, findings, undecided | {None} if witness.is_undecided[0] else undecided
 
 
 def record_ruling(checks: GapChecks, feeder: int | None, includes_district: bool) -> GapChecks:
@@ -105,24 +99,6 @@ def record_service(topology: Topology, checks: GapChecks, meter: int) -> GapChec
         feeders=gaps.allow_gain_change(checks.feeders, balance, meter, parameters),
         district=gaps.allow_gain_change(checks.district, 0, meter, parameters),
     )
-
-
-def insert_meter(topology: Topology, checks: GapChecks, index: int) -> GapChecks:
-    """A new meter has an empty baseline. A check meter, which is the last, also adds a balance."""
-
-    def extend_array(old: Int64Array, new: Int64Array, is_by_meter: bool) -> Int64Array:
-        if is_by_meter:
-            return np.insert(old, index, 0, axis=-2)
-        return np.concatenate((old, new[..., old.shape[-2] :, :]), axis=-2)
-
-    parts = []
-    for old, new in zip(astuple(checks), astuple(create_gap_checks(topology)), strict=True):
-        fields = {
-            name: extend_array(getattr(old, name), getattr(new, name), name in old.METER_FIELDS)
-            for name in old.__struct_fields__
-        }
-        parts.append(replace(old, **fields))
-    return GapChecks(*parts)
 
 
 def _create_feeder_balances(topology: Topology) -> Balances:
@@ -148,43 +124,31 @@ def _create_district_balance(topology: Topology) -> Balances:
 
 def _compute_slack_wh(topology: Topology, feeders: Balances, deliveries: Deliveries) -> Int64Array:
     """Return how far above and how far below its estimate each meter's energy can be, by its connection."""
-    limits_w = np.stack(
-        [compute_feeder_flows(topology, topology.connections_w[..., side]) for side in (1, 0)]
-    )
-    limits_wh = limits_w // QWH_PER_WH * deliveries.uncertain_ms[:, None] // INTERVAL_MS
-    slack_wh: Int64Array = (limits_wh - SIGNS * deliveries.uncertain_wh).clip(0) * deliveries.is_estimated[
-        :, None
-    ]
+    limits_w = [compute_feeder_flows(topology, topology.connections_w[..., side]) for side in (1, 0)]
+    limits_wh = np.stack(limits_w) // QWH_PER_WH * deliveries.uncertain_ms[:, None] // INTERVAL_MS
+    slack_wh: Int64Array = (limits_wh - SIGNS * deliveries.uncertain_wh).clip(0)
+    slack_wh *= deliveries.is_estimated[:, None]
     # The other meters see that energy with their gain errors, and with its losses.
     return slack_wh + slack_wh * (feeders.losses_ppm + 2 * topology.parameters.meter_tolerance_ppm) // PPM
 
 
-def _list_undecided(balances: Balances, result: Result, is_incomplete: Mask) -> list[int]:
-    incomplete_counts = balances.sum_meters(
-        np.abs(balances.signs) * is_incomplete[:, None].repeat(MARKET_COUNT, 1)
-    )
-    return np.flatnonzero((result.has_excess | (incomplete_counts > 0)).any(axis=1)).tolist()
-
-
 def _list_findings(
-    topology: Topology,
-    evidence: Evidence,
-    result: Result,
-    gross_wh: Int64Array,
-    height: int,
+    topology: Topology, evidence: Evidence, result: Result, gross_wh: Int64Array, height: int
 ) -> Iterator[Finding]:
     for balance, market in np.argwhere(result.score >= gaps.ALARM_NOISE_MULTIPLE).tolist():
         feeder = balance - 1 if balance else None
-        meters = np.array(
-            topology.district_meters if feeder is None else topology.feeder_sites[feeder], np.int64
-        )
+        meters = np.array(topology.feeder_sites[balance - 1] if balance else topology.district_meters, int)
         sites = meters[meters < topology.site_count]
         held_sites, site = suspects.attribute_gap(evidence, result, balance, market, sites, gross_wh)
         rule = RULE_FALSE_METER if site is not None else RULE_FEEDER_GAP if balance else RULE_DISTRICT_GAP
+        residual_wh, band_wh, step_wh = (int(values[balance, market]) for values in result[:3])
+        throughput_wh = int(gross_wh[meters, market].sum()) + gaps.ENERGY_FLOOR_WH
         numbers = (
             ("market", market),
-            *((name, int(getattr(result, name)[balance, market])) for name in _REPORTED_FIELDS),
-            ("interval_count", int(evidence.sample_counts[balance, market])),
+            ("residual_wh", residual_wh),
+            ("residual_ppm", residual_wh * PPM // throughput_wh),
+            ("band_ppm", band_wh * PPM // throughput_wh),
+            ("step_ppm", step_wh * PPM // throughput_wh),
         )
         heights = (int(evidence.first_heights[balance, market]), height)
         yield Finding(Flag(site, rule, None, feeder, numbers, heights, Clearance.RULING), held_sites)

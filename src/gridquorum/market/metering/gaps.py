@@ -32,7 +32,6 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # Rows of a sample, and of its baseline. A site's shortfall is its scheduled less its metered energy.
 NET, GROSS, SHORTFALL = range(3)
-BAND, STEP = IMMEDIATE, CUMULATIVE = range(2)
 SIGNS: Final = np.array([1, -1], np.int64).reshape(2, 1, 1)
 
 LOSS_UNCERTAINTY_PPM: Final = 5_000
@@ -111,12 +110,13 @@ class Result(NamedTuple):
     # The accumulated excess, in 1/ALARM_NOISE_MULTIPLE of the alarm's level.
     score: Int64Array
     has_excess: Mask
+    # In any market: whether the residual may yet be corrected, or raise an alarm.
+    is_undecided: Mask
 
 
 def create_monitor(meter_count: int, balance_count: int) -> Monitor:
-    by_meter, by_balance = (
-        np.zeros((count, MARKET_COUNT), np.int64) for count in (meter_count, balance_count)
-    )
+    by_meter = np.zeros((meter_count, MARKET_COUNT), np.int64)
+    by_balance = np.zeros((balance_count, MARKET_COUNT), np.int64)
     return Monitor(
         np.stack([by_meter] * 3),
         np.stack([by_meter] * 2),
@@ -140,15 +140,15 @@ def check_balances(
     """Add one interval. `doubt_wh` is further slack, by sign and balance."""
     deliveries, scheduled_wh, slack_wh, is_incomplete, is_suspended = sample
     rows, is_member = balances.indexes, balances.signs != 0
-    sample_wh = (
-        np.stack((deliveries.net_wh, deliveries.gross_wh, scheduled_wh - deliveries.net_wh)) * is_member
-    )
+    sample_wh = np.stack((deliveries.net_wh, deliveries.gross_wh, scheduled_wh - deliveries.net_wh))
+    sample_wh *= is_member
+
     # From here on, slack is how far the meter can raise the residual, and how far lower it.
     slack_wh = np.where(balances.signs < 0, slack_wh, slack_wh[::-1]) * is_member
     is_lost = monitor.is_lost | monitor.is_ruled[rows] | (is_suspended | deliveries.has_gap)[:, None]
-    is_open = is_incomplete[:, None] & ~is_lost
+    is_awaited = is_incomplete[:, None].repeat(MARKET_COUNT, 1) & is_member
     lost_wh = balances.sum_meters((monitor.open_slack_wh + slack_wh) * is_lost)
-    open_slack_wh = (monitor.open_slack_wh + slack_wh.clip(0)) * is_open
+    open_slack_wh = (monitor.open_slack_wh + slack_wh) * (is_awaited & ~is_lost)
     open_wh, immediate_wh = balances.sum_meters(open_slack_wh), balances.sum_meters(slack_wh)
     corrections_wh = deliveries.correction_wh * (is_member & ~is_lost)
     correction_wh = balances.sum_meters(balances.signs * corrections_wh)
@@ -156,6 +156,7 @@ def check_balances(
     rates_ppm = balances.losses_ppm + parameters.meter_tolerance_ppm + LOSS_UNCERTAINTY_PPM
     lost_wh += balances.sum_meters(np.abs(corrections_wh) * rates_ppm // PPM)
 
+    # The residual, both references and their bounds.
     losses_wh = sample_wh[GROSS] * balances.losses_ppm // PPM
     residual_wh = balances.sum_meters(balances.signs * sample_wh[NET] - losses_wh)
     floored_wh = (np.stack((sample_wh[GROSS], monitor.baseline_wh[GROSS])) + ENERGY_FLOOR_WH) * is_member
@@ -171,9 +172,9 @@ def check_balances(
     step_bound_wh = mix_wh + noise_wh * NOISE_MARGINS[monitor.baseline_counts] // 16
     baseline_slack_wh = monitor.baseline_slack_wh[::-1] * scale >> SCALE_BITS
 
-    increments_wh = np.stack(
-        (SIGNS * residual_wh - band_wh, SIGNS * step_wh - step_bound_wh - baseline_slack_wh)
-    )
+    # The accumulated excess. Open slack counts in the honest meters' favour at both of its limits.
+    step_excess_wh = SIGNS * step_wh - step_bound_wh - baseline_slack_wh
+    increments_wh = np.stack((SIGNS * residual_wh - band_wh, step_excess_wh))
     adjustments_wh = np.stack((-immediate_wh, SIGNS * correction_wh - lost_wh))[:, None] - doubt_wh
     pending_wh = np.stack((np.zeros_like(open_wh), open_wh))[:, None]
     alarm_wh = np.maximum(ALARM_NOISE_MULTIPLE * noise_wh, monitor.alarm_wh)
@@ -190,7 +191,7 @@ def check_balances(
     return Monitor(
         _update_mean(monitor.baseline_wh, sample_wh, divisors[rows], is_learned[rows]),
         open_slack_wh,
-        is_lost & is_incomplete[:, None],
+        is_lost & is_awaited,
         counts,
         _update_mean(monitor.baseline_residual_wh, residual_wh, divisors, is_learned),
         _update_mean(monitor.baseline_slack_wh, immediate_wh + doubt_wh, divisors, is_learned),
@@ -206,6 +207,7 @@ def check_balances(
         has_baseline,
         certain_wh.clip(0) * ALARM_NOISE_MULTIPLE // alarm_wh,
         has_excess,
+        (has_excess + balances.sum_meters(is_awaited.astype(np.int64))).sum(axis=1) > 0,
     )
 
 

@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
@@ -22,8 +22,6 @@ from gridquorum.protocol.outcome import Clearance, Flag, Rejection
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
-RULE_SILENT_METER: Final = "meter_silent"
-MAX_INCOMPLETE_INTERVAL_COUNT: Final = 8
 # The reported time of a suspended meter, for which no interval waits.
 NEVER_MS: Final = (1 << 63) - 1
 
@@ -89,16 +87,13 @@ def apply_readings(
         if span:
             rows.append((index, *span))
         meters[index], reported_until_ms[index] = meter, get_reported_until_ms(meter)
+    drift, usage = metering.drift, add_spans(metering.usage, np.array(rows)) if rows else metering.usage
+    if member_rows := [row for row in rows if topology.is_member_meter(row[METER])]:
+        drift = drift_rules.count_drift(
+            topology, drift, np.array(member_rows), positions, flagged_sites, time_ms
+        )
     metering = replace(metering, meters=tuple(meters), reported_until_ms=reported_until_ms)
-    if rows:
-        spans, drift = np.array(rows, np.int64), metering.drift
-        member_spans = spans[
-            (spans[:, METER] < topology.site_count) & ~np.isin(spans[:, METER], topology.grid_sites)
-        ]
-        if len(member_spans):
-            drift = drift_rules.count_drift(topology, drift, member_spans, positions, flagged_sites, time_ms)
-        metering = replace(metering, usage=add_spans(metering.usage, spans), drift=drift)
-    return metering, rejections, flags
+    return replace(metering, usage=usage, drift=drift), rejections, flags
 
 
 def apply_service(
@@ -115,30 +110,10 @@ def apply_service(
     )
 
 
-def insert_meter(topology: Topology, metering: Metering, index: int, interval: int, time_ms: int) -> Metering:
-    """Add a meter that `topology` has already. `interval` is the oldest unsettled one."""
-    # Readings from before `time_ms` are not the district's.
-    meter = Meter(topology.meter_cards[index], last_time_ms=time_ms)
-    meters = (*metering.meters[:index], meter, *metering.meters[index:])
-    (batches, *columns), (_, *new_rows) = astuple(metering.usage), astuple(create_usage(1, interval))
-    batches = tuple(spans.copy() for spans in batches)
-    for spans in batches:
-        spans[:, METER] += spans[:, METER] >= index
-    return replace(
-        replace_meters(metering, meters),
-        reported_until_ms=np.insert(metering.reported_until_ms, index, time_ms),
-        usage=Usage(
-            batches, *(np.insert(old, index, new, 0) for old, new in zip(columns, new_rows, strict=True))
-        ),
-        gap_checks=gap_checks.insert_meter(topology, metering.gap_checks, index),
-    )
-
-
 def replace_meters(metering: Metering, meters: tuple[Meter, ...]) -> Metering:
     """Install meters whose keys may have changed."""
-    return replace(
-        metering, meters=meters, meter_by_key={meter.card.key: index for index, meter in enumerate(meters)}
-    )
+    meter_by_key = {meter.card.key: index for index, meter in enumerate(meters)}
+    return replace(metering, meters=meters, meter_by_key=meter_by_key)
 
 
 def has_all_readings(topology: Topology, metering: Metering, interval: int) -> bool:
@@ -154,17 +129,13 @@ def measure_interval(
     meters, reported_until_ms = list(metering.meters), metering.reported_until_ms.copy()
     is_present = np.ones(len(meters), np.bool_)
     for site in topology.get_departed_sites(interval):
-        meters[site], reported_until_ms[site], is_present[site] = (
-            replace(meters[site], is_suspended=True),
-            NEVER_MS,
-            False,
-        )
+        meters[site] = replace(meters[site], is_suspended=True)
+        reported_until_ms[site], is_present[site] = NEVER_MS, False
     scheduled_w = gap_checks.compute_feeder_flows(topology, position.power_w.astype(np.int64))
-    usage, deliveries = settle_usage(
-        metering.usage, interval, scheduled_w, position.prices_micros_per_kwh, is_present
-    )
+    prices = position.prices_micros_per_kwh
+    usage, deliveries = settle_usage(metering.usage, interval, scheduled_w, prices, is_present)
     is_incomplete, is_suspended = usage.incomplete_counts > 0, reported_until_ms == NEVER_MS
-    checks, gap_findings, undecided_feeders = gap_checks.check_gaps(
+    checks, findings, undecided_feeders = gap_checks.check_gaps(
         topology, metering.gap_checks, deliveries, scheduled_w, is_incomplete, is_suspended, height
     )
     metering = replace(
@@ -172,20 +143,11 @@ def measure_interval(
         meters=tuple(meters),
         reported_until_ms=reported_until_ms,
         usage=usage,
-        drift=drift_rules.record_repayment(
-            topology, metering.drift, position, deliveries.net_wh[: topology.site_count]
-        ),
+        drift=drift_rules.record_repayment(topology, metering.drift, position, deliveries.net_wh),
         gap_checks=checks,
         last_interval=(deliveries.net_wh, deliveries.is_estimated),
     )
-    findings = [*_list_silent_meters(topology, metering, height), *gap_findings]
     return metering, MeasuredInterval(deliveries, findings, undecided_feeders)
-
-
-def is_flagged_meter_complete(topology: Topology, metering: Metering, flag: Flag) -> bool:
-    """Whether the meter of `flag` had a reading at the end of the last settled interval."""
-    index = topology.site_count + (flag.feeder or 0) if flag.site is None else flag.site
-    return not metering.usage.incomplete_counts[index]
 
 
 def get_reported_until_ms(meter: Meter) -> int:
@@ -196,22 +158,5 @@ def create_meter_flag(
     topology: Topology, meter: int, violation: Violation, height: int, clearance: Clearance = Clearance.RULING
 ) -> Flag:
     site, feeder = topology.get_meter_site(meter), topology.get_meter_feeder(meter)
-    return Flag(
-        site, violation.rule, None, feeder, violation.numbers, (violation.first_height, height), clearance
-    )
-
-
-def _list_silent_meters(topology: Topology, metering: Metering, height: int) -> list[Finding]:
-    counts, findings = metering.usage.incomplete_counts, []
-    # If most meters are missing, the ledger or its network failed and not a site.
-    if 2 * np.count_nonzero(counts) <= len(counts):
-        for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
-            numbers, base = (
-                (("meter", index), ("incomplete_interval_count", int(counts[index]))),
-                metering.meters[index].base,
-            )
-            violation = Violation(RULE_SILENT_METER, base.height if base else 0, numbers)
-            findings.append(
-                Finding(create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS))
-            )
-    return findings
+    heights = (violation.first_height, height)
+    return Flag(site, violation.rule, None, feeder, violation.numbers, heights, clearance)

@@ -66,21 +66,12 @@ def add_spans(usage: Usage, spans: Int64Array) -> Usage:
     return replace(usage, span_batches=batches)
 
 
-def cut_energy(
-    energy: Int64Array,
-    start_ms: Int64Array,
-    end_ms: Int64Array,
-    from_ms: Int64Array | int,
-    to_ms: Int64Array | int,
-) -> Int64Array:
-    """Return each row's share between `from_ms` and `to_ms`. Adjacent cuts sum to the whole exactly."""
-    length_ms = np.maximum(end_ms - start_ms, 1)
+def cut_spans(spans: Int64Array, from_ms: Int64Array | int, to_ms: Int64Array | int) -> Int64Array:
+    """Return each row's energies between the two times. Adjacent cuts sum to the whole exactly."""
+    start_ms, steps_wh = spans[:, START_MS], spans[:, STEPS_WH]
+    length_ms = np.maximum(spans[:, END_MS] - start_ms, 1)
     first_ms, last_ms = ((time_ms - start_ms).clip(0, length_ms) for time_ms in (from_ms, to_ms))
-    return _scale_rows(energy, last_ms, length_ms) - _scale_rows(energy, first_ms, length_ms)
-
-
-def cut_spans(spans: Int64Array, from_ms: Int64Array | int, to_ms: int) -> Int64Array:
-    return cut_energy(spans[:, STEPS_WH], spans[:, START_MS], spans[:, END_MS], from_ms, to_ms)
+    return _scale_rows(steps_wh, last_ms, length_ms) - _scale_rows(steps_wh, first_ms, length_ms)
 
 
 def get_net_wh(steps_wh: Int64Array) -> Int64Array:
@@ -110,18 +101,14 @@ def settle_usage(
     covered_ms, covered_until_ms = _measure_coverage(spans, np.full(count, start_ms), end_ms)
     has_estimate, is_covered = usage.estimate_start_ms < start_ms, covered_ms > 0
     has_gap |= (covered_ms < covered_until_ms - start_ms) | (is_covered & has_estimate)
-    distances_ms = np.minimum(end_ms - spans[:, START_MS], spans[:, END_MS] - end_ms)
-    is_at_boundary = (
-        (spans[:, START_MS] < end_ms) & (distances_ms >= 0) & (distances_ms <= BOUNDARY_TOLERANCE_MS)
-    )
+    lead_ms, lag_ms = end_ms - spans[:, START_MS], spans[:, END_MS] - end_ms
+    is_at_boundary = (lead_ms > 0) & (lag_ms >= 0) & (np.minimum(lead_ms, lag_ms) <= BOUNDARY_TOLERANCE_MS)
     is_complete = ~is_present
     is_complete[spans[is_at_boundary, METER]] = True
     estimated_wh = _estimate_energy_wh(scheduled_w, INTERVAL_MS - covered_ms)
     net_wh = get_net_wh(steps_wh) + estimated_wh
-    exact = spans[
-        (spans[:, START_MS] >= start_ms - BOUNDARY_TOLERANCE_MS)
-        & (spans[:, END_MS] <= end_ms + BOUNDARY_TOLERANCE_MS)
-    ]
+    exact = spans[np.maximum(lead_ms - INTERVAL_MS, lag_ms) <= BOUNDARY_TOLERANCE_MS]
+    exact_wh = sum_rows(get_net_wh(cut_spans(exact, start_ms, end_ms)), exact[:, METER], count)
     deliveries = Deliveries(
         net_wh=net_wh,
         gross_wh=steps_wh[:, ::2] + steps_wh[:, 1::2] + np.abs(estimated_wh),
@@ -130,8 +117,7 @@ def settle_usage(
         is_estimated=is_present & ((usage.incomplete_counts > 0) | ~is_complete | (covered_ms < INTERVAL_MS)),
         has_gap=has_gap,
         uncertain_ms=INTERVAL_MS - _measure_coverage(exact, np.full(count, start_ms), end_ms)[0],
-        uncertain_wh=net_wh
-        - sum_rows(get_net_wh(cut_spans(exact, start_ms, end_ms)), exact[:, METER], count),
+        uncertain_wh=net_wh - exact_wh,
     )
     estimate_start_ms = np.where(is_covered, covered_until_ms, usage.estimate_start_ms)
     trailing_ms, old_prices = end_ms - covered_until_ms, usage.estimate_prices_micros_per_kwh
@@ -165,20 +151,19 @@ def _merge_spans(batches: tuple[Int64Array, ...]) -> Int64Array:
 
 def _correct_estimates(usage: Usage, spans: Int64Array, settled_ms: int) -> tuple[Usage, Int64Array, Mask]:
     """Return what remains estimated, measured minus estimated energy, and whether readings skip any time."""
-    starts_ms, ends_ms = usage.estimate_start_ms, np.full_like(usage.estimate_start_ms, settled_ms)
+    starts_ms, count = usage.estimate_start_ms, len(usage.estimate_start_ms)
+    estimates = np.column_stack((np.arange(count), starts_ms, np.full(count, settled_ms), usage.estimated_wh))
     spans = spans[spans[:, START_MS] < settled_ms]
     meters = spans[:, METER]
     measured_wh = get_net_wh(cut_spans(spans, starts_ms[meters], settled_ms))
-    assumed_wh = cut_energy(
-        usage.estimated_wh[meters], starts_ms[meters], ends_ms[meters], spans[:, START_MS], spans[:, END_MS]
-    )
-    due_wh = usage.deferred_correction_wh + sum_rows(measured_wh - assumed_wh, meters, len(starts_ms))
+    assumed_wh = cut_spans(estimates[meters], spans[:, START_MS], spans[:, END_MS])
+    due_wh = usage.deferred_correction_wh + sum_rows(measured_wh - assumed_wh, meters, count)
     correction_wh = due_wh.clip(-MAX_CORRECTION_WH, MAX_CORRECTION_WH)
     covered_ms, covered_until_ms = _measure_coverage(spans, starts_ms, settled_ms)
     usage = replace(
         usage,
         estimate_start_ms=covered_until_ms,
-        estimated_wh=cut_energy(usage.estimated_wh, starts_ms, ends_ms, covered_until_ms, settled_ms),
+        estimated_wh=cut_spans(estimates, covered_until_ms, settled_ms),
         deferred_correction_wh=due_wh - correction_wh,
     )
     return usage, correction_wh, covered_ms < covered_until_ms - starts_ms

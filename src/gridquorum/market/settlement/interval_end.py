@@ -40,7 +40,7 @@ def settle_due_interval(
 def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accounts, Document]:
     interval, position = accounts.unsettled_interval, get_position(topology, accounts)
     metering, measured = measure_interval(topology, accounts.metering, interval, position, height)
-    cases = record_findings(topology, accounts.cases, metering, measured.findings)
+    cases = record_findings(topology, accounts.cases, metering, measured.findings, height)
     # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
     salts = [
         derive_salt(encode((meter.secret, interval))) for meter in metering.meters[: topology.site_count]
