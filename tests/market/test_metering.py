@@ -214,12 +214,32 @@ def test_reading_within_seconds_of_a_boundary_counts_as_complete():
     assert (bench.list_estimated(), bench.list_site_flags()) == ([0], [])
 
 
-def test_absurd_rating_cannot_overflow_a_bill():
+def create_bench_with_absurd_rating():
     bench = Bench()
     metering = bench.accounts.metering
     first, *others = metering.meters
     first = replace(first, card=replace(first.card, rating_w=((1 << 60) - 1,) * 2))
     bench.accounts = replace(bench.accounts, metering=replace_meters(metering, (first, *others)))
+    return bench
+
+
+def test_highest_believed_energy_at_the_highest_price_is_billed_exactly():
+    bench = create_bench_with_absurd_rating()
+    bench.publish(price=1024)
+    assert not any(bench.read_all([(index << 30) % REGISTER_MODULUS for index in (0, 1)]))
+    assert bench.read(20, (3 << 30) - 1) == []
+    for _ in range(20):
+        bench.commit(time_ms=bench.time_ms + 120_000)
+    assert bench.bills[0][0].metered_wh[0] == 1 << 30
+    price = bench.summaries[0].prices_micros_per_kwh[0]
+    (line,) = [
+        line for line in bench.bills[0][0].lines if (line.kind, line.market) == (LineKind.DEVIATION, 0)
+    ]
+    assert line.amount_micros == pytest.approx(((1 << 30) - 50_000) * price / 1000, abs=1)
+
+
+def test_absurd_rating_cannot_overflow_a_bill():
+    bench = create_bench_with_absurd_rating()
     values_wh = [index * ((1 << 31) - 1) % REGISTER_MODULUS for index in range(2000)]
     entries = [
         bench.meter.sign_reading(bench.start_ms + i, (0, 0, 0, value)) for i, value in enumerate(values_wh)
