@@ -2,7 +2,7 @@
 
 Run it from the repository's root: python -m benchmarks.attacks SCENARIO_DIRECTORY
 It exits with 1 if a feasible solve failed, an honest site was flagged, a rejected value changed a price,
-a failure named no attacker, or flagged attackers gained.
+a failure named no attacker, or attackers gained by a detected lie or by a default.
 """
 
 import argparse
@@ -20,11 +20,23 @@ from msgspec.structs import replace
 
 from gridquorum.simulation.events import AttackMode
 from gridquorum.simulation.scenario import load_scenario
-from tests.attacks.attack_run import INTERVAL_MINUTES, ObservedDistrict
+from tests.attacks.attack_run import HIDDEN_THEFT, INTERVAL_MINUTES, ObservedDistrict
+from tests.attacks.payments import compute_payments
+from tests.attacks.shells import SHELL_IDS, add_shells
 
 GROUPS = ("centre", "largest", "10", "40")
 # A number after the colon is the magnitude. Small attacks show what stays undetected.
-MODES = (*get_args(AttackMode), "meter_scale:0.98", "false_cost:1", "phantom_ahead:0.1", "collude:0.3")
+MODES = (
+    *get_args(AttackMode),
+    "meter_scale:0.98",
+    "false_cost:1",
+    "phantom_ahead:0.1",
+    "collude:0.3",
+    HIDDEN_THEFT,
+)
+# These modes need a site without equipment. Its partner is another such site, or the energy centre.
+SHELL_MODES = ("shell_trade", "shell_ahead", "collude")
+SHELL_GROUPS = ("two_shells", "centre_and_shell")
 # The central solve takes far longer than a run.
 MAX_JUDGED_FAILURE_COUNT = 2
 
@@ -34,13 +46,20 @@ district = arguments = None
 
 def select_attackers(scenario, group):
     """Each numbered group has the energy centre, the largest other site, and random sites."""
-    members = [index for index, site in enumerate(scenario.sites) if site.feeder is not None]
+    shells = [index for index, site in enumerate(scenario.sites) if site.id in SHELL_IDS]
+    members = [index for index, site in enumerate(scenario.sites) if site.feeder and index not in shells]
     members.sort(
         key=lambda index: -sum(limit.upper_w - limit.lower_w for limit in scenario.sites[index].limits)
     )
     centre, largest, *others = members
     if not group.isdigit():
-        return [centre if group == "centre" else largest]
+        named = {
+            "centre": [centre],
+            "largest": [largest],
+            "two_shells": shells,
+            "centre_and_shell": [centre, *shells[1:]],
+        }
+        return named[group]
     return [centre, largest, *random.Random(scenario.seed).sample(others, int(group) - 2)]
 
 
@@ -60,23 +79,38 @@ def remove_standby_plant(scenario):
 def play_honestly():
     district.run_attack(None, [], arguments.attack_intervals, arguments.start_minute)
     prices = district.list_prices()
-    return prices, district.compute_wealth(prices), describe_run(None, "0")
+    return prices, district.compute_value(prices), compute_payments(district.state), describe_run(None, "0")
 
 
 def play_attack(job):
-    mode, group, prices, honest_wealth = job
+    mode, group, prices, honest_value, honest_payments = job
     attackers = select_attackers(district.scenario, group)
+    if mode == HIDDEN_THEFT:
+        attackers.append(find_accomplice(district.scenario, attackers))
     name, _, magnitude = mode.partition(":")
     magnitude = float(magnitude) if magnitude else None
     district.run_attack(name, attackers, arguments.attack_intervals, arguments.start_minute, magnitude)
-    gains = district.compute_wealth(prices) - honest_wealth
-    flagged = sorted({flag.site for _, flag in district.timed_flags} & set(attackers))
-    return describe_run(mode, group) | {
+    gains_before_payments = district.compute_value(prices) - honest_value + honest_payments
+    paying_gains = gains_before_payments - compute_payments(district.state)
+    max_payments = {site: max(honest_payments[site], 0) for site in attackers}
+    gains = gains_before_payments - compute_payments(district.state, max_payments)
+    result = describe_run(mode, group)
+    return result | {
+        "paying_gain": round(paying_gains[attackers].sum()),
         "attacker_gain": round(gains[attackers].sum()),
-        "flagged_gain": round(gains[flagged].sum()),
-        "honest_gain": round(gains.sum() - gains[attackers].sum()),
+        "detected_gain": round(gains[attackers].sum()) if result["rules"] else 0,
+        "default_gain": round(gains[attackers].sum() - max(paying_gains[attackers].sum(), 0)),
         "worst_honest_gain": round(np.delete(gains, attackers).min()),
     }
+
+
+def find_accomplice(scenario, attackers):
+    """Return the smallest other site on the first attacker's feeder."""
+    sites, feeder = scenario.sites, scenario.sites[attackers[0]].feeder
+    neighbours = [
+        index for index, site in enumerate(sites) if site.feeder == feeder and index not in attackers
+    ]
+    return min(neighbours, key=lambda index: sites[index].electricity.max_draw_kw)
 
 
 def describe_run(mode, group):
@@ -95,7 +129,6 @@ def describe_run(mode, group):
         "detection_minutes": round(caught[0][0] - arguments.start_minute, 2) if caught else None,
         "flagged_count": len({flag.site for _, flag in caught} - {None}),
         "honest_flag_count": len(district.timed_flags) - len(caught),
-        "honest_suspect_count": len(set().union(*(record.suspects for record in solves)) - attackers),
         "solve_count": len(solves),
         "failed_count": len(failed),
         "feasible_failed_count": sum(map(district.is_feasible, failed[:MAX_JUDGED_FAILURE_COUNT])),
@@ -112,7 +145,7 @@ def list_faults(result):
     counts = ("honest_flag_count", "feasible_failed_count", "unnamed_failed_count", "tainted_round_count")
     return [
         f"{result['mode']}, {result['group']}: {key} = {result[key]}"
-        for key in (*counts, "flagged_gain")
+        for key in (*counts, "detected_gain", "default_gain")
         if result.get(key, 0) > 0
     ]
 
@@ -126,8 +159,8 @@ def format_row(mode, results):
         f"`{mode}`",
         ", ".join(rules) or "none",
         join_values("detection_minutes", ".0f"),
+        join_values("paying_gain", "+,"),
         join_values("attacker_gain", "+,"),
-        join_values("honest_gain", "+,"),
         f"{min(item['worst_honest_gain'] for item in results):+,}",
         max(item["max_round_count"] for item in results),
     )
@@ -157,26 +190,27 @@ def main():
     if arguments.without_standby:
         scenario = remove_standby_plant(scenario)
     start = scenario.start + datetime.timedelta(hours=arguments.start_hour)
-    district = ObservedDistrict(replace(scenario, start=start))
+    district = ObservedDistrict(add_shells(replace(scenario, start=start)))
     district.run_until(arguments.start_minute - 1)
     with multiprocessing.get_context("fork").Pool(arguments.processes, maxtasksperchild=1) as pool:
-        prices, wealth, honest_result = pool.apply(play_honestly)
+        *honest, honest_result = pool.apply(play_honestly)
         print(json.dumps(honest_result), file=sys.stderr, flush=True)
-        jobs = [(mode, group, prices, wealth) for mode in arguments.modes for group in arguments.groups]
+        shell_modes = [mode for mode in arguments.modes if mode.partition(":")[0] in SHELL_MODES]
+        tables = ((arguments.modes, arguments.groups), (shell_modes, SHELL_GROUPS))
+        jobs = [(mode, group, *honest) for modes, groups in tables for mode in modes for group in groups]
         results = {}
         for result in pool.imap_unordered(play_attack, jobs):
             print(json.dumps(result), file=sys.stderr, flush=True)
             results[result["mode"], result["group"]] = result
-    print(f"Attackers: {' / '.join(arguments.groups)}\n")
-    print("| Mode | Rule | Minutes to a flag | Attackers' gain | Others' gain | Worst other site | Rounds |")
-    print("| --- " * 7 + "|")
-    for mode in arguments.modes:
-        print(format_row(mode, [results[mode, group] for group in arguments.groups]))
+    for modes, groups in tables:
+        print(f"\nAttackers: {' / '.join(groups)}\n")
+        print("| Mode | Rule | Minutes to a flag | Gain if all pay | Gain | Worst other site | Rounds |")
+        print("| --- " * 7 + "|")
+        for mode in modes:
+            print(format_row(mode, [results[mode, group] for group in groups]))
     for key in ("solve_count", "failed_count", "retry_count", "rejecting_round_count"):
         print(f"\n{key}: {sum(result[key] for result in results.values())}", end="")
-    for key in ("max_duration_s", "honest_suspect_count"):
-        print(f"\n{key}, worst run: {max(result[key] for result in results.values())}", end="")
-    print()
+    print(f"\nLongest solve: {max(result['max_duration_s'] for result in results.values())} s")
     faults = [fault for result in (honest_result, *results.values()) for fault in list_faults(result)]
     sys.exit("\n".join(faults) or 0)
 

@@ -1,18 +1,19 @@
 """Runs an attack on an in-process district, and records its solves, flags and money."""
 
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from gridquorum import market
 from gridquorum.market.credit.cases import list_flags
 from gridquorum.market.credit.ranges import clip_to_range
-from gridquorum.protocol.bills import MICROS_PER_CURRENCY, LineKind
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.in_process import InProcessDistrict
+from tests.attacks.payments import compute_payments
 from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 from tests.oracle.program import InfeasibleError
@@ -21,6 +22,8 @@ INTERVAL_MINUTES = 15
 KWH_PER_W_INTERVAL = 0.25 / 1000
 # After an attack, the rulings are billed and the positions are traded back.
 RECOVERY_INTERVAL_COUNT = 2
+# The first attacker's meter reads low while the others' are broken.
+HIDDEN_THEFT = "hidden_theft"
 MAGNITUDE_BY_MODE = {"meter_scale": 0.75, "check_meter_scale": 0.75, "false_cost": 0.2, "join_in_turn": 0.5}
 
 
@@ -31,7 +34,6 @@ class SolveRecord:
     round_count: int = 0
     retry_count: int = 0
     duration_ms: int = 0
-    suspects: set = field(default_factory=set)
     failure: object = None
     # The oracle's inputs for a failed solve, with the attackers at their contained vectors.
     contained_inputs: PlanInputs | None = None
@@ -55,8 +57,11 @@ class ObservedDistrict(InProcessDistrict):
         self.attackers, self.solves = list(attackers), []
         start_minute = self.minute if start_minute is None else start_minute
         duration_minutes = interval_count * INTERVAL_MINUTES
+        site_ids = tuple(self.scenario.sites[site].id for site in attackers)
+        if mode == HIDDEN_THEFT:
+            self.add_event(SiteAttack(site_ids[1:], "meter_rollback", at_minute=start_minute - 1))
+            mode, site_ids = "meter_scale", site_ids[:1]
         if mode is not None:
-            site_ids = tuple(self.scenario.sites[site].id for site in attackers)
             magnitude = MAGNITUDE_BY_MODE.get(mode, 1.0) if magnitude is None else magnitude
             self.add_event(
                 SiteAttack(
@@ -82,45 +87,28 @@ class ObservedDistrict(InProcessDistrict):
         }
         return {interval: np.array(pair) / MICROS_PER_CURRENCY for interval, pair in prices.items()}
 
-    def compute_wealth(self, prices):
-        """Return by site the value of its true and planned energy at `prices`, less all that it pays for it.
+    def compute_value(self, prices):
+        """Return by site the value of its true and planned energy at `prices`.
 
-        At the honest run's prices, the difference from that run bounds a site's real gain from above, since
-        its honest plan is its best answer to them. Escrow counts as the site's own money.
+        At the honest run's prices, a difference in this value less the payments bounds a site's real gain
+        from above, since its honest plan is its best answer to them.
         """
-        accounts = self.state.accounts
-        paid_micros, value, energy_wh = np.zeros((3, len(self.agents)))
-        for summary, bills in self.bills:
-            value += self.true_power_w[summary.interval] @ prices[summary.interval] * KWH_PER_W_INTERVAL
-            for bill in bills:
-                lines = (line for line in bill.lines if line.kind not in (LineKind.HELD, LineKind.DEPOSIT))
-                paid_micros[bill.site] += sum(line.amount_micros for line in lines)
-            energy_wh = np.array([np.abs(bill.metered_wh).sum() + 1 for bill in bills])
-        for interval, position in accounts.positions.items():
-            value += position.power_w @ prices[interval] * KWH_PER_W_INTERVAL
-            paid_micros += position.traded_micros.sum(1)
-        for site, amount_micros in accounts.penalties.due_micros.items():
-            paid_micros[site] += amount_micros
-        # Later bills would share out the common accounts by energy.
-        topology = self.state.roster.topology
-        balances = [
-            (
-                topology.member_sites,
-                -accounts.funds.balancing_micros - sum(accounts.penalties.due_micros.values()),
-            )
-        ]
-        for sites, amount_micros in [
-            *balances,
-            *zip(topology.feeder_sites, accounts.funds.unexplained_micros, strict=True),
-        ]:
-            paid_micros[sites] += amount_micros * energy_wh[sites] / energy_wh[sites].sum()
-        return value - paid_micros / MICROS_PER_CURRENCY
+        powers_w = {summary.interval: self.true_power_w[summary.interval] for summary, _ in self.bills}
+        powers_w |= {interval: item.power_w for interval, item in self.state.accounts.positions.items()}
+        return KWH_PER_W_INTERVAL * sum(
+            power_w @ prices[interval] for interval, power_w in powers_w.items() if interval in prices
+        )
+
+    def compute_wealth(self, prices):
+        return self.compute_value(prices) - compute_payments(self.state)
 
     def _rule_on_cases(self, is_check_meter_false):
         """The rulings carry no penalty, so the money shows what the automatic rules achieve."""
         feeders = self.state.roster.topology.site_feeders
         for flag in list_flags(self.state.accounts.cases):
-            culprits = [site for site in self.attackers if site == flag.site or feeders[site] == flag.feeder]
+            culprits = [
+                site for site in self.attackers if site == flag.site or flag.feeder in (None, feeders[site])
+            ]
             if culprits:
                 verdict = Verdict.CHECK_METER_FALSE if is_check_meter_false else Verdict.SITE_LIABLE
                 ruling = Ruling(1, flag.case, verdict, flag.site if flag.site in culprits else culprits[0])
@@ -145,7 +133,8 @@ class ObservedDistrict(InProcessDistrict):
         if end.is_retried:
             record.retry_count += 1
             return
-        record.duration_ms, record.failure = block.time_ms - parent.solve_start_ms, end.failure
+        start_ms = parent.solve.task.deadline_ms - parent.roster.parameters.solve_timeout_ms
+        record.duration_ms, record.failure = block.time_ms - start_ms, end.failure
         if end.failure is not None:
             record.contained_inputs = self._describe_contained_inputs(parent.solve)
         self.solves.append(record)

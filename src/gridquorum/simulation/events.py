@@ -36,6 +36,9 @@ AttackMode = Literal[
     "request_flood",
     "join_in_turn",
     "pause_closing",
+    "shell_trade",
+    "shell_ahead",
+    "fake_outage",
 ]
 ValidatorFaultMode = Literal[
     "crash",

@@ -8,6 +8,7 @@ from gridquorum.simulation.site_attacks import (
     declarations,
     firm_bids,
     manipulation,
+    shells,
     timing,
     violations,
 )
@@ -38,6 +39,9 @@ ADVERSARY_BY_MODE: Final[dict[AttackMode, type[SiteAdversary]]] = {
     "request_flood": declarations.RequestFlood,
     "join_in_turn": firm_bids.JoinInTurn,
     "pause_closing": timing.PauseClosing,
+    "shell_trade": shells.ShellTrade,
+    "shell_ahead": shells.ShellAhead,
+    "fake_outage": manipulation.FakeOutage,
 }
 
 

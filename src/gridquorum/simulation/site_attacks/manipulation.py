@@ -1,10 +1,11 @@
-"""Attacks on the prices that break no rule: each solve sees a convex cost, and every promise is kept."""
+"""Attacks on the prices that break no rule: each solve sees a convex cost, and withdrawals are paid for."""
 
 from typing import Final
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.payloads import SolveRequest
+from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.simulation.site_attacks.base import Outgoing, Round, SiteAdversary
 
 # A phantom bid is withdrawn when its interval comes this near, which is four intervals after its first trade.
@@ -43,8 +44,10 @@ class PhantomAhead(_Manipulator):
         # With constant inputs in the phantom intervals, the other intervals still fit one convex cost.
         inputs = zip(self._first_inputs, current.decode_inputs(), strict=True)
         plan = self._problem.solve_step(*(np.where(is_phantom, first, latest) for first, latest in inputs))
-        limit_w = self.get_allowed_limits(current)[self.is_demand]
-        return self.sign_vector(current, np.where(is_phantom, self.event.magnitude * limit_w, plan.power_w))
+        return self.sign_vector(current, np.where(is_phantom, self.compute_phantom_w(current), plan.power_w))
+
+    def compute_phantom_w(self, current: Round) -> FloatArray:
+        return self.event.magnitude * self.get_allowed_limits(current)[self.is_demand]
 
 
 class Collude(PhantomAhead):
@@ -56,3 +59,18 @@ class Collude(PhantomAhead):
         if self.core.planner.specification.id == self.event.sites[0]:
             return [Outgoing(current.honest_entry)]
         return super().replace_bid(current)
+
+
+class FakeOutage(PhantomAhead):
+    """Asks for a solve as in an outage, and withdraws `magnitude` of its supply in the last hour."""
+
+    _has_requested = False
+
+    def begin_solve(self, current: Round) -> list[Outgoing]:
+        is_first, self._has_requested = not self._has_requested, True
+        super().begin_solve(current)
+        request = SolveRequest(self.core.site, self.core.take_sequence())
+        return [Outgoing(self.core.sign_payload(request))] if is_first else []
+
+    def compute_phantom_w(self, current: Round) -> FloatArray:
+        return (1 - self.event.magnitude) * self.get_allowed_limits(current)[0]

@@ -1,0 +1,46 @@
+"""What each site pays in the end, by the market's own billing and default rules."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.metering.usage import Deliveries
+from gridquorum.market.settlement.amounts import share_amount
+from gridquorum.market.settlement.billing import bill_interval, get_position
+from gridquorum.market.settlement.waterfall import allocate_default
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.protocol.units import QWH_PER_WH
+
+UNLIMITED_MICROS = 1 << 60
+
+
+def compute_payments(state, max_payments=None):
+    """Return by site its first invoice in the currency, if every open position is delivered.
+
+    A site in `max_payments` pays at most that amount, and loses its collateral. Escrow is the site's own
+    money, and the district's accounts are shared out by energy, as later bills would.
+    """
+    topology, accounts = state.roster.topology, deliver_positions(state.roster.topology, state.accounts)
+    funds, period = accounts.funds, accounts.clearing.open_period
+    amounts_micros = period.amounts_micros - funds.held_micros
+    amounts_micros -= share_amount(funds.balancing_micros, period.energy_qwh)
+    for sites, unexplained_micros in zip(topology.feeder_sites, funds.unexplained_micros, strict=True):
+        amounts_micros[sites] += share_amount(int(unexplained_micros), period.energy_qwh[sites])
+    limits_micros = np.full(topology.site_count, UNLIMITED_MICROS)
+    for site, amount in (max_payments or {}).items():
+        limits_micros[site] = accounts.clearing.deposits_micros[site] + round(amount * MICROS_PER_CURRENCY)
+    allocation = allocate_default(period.exposure, amounts_micros - limits_micros, period.energy_qwh)
+    amounts_micros += allocation.charges_micros - allocation.write_offs_micros
+    return np.minimum(amounts_micros, limits_micros) / MICROS_PER_CURRENCY
+
+
+def deliver_positions(topology, accounts):
+    """Bill every open position and claim as if each meter showed exactly its row."""
+    while accounts.positions or accounts.claims:
+        interval, position = accounts.unsettled_interval, get_position(topology, accounts)
+        sites_wh = position.power_w // QWH_PER_WH
+        net_wh = np.vstack((sites_wh, *(sites_wh[sites].sum(0) for sites in topology.feeder_sites)))
+        zeros, falses = np.zeros_like(net_wh), np.zeros(len(net_wh), bool)
+        deliveries = Deliveries(net_wh, np.abs(net_wh), zeros, zeros, falses, falses, zeros[:, 0], zeros)
+        accounts = bill_interval(topology, accounts, position, deliveries, (), [b""] * len(sites_wh))[0]
+        accounts = replace(accounts, unsettled_interval=interval + 1)
+    return accounts
