@@ -35,7 +35,7 @@ MODES = (
     HIDDEN_THEFT,
 )
 # These modes need a site without equipment. Its partner is another such site, or the energy centre.
-SHELL_MODES = ("shell_trade", "shell_ahead", "collude")
+SHELL_MODES = ("shell_trade", "shell_ahead", "shell_hold")
 SHELL_GROUPS = ("two_shells", "centre_and_shell")
 # The central solve takes far longer than a run.
 MAX_JUDGED_FAILURE_COUNT = 2

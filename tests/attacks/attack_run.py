@@ -35,7 +35,7 @@ class SolveRecord:
     retry_count: int = 0
     duration_ms: int = 0
     failure: object = None
-    # The oracle's inputs for a failed solve, with the attackers at their contained vectors.
+    # The oracle's inputs for a failed solve, with each attacker's last vector within its metered range.
     contained_inputs: PlanInputs | None = None
 
 
@@ -156,7 +156,7 @@ class ObservedDistrict(InProcessDistrict):
         self.tainted_round_count += outcome.prices != transition.outcome.prices
 
     def _describe_contained_inputs(self, solve):
-        contained_w = clip_to_range(solve.register.held_w, solve.register.limits.metered_w)
+        contained_w = clip_to_range(solve.register.answers.power_w, solve.register.limits.metered_w)
         sites = self.scenario.sites
         return PlanInputs(
             solve.task.first_interval,

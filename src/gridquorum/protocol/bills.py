@@ -38,6 +38,8 @@ class LineKind(IntEnum):
     DEFAULT = 11
     # For a solve that failed because the site withdrew supply, or overstated its draw.
     FAILED_SOLVE = 12
+    # A row that was mostly not delivered is settled at the reference price, if that costs the site more.
+    MISSED_ROW = 13
 
 
 class Line(Record, frozen=True):
@@ -134,6 +136,8 @@ class BillsSummary(Record, frozen=True):
     rent_rate_micros_per_kwh: int = 0
     # The number of the last PaymentBatch that has taken effect.
     payment_batch_number: Counter = 0
+    # By market: the usual prices if the billed ones are far from them, and otherwise the billed ones.
+    reference_prices_micros_per_kwh: tuple[int, ...] = ()
 
 
 class BillsReference(Record, frozen=True):

@@ -38,6 +38,7 @@ AttackMode = Literal[
     "pause_closing",
     "shell_trade",
     "shell_ahead",
+    "shell_hold",
     "fake_outage",
 ]
 ValidatorFaultMode = Literal[

@@ -73,8 +73,12 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         if index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             # This bill is exact, although its first reading was not read.
             usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
-        adder = topology.parameters.deviation_adder_micros_per_kwh * (is_member and position.row_count > 0)
-        amounts = compute_energy_lines(position, deliveries, np.array([adder]))
+        adder, has_row = (
+            topology.parameters.deviation_adder_micros_per_kwh,
+            is_member and position.row_count > 0,
+        )
+        reference_prices = summary.reference_prices_micros_per_kwh or summary.prices_micros_per_kwh
+        amounts = compute_energy_lines(position, deliveries, np.array([has_row]), adder, reference_prices)
         if is_present:
             amounts |= _compute_shares(summary, feeder, is_member, deliveries.gross_wh)
         yield structs.replace(

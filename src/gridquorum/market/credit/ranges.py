@@ -127,8 +127,6 @@ def record_deliveries(
         & (100 * promised_w >= MIN_TESTED_PERCENT_OF_CONNECTION * topology.connections_w)
         & (promised_w > topology.members.parameters.balance_tolerance_w)
     )
-    # A factory may stop unforeseen, and must be able to plan its restart.
-    is_missed[..., DRAW] &= (promised_w > add_margin(topology, credit.envelope_w))[..., DRAW]
     is_missed[topology.grid_sites] = False
     miss_scores = (credit.miss_scores + np.where(is_missed, MISS_SCORE, -1)).clip(0, RESTART_SCORE)
     return replace(

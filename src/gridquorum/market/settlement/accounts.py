@@ -25,7 +25,12 @@ from gridquorum.market.settlement.clearing import (
     get_base_collateral,
 )
 from gridquorum.market.settlement.penalties import Penalties, charge_plan, charge_violations, list_violators
-from gridquorum.market.settlement.positions import Position, assess_trades, compute_billed_prices, trade_plan
+from gridquorum.market.settlement.positions import (
+    Position,
+    compute_billed_prices,
+    compute_open_losses,
+    trade_plan,
+)
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps, convert_prices
 from gridquorum.market.settlement.rent import Tariffs, get_import_prices
 from gridquorum.protocol.bills import BillsReference
@@ -106,7 +111,7 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
     quarantined_sites, prices = get_quarantined_sites(accounts.cases), compute_billed_prices(plan, caps)
     losses_micros = np.zeros(topology.site_count, np.int64)
     for position in positions.values():
-        losses_micros += assess_trades(position, position.power_w).undelivered_losses_micros
+        losses_micros += compute_open_losses(position)
     clearing = replace(accounts.clearing, open_losses_micros=losses_micros)
     drift = drift_rules.record_shifts(accounts.metering.drift, positions, plan.shift_w)
     return replace(

@@ -17,11 +17,17 @@ from gridquorum.market.settlement.amounts import sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.penalties import compute_fee_micros
-from gridquorum.market.settlement.positions import Position, assess_trades, create_empty_position
-from gridquorum.market.settlement.prices import get_usual_prices, record_prices
+from gridquorum.market.settlement.positions import (
+    Position,
+    TradingResults,
+    assess_trades,
+    compute_open_losses,
+    create_empty_position,
+)
+from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.market.settlement.waterfall import record_results
 from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
-from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, QWH_PER_WH, Int64Array
 
 
 def get_position(topology: Topology, accounts: Accounts) -> Position:
@@ -44,9 +50,17 @@ def bill_interval(
     interval, cases, sites = accounts.unsettled_interval, accounts.cases, slice(topology.site_count)
     parameters, is_planned = topology.members.parameters.billing, interval in accounts.positions
     metered_w, is_measured = QWH_PER_WH * deliveries.net_wh[sites], ~deliveries.is_estimated[sites]
+    import_prices = [rent.terms.import_price for rent in position.rents.values()]
+    reference_prices = get_reference_prices(
+        topology.members.parameters,
+        accounts.price_history,
+        interval,
+        position.prices_micros_per_kwh,
+        import_prices,
+    )
 
-    draft = Draft(topology, accounts.funds, interval, position, deliveries)
-    transfers_micros = draft.collect_rent()
+    draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
+    draft.collect_rent()
     draft.add_charges(LineKind.PENALTY, accounts.penalties.due_micros)
     draft.add_charges(LineKind.FAILED_SOLVE, _charge_claims(topology, accounts, metered_w, deliveries))
     loss_rates = draft.bill_gaps(cases, undecided_feeders)
@@ -54,7 +68,7 @@ def bill_interval(
     balancing_rate, rent_rate = draft.pay_out_accounts()
     draft.hold_money(cases)
 
-    clearing = _record_trades(accounts.clearing, position, metered_w, transfers_micros)
+    clearing = _record_trades(accounts.clearing, position, reference_prices, metered_w, draft)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
     clearing, default_micros = clearing_rules.clear_period(parameters, clearing)
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
@@ -80,6 +94,7 @@ def bill_interval(
         not is_planned,
         rent_rate,
         clearing.batch_number,
+        reference_prices,
     )
     bills = map(
         Bill,
@@ -127,16 +142,25 @@ def _charge_claims(
 
 
 def _record_trades(
-    clearing: Clearing, position: Position, metered_w: Int64Array, transfers_micros: Int64Array
+    clearing: Clearing,
+    position: Position,
+    reference_prices: Sequence[int],
+    metered_w: Int64Array,
+    draft: Draft,
 ) -> Clearing:
     """Move the interval's undelivered losses from the open positions to the billing period."""
-    period, open_micros = (
-        clearing.open_period,
-        assess_trades(position, position.power_w).undelivered_losses_micros,
-    )
-    exposure = record_results(period.exposure, assess_trades(position, metered_w, transfers_micros))
+
+    def assess_at(prices: Sequence[int]) -> TradingResults:
+        return assess_trades(position, prices, metered_w, draft.compute_rent_transfers(prices[ELECTRICITY]))
+
+    exposure = record_results(clearing.open_period.exposure, assess_at(position.prices_micros_per_kwh))
+    # A missed row is such a loss too, and the others' gains from it are those over the reference prices.
+    if (missed_micros := draft.sum_lines(LineKind.MISSED_ROW)).any():
+        exposure = record_results(
+            exposure, assess_at(reference_prices)._replace(undelivered_losses_micros=missed_micros)
+        )
     return replace(
         clearing,
-        open_period=replace(period, exposure=exposure),
-        open_losses_micros=clearing.open_losses_micros - open_micros,
+        open_period=replace(clearing.open_period, exposure=exposure),
+        open_losses_micros=clearing.open_losses_micros - compute_open_losses(position),
     )

@@ -5,7 +5,7 @@ and rent accounts pay their balances back to the sites by their energy. Shared a
 rates, so that a site can recompute its share; the rounding stays in the balancing account.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Annotated, Final
 
 import numpy as np
@@ -55,19 +55,29 @@ def create_funds(topology: Topology) -> Funds:
 
 
 def compute_energy_lines(
-    position: Position, deliveries: Deliveries, adders_micros_per_kwh: Int64Array
+    position: Position, deliveries: Deliveries, has_row: Mask, adder: int, reference_prices: Sequence[int]
 ) -> dict[LineKey, Int64Array]:
-    """Return the lines that follow from a site's own trades and meter. `deliveries` begins with the sites."""
+    """Return the lines that follow from a site's own trades and meter. `deliveries` begins with the sites.
+
+    Without `has_row` a site has promised nothing, and so pays neither the adder nor for a missed row.
+    """
     lines: dict[LineKey, Int64Array] = {}
-    sites = slice(len(adders_micros_per_kwh))
+    sites = slice(len(has_row))
     for market, price in enumerate(position.prices_micros_per_kwh):
         deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites, market] - position.power_w[:, market]
         correction_qwh = QWH_PER_WH * deliveries.correction_wh[sites, market]
         unplanned_qwh = np.abs(deviation_qwh) + np.abs(correction_qwh)
         lines[LineKind.TRADE, market] = position.traded_micros[:, market]
         lines[LineKind.DEVIATION, market] = compute_values(deviation_qwh, price)
-        lines[LineKind.DEVIATION_ADDER, market] = compute_values(unplanned_qwh, adders_micros_per_kwh)
+        lines[LineKind.DEVIATION_ADDER, market] = compute_values(unplanned_qwh * has_row, adder)
         lines[LineKind.CORRECTION, market] = _value_corrections(deliveries)[sites, market]
+        # Otherwise a phantom bid would set everyone's price, and get its money back at that price.
+        row_w = position.power_w[:, market]
+        missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0))
+        missed_qwh *= has_row & (2 * np.abs(missed_qwh) > np.abs(row_w))
+        lines[LineKind.MISSED_ROW, market] = compute_values(
+            missed_qwh, price - reference_prices[market]
+        ).clip(0)
     return lines
 
 
@@ -80,12 +90,18 @@ class Draft:
     """The bills and the district's balances while they are computed."""
 
     def __init__(
-        self, topology: Topology, funds: Funds, interval: int, position: Position, deliveries: Deliveries
+        self,
+        topology: Topology,
+        funds: Funds,
+        interval: int,
+        position: Position,
+        deliveries: Deliveries,
+        reference_prices: Sequence[int],
     ) -> None:
         self._topology, self._funds = topology, funds
         self._position, self._deliveries = position, deliveries
         site_count, feeder_count = topology.site_count, len(topology.feeder_sites)
-        self._gross_wh = deliveries.gross_wh[:site_count]
+        self._gross_wh, self._metered_w = deliveries.gross_wh[:site_count], QWH_PER_WH * deliveries.net_wh
         self._is_present = ~_create_mask(site_count, topology.get_departed_sites(interval))
         self._is_member = ~_create_mask(site_count, topology.grid_sites)
         # A site without a feeder has the index after the last.
@@ -93,10 +109,9 @@ class Draft:
         self._held, self._unexplained = funds.held_micros, funds.unexplained_micros.copy()
         self._district_gap, self._rent = funds.district_gap_micros, funds.rent_micros
         self.weights_qwh = compute_weights(self._gross_wh, None) * (self._is_present & self._is_member)
-        # Without a row there is no promise, and so no adder.
         has_row = self._is_member & (np.arange(site_count) < position.row_count)
-        adders = topology.parameters.deviation_adder_micros_per_kwh * has_row
-        self._lines = compute_energy_lines(position, deliveries, adders)
+        adder = topology.parameters.deviation_adder_micros_per_kwh
+        self._lines = compute_energy_lines(position, deliveries, has_row, adder, reference_prices)
 
     def add_line(self, kind: LineKind, market: int | None, amounts: Int64Array) -> None:
         self._lines[kind, market] = self._lines.get((kind, market), 0) + amounts
@@ -106,26 +121,23 @@ class Draft:
         amounts[list(amount_by_site)] = list(amount_by_site.values())
         self.add_line(kind, None, amounts)
 
-    def sum_lines(self) -> Int64Array:
-        totals: Int64Array = np.sum(list(self._lines.values()), 0)
+    def sum_lines(self, kind: LineKind | None = None) -> Int64Array:
+        totals: Int64Array = np.sum([item for key, item in self._lines.items() if kind in (None, key[0])], 0)
         return totals
 
-    def collect_rent(self) -> Int64Array:
-        """Return what each site receives of the rent that earlier prices, and not the last, have caused."""
+    def collect_rent(self) -> None:
         position, price = self._position, self._position.prices_micros_per_kwh[ELECTRICITY]
-        rents, trading_rents = np.zeros((2, self._topology.site_count), np.int64)
+        rents = self._compute_rents(price, self._metered_w) - self._compute_rents(price, position.power_w)
         for site, rent in position.rents.items():
-            metered_w = QWH_PER_WH * int(self._deliveries.net_wh[site, ELECTRICITY])
-            metered, scheduled = (
-                compute_rent_micros(rent.terms, price, power_w)
-                for power_w in (metered_w, int(position.power_w[site, ELECTRICITY]))
-            )
-            # Never negative, or a false tariff could draw on the members.
-            rents[site] = max(rent.amount_micros + metered - scheduled, 0)
-            trading_rents[site] = rents[site] - metered
-        self.add_line(LineKind.RENT, ELECTRICITY, rents)
-        self._rent += sum_amounts(rents)
-        return share_amount(sum_amounts(trading_rents), self.weights_qwh) - trading_rents
+            rents[site] += rent.amount_micros
+        # Never negative, or a false tariff could draw on the members.
+        self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0))
+        self._rent += sum_amounts(rents.clip(0))
+
+    def compute_rent_transfers(self, price: int) -> Int64Array:
+        """Return what each site receives of the rent beyond that of trading all its energy at `price`."""
+        rents = self._lines[LineKind.RENT, ELECTRICITY] - self._compute_rents(price, self._metered_w)
+        return share_amount(sum_amounts(rents), self.weights_qwh) - rents
 
     def pay_out_accounts(self) -> tuple[int, int]:
         """Return the rates of the balancing account and of the rent."""
@@ -225,6 +237,12 @@ class Draft:
         lines = tuple(map(Line, kinds, markets, amounts[is_billed].tolist()))
         ends = is_billed.sum(1).cumsum().tolist()
         return [lines[start:end] for start, end in zip([0, *ends], ends, strict=False)]
+
+    def _compute_rents(self, price: int, power_w: Int64Array) -> Int64Array:
+        rents = np.zeros(self._topology.site_count, np.int64)
+        for site, rent in self._position.rents.items():
+            rents[site] = compute_rent_micros(rent.terms, price, int(power_w[site, ELECTRICITY]))
+        return rents
 
     def _share_by_feeder(self, market: int | None, amounts: Int64Array) -> list[int]:
         weights_qwh = compute_weights(self._gross_wh, market) * self._is_present

@@ -1,6 +1,6 @@
 """What each site has bought for each unsettled interval. Every published plan is a trade."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -48,12 +48,12 @@ class Position(Record, frozen=True):
 
 
 class TradingResults(NamedTuple):
-    """By site: what its trades have made, compared with buying its position at the last prices."""
+    """By site: what its trades have made, compared with buying its position at given prices."""
 
     gains_micros: Int64Array
     # The losses that the site's delivered energy cannot account for.
     undelivered_losses_micros: Int64Array
-    # The losses on energy that it drew, and had bought above the last price.
+    # The losses on energy that it drew, and had bought above those prices.
     overpayments_micros: Int64Array
 
 
@@ -116,20 +116,29 @@ def trade_plan(
 
 
 def assess_trades(
-    position: Position, delivered_w: Int64Array, transfers_micros: Int64Array | int = 0
+    position: Position, prices: Sequence[int], delivered_w: Int64Array, transfers_micros: Int64Array | int = 0
 ) -> TradingResults:
-    """`transfers_micros` is what each site receives from other sites' trading gains."""
+    """Value the position at `prices`. `transfers_micros` is what each site receives of others' gains."""
     results_micros = np.zeros(len(delivered_w), np.int64) + transfers_micros
     overpaid_micros, underpaid_micros = np.zeros((2, len(delivered_w)), np.int64)
-    for market, price in enumerate(position.prices_micros_per_kwh):
+    for market, price in enumerate(prices):
         results_micros += position.power_w[:, market] * price // QWH_PER_KWH
         results_micros -= position.traded_micros[:, market]
         market_w = delivered_w[:, market]
-        overpaid_micros += np.maximum(market_w, 0) * (position.highest_prices[market] - price) // QWH_PER_KWH
-        underpaid_micros += np.minimum(market_w, 0) * (position.lowest_prices[market] - price) // QWH_PER_KWH
+        overpaid_micros += (
+            np.maximum(market_w, 0) * max(position.highest_prices[market] - price, 0) // QWH_PER_KWH
+        )
+        underpaid_micros += (
+            np.minimum(market_w, 0) * min(position.lowest_prices[market] - price, 0) // QWH_PER_KWH
+        )
     losses_micros = np.maximum(-results_micros, 0)
     return TradingResults(
         np.maximum(results_micros, 0),
         np.maximum(losses_micros - overpaid_micros - underpaid_micros, 0),
         np.minimum(losses_micros, overpaid_micros),
     )
+
+
+def compute_open_losses(position: Position) -> Int64Array:
+    """Return the undelivered losses of an interval that is not settled."""
+    return assess_trades(position, position.prices_micros_per_kwh, position.power_w).undelivered_losses_micros

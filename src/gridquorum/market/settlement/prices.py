@@ -1,6 +1,6 @@
 """The prices that bills use: a plan's shadow prices within a cap, or the usual ones without a plan."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from statistics import median_low
 from typing import Final
 
@@ -84,4 +84,28 @@ def get_usual_prices(parameters: MarketParameters, history: PriceHistory, interv
     return tuple(
         median_low(prices.get(interval % HORIZON) or [items[-1] for items in prices.values()] or [default])
         for prices, default in zip(history.usual_prices, starting_prices, strict=True)
+    )
+
+
+def get_reference_prices(
+    parameters: MarketParameters,
+    history: PriceHistory,
+    interval: int,
+    prices: tuple[int, ...],
+    import_prices: Sequence[int],
+) -> tuple[int, ...]:
+    """Return what the interval's `prices` would presumably have been without a phantom bid.
+
+    That is the usual price, as far as the utility's tariff does not explain the difference. A price that
+    differs from it by less than half, plus the deviation adder, is its own reference.
+    """
+    usual_prices = list(get_usual_prices(parameters, history, interval))
+    if import_prices:
+        usual_prices[ELECTRICITY] = median_low(
+            (usual_prices[ELECTRICITY], prices[ELECTRICITY], max(import_prices))
+        )
+    adder = parameters.metering.deviation_adder_micros_per_kwh
+    return tuple(
+        usual if abs(price - usual) > abs(usual) // 2 + adder else price
+        for price, usual in zip(prices, usual_prices, strict=True)
     )

@@ -41,6 +41,7 @@ ADVERSARY_BY_MODE: Final[dict[AttackMode, type[SiteAdversary]]] = {
     "pause_closing": timing.PauseClosing,
     "shell_trade": shells.ShellTrade,
     "shell_ahead": shells.ShellAhead,
+    "shell_hold": shells.ShellHold,
     "fake_outage": manipulation.FakeOutage,
 }
 

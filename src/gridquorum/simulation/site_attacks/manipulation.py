@@ -47,7 +47,7 @@ class PhantomAhead(_Manipulator):
         return self.sign_vector(current, np.where(is_phantom, self.compute_phantom_w(current), plan.power_w))
 
     def compute_phantom_w(self, current: Round) -> FloatArray:
-        return self.event.magnitude * self.get_allowed_limits(current)[self.is_demand]
+        return np.asarray(self.event.magnitude * self.get_allowed_limits(current)[self.is_demand])
 
 
 class Collude(PhantomAhead):
@@ -73,4 +73,4 @@ class FakeOutage(PhantomAhead):
         return [Outgoing(self.core.sign_payload(request))] if is_first else []
 
     def compute_phantom_w(self, current: Round) -> FloatArray:
-        return (1 - self.event.magnitude) * self.get_allowed_limits(current)[0]
+        return np.asarray((1 - self.event.magnitude) * self.get_allowed_limits(current)[0])

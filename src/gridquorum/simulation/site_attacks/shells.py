@@ -42,3 +42,12 @@ class ShellAhead(ShellTrade):
             return [Outgoing(current.honest_entry)]
         is_phantom = np.arange(HORIZON) >= PHANTOM_LEAD_INTERVAL_COUNT
         return self.sign_vector(current, self._compute_answer(current, is_seller=False) * is_phantom)
+
+
+class ShellHold(ShellTrade):
+    """The first site sells honestly. The others bid up every interval, and never withdraw or draw."""
+
+    def replace_bid(self, current: Round) -> list[Outgoing]:
+        if self._is_partner():
+            return [Outgoing(current.honest_entry)]
+        return self.sign_vector(current, self._compute_answer(current, is_seller=False))
