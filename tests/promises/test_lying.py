@@ -1,5 +1,7 @@
 """A short campaign with lying sites and Byzantine validators passes, and its false bills are caught."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -80,6 +82,10 @@ def increment_field(name):
         (add_lines(bills.DEVIATION, 1, -1), "in line 1"),
         (add_lines(bills.DEVIATION_ADDER, 1, -1), "in line 2"),
         (add_lines(bills.PENALTY, 1, -1), "the site is honest"),
+        (add_lines(bills.MISSED_ROW, 1, -1), "in line 13"),
+        (add_lines(bills.RENT, 1, -1), "congestion rent"),
+        (lambda document: document.summary.caps.__setitem__(0, 10**9), "the caps"),
+        (lambda document: document.summary.shadow_prices.append(1), "other prices"),
         (increment_field("scheduled_w"), "last binding row"),
         (increment_field("metered_wh"), "meter's readings"),
         (lambda document: document.bills.reverse(), "another site"),
@@ -93,6 +99,25 @@ def test_false_bill_that_a_quorum_signed(history, monkeypatch, change_document, 
 
     monkeypatch.setattr(bills, "collect_bills", collect_changed_bills)
     assert text in judge_history(history).violations["billed"][0]
+
+
+@pytest.mark.parametrize(
+    ("deposit", "account", "text"),
+    [
+        (100, [7, [], 100, 0, 0, 0], None),
+        (100, [8, [], 100, 0, 0, 0], "does not follow"),
+        (101, [8, [], 100, 0, 0, 0], "exceed what was paid in"),
+        (101, [7, [], 100, 0, 1, 0], "without any record"),
+        (100, [7, [], 100, 0, 0, 101], "more payable"),
+    ],
+)
+def test_false_deposit(deposit, account, text):
+    summary, failures = bills.Summary([], [], [], False, 0, []), []
+    old = bills.Bill(0, 0, [], [], [], False, [], 0, 100, b"", [0, [], 100, 0, 0, 0])
+    new = bills.Bill(0, 1, [], [], [], False, [[bills.TRADE, 0, 7]], 0, deposit, b"", account)
+    documents = [bills.BillsDocument(bill.interval, 1, [], [bill], summary) for bill in (old, new)]
+    bills.check_deposits(documents, SimpleNamespace(fail=lambda _, message: failures.append(message)))
+    assert [text in message for message in failures] == [True] * (text is not None)
 
 
 @pytest.mark.parametrize(
@@ -134,6 +159,6 @@ def test_cap_is_due_only_after_three_missed_promises(history, delivered_shares, 
         )
         for share in delivered_shares
     ]
-    supply_cap_w = 5000 * max(delivered_shares) + 100 if is_capped else np.inf
+    supply_cap_w = 5000 * delivered_shares[-1] + 100 if is_capped else np.inf
     lower_w, upper_w = compute_cap_w(district, documents, 0, 1)
     assert (lower_w.tolist(), upper_w.tolist()) == ([-supply_cap_w, -np.inf], [np.inf, np.inf])

@@ -1,16 +1,27 @@
 """Every replica serves the same bills, which follow from the ledger's schedules and readings."""
 
 from collections import Counter, defaultdict, namedtuple
+from itertools import pairwise
 
+import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.positions import Position
 from tests.promises.checker.wire import QWH_PER_KWH
 
-TRADE, DEVIATION, DEVIATION_ADDER, RESTITUTION, PENALTY = 0, 1, 2, 8, 9
+TRADE, DEVIATION, DEVIATION_ADDER, RESTITUTION, PENALTY, RENT, DEFAULT, MISSED_ROW = 0, 1, 2, 8, 9, 10, 11, 13
 
-Bill = namedtuple("Bill", "site interval scheduled_w metered_wh correction_wh is_estimated lines")
-BillsDocument = namedtuple("BillsDocument", "interval height account_payments_micros bills")
+Bill = namedtuple(
+    "Bill",
+    "site interval scheduled_w metered_wh correction_wh is_estimated lines held deposit salt account",
+    defaults=(0, 0, b"", None),
+)
+Account = namedtuple("Account", "uninvoiced invoices required arrears payment payable")
+Summary = namedtuple("Summary", "prices shadow_prices caps is_unplanned batch_number reference_prices")
+BillsDocument = namedtuple(
+    "BillsDocument", "interval height account_payments_micros bills summary", defaults=(None,)
+)
 
 
 def collect_bills(district, history, ledger, verdict):
@@ -30,11 +41,10 @@ def collect_bills(district, history, ledger, verdict):
         if wire.compute_merkle_root(list(map(wire.hash_leaf, leaves))) != root:
             verdict.fail("identical", f"the bills that were served for height {height} are not the header's")
             continue
-        feeder_payments_micros, *other_payments_micros = decode(leaves[0])[3:6]
-        bills = [Bill(*decode(leaf)[: len(Bill._fields)]) for leaf in leaves[1:]]
-        documents.append(
-            BillsDocument(interval, height, feeder_payments_micros + other_payments_micros, bills)
-        )
+        fields = decode(leaves[0])
+        summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16)))
+        bills = [Bill(*decode(leaf)) for leaf in leaves[1:]]
+        documents.append(BillsDocument(interval, height, fields[3] + fields[4:6], bills, summary))
     return documents
 
 
@@ -45,14 +55,42 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
         if total_micros := sum(amounts_micros + document.account_payments_micros):
             verdict.fail("billed", f"the payments of interval {document.interval} sum to {total_micros}")
         lying_sites, _ = timeline.find_liars(document.height)
+        position = positions.get(document.interval)
+        for error in _list_price_errors(district, position, document.summary):
+            verdict.fail("billed", f"interval {document.interval} has {error}")
+        if position is None:
+            zeros = np.zeros((len(document.bills), 2), np.int64)
+            position = Position(zeros, zeros, document.summary.prices, None, None)
         for site, bill in enumerate(document.bills):
-            errors = _list_errors(district, signed, positions.get(document.interval), bill)
+            errors = _list_errors(district, signed, position, document.summary, bill)
             if bill[:2] != (site, document.interval):
                 errors.append("another site or interval")
             if site not in lying_sites and any(line[0] in (RESTITUTION, PENALTY) for line in bill.lines):
                 errors.append("a penalty or restitution, although the site is honest")
             for error in errors:
                 verdict.fail("billed", f"site {site}'s bill for interval {document.interval} has {error}")
+
+
+def check_deposits(documents, verdict):
+    """A balance changes only by its bill and its payments, and no site holds money that was not paid in."""
+    paid_in_micros = None
+    for previous, document in pairwise(documents):
+        paid_in_micros = paid_in_micros or sum(bill.deposit for bill in previous.bills)
+        for old, new in zip(previous.bills, document.bills, strict=False):
+            account = Account(*new.account)
+            paid_in_micros += account.payment
+            errors = {
+                "a balance that does not follow from its lines": previous.interval + 1 == document.interval
+                and _compute_debt(new) - _compute_debt(old)
+                != sum(line[2] for line in new.lines) - account.payment,
+                "more payable than deposited": not 0 <= account.payable <= new.deposit,
+                "a payment or default without any record": not document.summary.batch_number
+                and (account.payment or any(line[0] == DEFAULT for line in new.lines)),
+            }
+            for error in filter(errors.get, errors):
+                verdict.fail("billed", f"site {new.site}'s bill for interval {new.interval} has {error}")
+        if sum(bill.deposit for bill in document.bills) > paid_in_micros:
+            verdict.fail("billed", f"the deposits after interval {document.interval} exceed what was paid in")
 
 
 def check_settlement_order(district, ledger, verdict):
@@ -63,9 +101,24 @@ def check_settlement_order(district, ledger, verdict):
         verdict.fail("billed", f"the billed intervals are {intervals}")
 
 
-def _list_errors(district, signed, position, bill):
-    if position is None:
-        return ["no schedule"]
+def _compute_debt(bill):
+    account = Account(*bill.account)
+    return account.uninvoiced + sum(invoice[-1] for invoice in account.invoices) - bill.deposit
+
+
+def _list_price_errors(district, position, summary):
+    scarcity_cap = district.scarcity_cap_micros_per_kwh
+    if not set(summary.caps) <= {district.price_cap_micros_per_kwh, scarcity_cap}:
+        yield f"the caps {summary.caps}"
+    if summary.is_unplanned != (position is None):
+        yield "no schedule, or is billed as if it had none"
+    elif position is None and max(map(abs, summary.prices)) > scarcity_cap:
+        yield "a scarce price without a schedule"
+    elif position and summary[:2] != (position.prices_micros_per_kwh, position.shadow_prices):
+        yield "other prices than its last schedule"
+
+
+def _list_errors(district, signed, position, summary, bill):
     errors, amounts_micros = [], Counter()
     if bill.scheduled_w != position.power_w[bill.site].tolist():
         errors.append("another power than its last binding row")
@@ -73,10 +126,22 @@ def _list_errors(district, signed, position, bill):
         errors.append("another energy than its meter's readings")
     for kind, market, amount_micros in bill.lines:
         amounts_micros[kind, market] += amount_micros
-    adder = 0 if district.sites[bill.site].is_grid_connection else district.deviation_adder_micros_per_kwh
+    is_grid = district.sites[bill.site].is_grid_connection
+    has_row = not (is_grid or summary.is_unplanned)
+    adder = has_row * district.deviation_adder_micros_per_kwh
+    if (
+        amounts_micros[RENT, None] > 0
+        or amounts_micros[RENT, 0] < 0
+        or (amounts_micros[RENT, 0] and not is_grid)
+    ):
+        errors.append("congestion rent that does not go from the grid connection to the members")
     for market, price in enumerate(position.prices_micros_per_kwh):
         deviation_qwh = 4 * bill.metered_wh[market] - bill.scheduled_w[market]
+        row_w = bill.scheduled_w[market]
+        missed_qwh = sorted((0, -deviation_qwh, row_w))[1]
+        premium = (has_row and 2 * abs(missed_qwh) > abs(row_w)) * (price - summary.reference_prices[market])
         expected_micros = {
+            MISSED_ROW: max(missed_qwh * premium // QWH_PER_KWH, 0),
             TRADE: position.traded_micros[bill.site, market],
             DEVIATION: deviation_qwh * price // QWH_PER_KWH,
             DEVIATION_ADDER: (abs(deviation_qwh) + 4 * abs(bill.correction_wh[market]))

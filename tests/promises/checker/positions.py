@@ -8,12 +8,15 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 
 # The first two are by site and market, and the others by market.
-Position = namedtuple("Position", "power_w traded_micros prices_micros_per_kwh shift_w")
+Position = namedtuple("Position", "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices")
 
 
-def compute_positions(district, ledger):
-    """Each schedule trades the intervals that had not begun by the time of the block after it."""
-    positions = {}
+def compute_positions(district, ledger, documents):
+    """Each schedule trades the intervals that had not begun by the time of the block after it.
+
+    It trades within the cap that the interval's bills state, which `check_bills` checks.
+    """
+    positions, caps = {}, {document.interval: np.array(document.summary.caps) for document in documents}
     for solve in ledger.solves.values():
         if not solve.is_published or not (successor := ledger.get_header(solve.last_height + 1)):
             continue
@@ -26,12 +29,15 @@ def compute_positions(district, ledger):
         shift_w = wire.decode_vector(solve.shift)
         for column in range(wire.HORIZON):
             if (interval := solve.first_interval + column) > successor.time_ms // wire.INTERVAL_MS:
-                old = positions.get(interval, Position(0, 0, None, None))
-                trade_micros = (power_w[..., column] - old.power_w) * prices[:, column] // wire.QWH_PER_KWH
+                old = positions.get(interval, Position(0, 0, None, None, None))
+                cap = caps.get(interval, district.price_cap_micros_per_kwh)
+                billed_prices = prices[:, column].clip(-cap, cap)
+                trade_micros = (power_w[..., column] - old.power_w) * billed_prices // wire.QWH_PER_KWH
                 positions[interval] = Position(
                     power_w[..., column],
                     old.traded_micros + trade_micros,
-                    prices[:, column].tolist(),
+                    billed_prices.tolist(),
                     shift_w[:, column],
+                    prices[:, column].tolist(),
                 )
     return positions

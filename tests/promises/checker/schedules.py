@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
-from tests.promises.checker.caps import compute_cap_w
+from tests.promises.checker.caps import compute_cap_w, compute_metered_range_w
 
 # A bid counts for 12 rounds after its own, and its site is then treated as heard for 12 more.
 MAX_ROW_AGE_ROUNDS = 24
@@ -45,14 +45,17 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
         lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
             previous_row = previous_rows and previous_rows[row.site]
-            may_be_capped = row.site in lying_sites and not row.round
-            cap_w = compute_cap_w(district, bills, row.site, solve.first_height) if may_be_capped else None
-            _check_row(solve, row, previous_row, cap_w, signed, verdict)
+            caps_w = []
+            if row.site in lying_sites and not row.round:
+                caps_w.append(compute_cap_w(district, bills, row.site, solve.first_height))
+                if previous_row:
+                    caps_w.append(compute_metered_range_w(district, bills, previous_row, solve.first_height))
+            _check_row(solve, row, previous_row, caps_w, signed, verdict)
         _check_inclusion(solve, rows, timeline, verdict)
         previous_rows = rows
 
 
-def _check_row(solve, row, previous_row, cap_w, signed, verdict):
+def _check_row(solve, row, previous_row, caps_w, signed, verdict):
     location = f"site {row.site}'s row of solve {solve.number}"
     verdict.count("bounded")
     lower_w, upper_w = signed.get_bounds_w(row.site, solve.first_height)
@@ -65,20 +68,23 @@ def _check_row(solve, row, previous_row, cap_w, signed, verdict):
         expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
     if np.array_equal(row.power_w, expected_w):
         return
-    if cap_w and _is_capped(row.power_w, expected_w, cap_w):
+    if _is_capped(row.power_w, expected_w, caps_w):
         verdict.count("capped rows")
     else:
         verdict.fail("signed", f"{location} is not its signed {'bid' if row.round else 'fallback'}")
 
 
-def _is_capped(power_w, held_w, cap_w):
-    """A cap expires, so each market and direction may be at its cap or have none."""
-    return all(
+def _is_capped(power_w, held_w, caps_w):
+    """A cap expires, so each market and direction may be at one of its caps or have none."""
+    return held_w is not None and all(
         any(
-            np.array_equal(market_w, market_held_w.clip(*limits_w))
-            for limits_w in product((lower_w, -np.inf), (upper_w, np.inf))
+            np.array_equal(power_w[market], held_w[market].clip(*limits_w))
+            for limits_w in product(
+                (-np.inf, *(lower_w[market] for lower_w, _ in caps_w)),
+                (np.inf, *(upper_w[market] for _, upper_w in caps_w)),
+            )
         )
-        for market_w, market_held_w, lower_w, upper_w in zip(power_w, held_w, *cap_w, strict=True)
+        for market in range(len(power_w))
     )
 
 

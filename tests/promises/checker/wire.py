@@ -125,6 +125,11 @@ class District:
         self.meter_ratings_w = {key: ratings_w for _, key, ratings_w in meters}
         self.tolerance_w = genesis[6][0]
         self.deviation_adder_micros_per_kwh = genesis[6][11][8]
+        # The parameters of later releases follow those of the first, by name.
+        named = genesis[6][13] if len(genesis[6]) > 13 else {}
+        self.price_cap_micros_per_kwh = named.get("billing.price_cap_micros_per_kwh", 4_000_000)
+        scarcity_cap_ppm = named.get("billing.scarcity_cap_ppm", 250_000)
+        self.scarcity_cap_micros_per_kwh = self.price_cap_micros_per_kwh * scarcity_cap_ppm // 1_000_000
         self.validator_count = len(self.validator_keys)
         self.quorum = self.validator_count - (self.validator_count - 1) // 3
 
