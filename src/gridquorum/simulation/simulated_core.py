@@ -14,7 +14,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request
 from gridquorum.protocol.units import Int64Array
 from gridquorum.simulation.control import DeviceState
-from gridquorum.simulation.events import DeviceOutage, Event, SiteSilent, SiteSlow
+from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
 from gridquorum.simulation.site_attacks import Outgoing, create_adversary
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
@@ -60,6 +60,7 @@ class SimulatedCore(AgentCore):
         self._seed = seed
         # By the key of their event.
         self._faults: dict[int, Fault] = {}
+        self._attack_keys: set[int] = set()
         self._outages: dict[int, DeviceOutage] = {}
         # By solve, the first interval and the devices that it planned from.
         self._plan_starts: BoundedMap[int, tuple[int, list[DeviceInput]]] = BoundedMap(
@@ -72,9 +73,12 @@ class SimulatedCore(AgentCore):
             self._report_service(event.device_type)
         elif fault := self._create_fault(event):
             self._faults[key] = fault
+            if isinstance(event, SiteAttack):
+                self._attack_keys.add(key)
 
     def end_event(self, key: int) -> None:
         self._faults.pop(key, None)
+        self._attack_keys.discard(key)
         if outage := self._outages.pop(key, None):
             self._report_service(outage.device_type)
 
@@ -104,6 +108,10 @@ class SimulatedCore(AgentCore):
         problem = super()._create_problem(solve, limits_w)
         self._plan_starts.put(solve.solve, (solve.first_interval, list(problem.devices)))
         return problem
+
+    def _request_solve_if_held(self, header: Header) -> bool:
+        """An attacker sends what its mode says, and only `request_flood` asks for solves."""
+        return not self._attack_keys and super()._request_solve_if_held(header)
 
     def _create_fault(self, event: Event) -> Fault | None:
         if isinstance(event, SiteSilent):
