@@ -1,7 +1,8 @@
 """Counts the flags and limits that honest sites get in long runs across both clock changes.
 
 Run it from the repository's root: python -m benchmarks.honest_runs [--sites 100] [--days 30] [--seeds 1 2]
-It also prints each innocent condition as the run showed it. It exits with 1 on a flag or a missing condition.
+It also prints each innocent condition as the run showed it. It exits with 1 on a flag, held money, a limit
+within a site's metered range, or a missing condition.
 """
 
 import argparse
@@ -16,7 +17,6 @@ from pathlib import Path
 
 import numpy as np
 
-from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.generator import generate_scenario
@@ -29,6 +29,8 @@ from tests.attacks.honest_run import ENERGY_CENTRE, RESTARTING_FACTORY, add_disr
 CLOCK_CHANGE_DAY_BY_SEASON = {"winter": 75, "autumn": 19}
 SHUTDOWN_INTERVAL_COUNT = HORIZON + 36
 MIN_RUNNING_KW = 1
+# Bill lines, and solves of a site, that an honest district must not have.
+FAULT_COUNTS = ("penalty", "held", "default", "limited_within_metered_range")
 
 
 class HonestRun:
@@ -36,6 +38,7 @@ class HonestRun:
         self.scenario, self.counts = scenario, Counter()
         self.district = InProcessDistrict(scenario, reading_period_ms=INTERVAL_MS, on_block=self._count_block)
         self._meter_errors, self._factory_loads_kw, self._first_standby_indexes = [], [], {}
+        self._envelope_w = 0
 
     def run_intervals(self, interval_count):
         district, site_count = self.district, len(self.scenario.sites)
@@ -44,7 +47,10 @@ class HonestRun:
             true_wh = district.physics.compute_power_w()[:site_count, ELECTRICITY] / 4
             self._observe_devices(index)
             district.run_until(15 * index + 15)
-            for _, bills in district.bills:
+            for summary, bills in district.bills:
+                self.counts["capped_intervals"] += (
+                    summary.prices_micros_per_kwh != summary.shadow_prices_micros_per_kwh
+                )
                 metered_wh = np.array([bill.metered_wh[ELECTRICITY] for bill in bills])
                 self._meter_errors.append(np.where(true_wh > 5000, metered_wh / (true_wh + 1e-9) - 1, np.nan))
                 self.counts.update(line.kind.name.lower() for bill in bills for line in bill.lines)
@@ -91,11 +97,13 @@ class HonestRun:
         bids = [entry.payload for entry in block.entries if isinstance(entry.payload, Bid)]
         self.counts.update(bids=len(bids), notices=sum(bid.has_notice for bid in bids))
         if (solve := transition.state.solve) is not None and solve.round == 1:
-            is_limited = solve.register.limits.allowed_w < transition.state.roster.topology.connections_w
-            is_suspect = transition.state.conduct.suspect_end_intervals >= solve.task.first_interval
+            state, allowed_w = transition.state, solve.register.limits.allowed_w
+            connections_w = state.roster.topology.connections_w
+            self._envelope_w = np.maximum(self._envelope_w, state.accounts.credit.envelope_w)
+            is_within_range = allowed_w < np.minimum(self._envelope_w, connections_w)
             self.counts.update(
-                limited_site_solves=int(is_limited.any((1, 2)).sum()),
-                suspect_site_solves=int(is_suspect.any((1, 2)).sum()),
+                limited_site_solves=int((allowed_w < connections_w).any((1, 2)).sum()),
+                limited_within_metered_range=int(is_within_range.any((1, 2)).sum()),
             )
 
 
@@ -113,14 +121,15 @@ def run_district(site_count, day_count, events_per_day, season, seed):
         "season": season,
         "seed": seed,
         "flags": Counter(flag.rule for flag in district.flags),
-        "penalties": run.counts[LineKind.PENALTY.name.lower()],
+        **{key: run.counts[key] for key in (*FAULT_COUNTS, "failed_solve", "missed_row", "capped_intervals")},
         "solves": len(district.solve_ends),
         "failed_solves": sum(end.failure is not None and not end.is_retried for end in district.solve_ends),
-        **{key: run.counts[key] for key in ("bids", "notices", "limited_site_solves", "suspect_site_solves")},
+        **{key: run.counts[key] for key in ("bids", "notices", "limited_site_solves")},
         **conditions,
     }
     print(json.dumps(result), flush=True)
     faults = [*map(str, district.flags), *(f"no {key}" for key, value in conditions.items() if not value)]
+    faults += [f"{key} = {run.counts[key]}" for key in FAULT_COUNTS if run.counts[key]]
     return [f"{season}, seed {seed}: {fault}" for fault in faults]
 
 

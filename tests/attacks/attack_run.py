@@ -31,6 +31,7 @@ MAGNITUDE_BY_MODE = {"meter_scale": 0.75, "check_meter_scale": 0.75, "false_cost
 class SolveRecord:
     """A solve together with its retries."""
 
+    first_interval: int = 0
     round_count: int = 0
     retry_count: int = 0
     duration_ms: int = 0
@@ -129,6 +130,7 @@ class ObservedDistrict(InProcessDistrict):
         if (end := outcome.solve_end) is None:
             return
         record = self._record
+        record.first_interval = parent.solve.task.first_interval
         record.round_count += end.round_count
         if end.is_retried:
             record.retry_count += 1

@@ -13,6 +13,9 @@ from gridquorum.site.forecast import Forecast
 
 RESTARTING_FACTORY, STANDBY_HOST, ENERGY_CENTRE = 0, -3, -2
 SPIKE_PRICE = 1.5
+# After the restart, the tariff spikes and the grid connection fails in turn, this many intervals apart.
+CRISIS_SPACING_INTERVAL_COUNT = 5 * HORIZON // 2 + 7
+GRID_OUTAGE_MINUTES = 45
 
 
 def add_disruptions(scenario, start_day, restart_interval_count, end_minute, events_per_day):
@@ -33,11 +36,17 @@ def add_disruptions(scenario, start_day, restart_interval_count, end_minute, eve
         devices.append(device)
     spike_index = start_day * HORIZON + restart_interval_count + 1
     columns["import_price"] = columns["import_price"].copy()
-    columns["import_price"][spike_index : spike_index + 4] = SPIKE_PRICE
+    for index in range(spike_index, len(columns["import_price"]), 2 * CRISIS_SPACING_INTERVAL_COUNT):
+        columns["import_price"][index : index + 4] = SPIKE_PRICE
     centre_id, restart_minute = scenario.sites[ENERGY_CENTRE].id, 15 * restart_interval_count
     events = [
         DeviceOutage((centre_id,), device_type, at_minute=restart_minute + 2, duration_minutes=180)
         for device_type in ("generator", "chp", "heat_pump")
+    ]
+    spacing_minutes = 15 * CRISIS_SPACING_INTERVAL_COUNT
+    events += [
+        DeviceOutage((scenario.sites[-1].id,), "grid", at_minute=minute, duration_minutes=GRID_OUTAGE_MINUTES)
+        for minute in range(restart_minute + spacing_minutes + 2, end_minute, 2 * spacing_minutes)
     ]
     generator = random.Random(scenario.seed)
     events += [

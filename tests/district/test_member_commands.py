@@ -1,4 +1,4 @@
-"""The audit, statement, read, dispute and ruling commands against real validator processes."""
+"""The audit, statement, account, payment, read, dispute and ruling commands against real validator processes."""
 
 import csv
 import json
@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import threading
+from decimal import Decimal
 
 import pytest
 
@@ -26,6 +27,28 @@ def run_command(*arguments, exit_code=0):
 
 def parse_rows(text):
     return list(csv.DictReader(text.splitlines()))
+
+
+def check_payments(process, genesis, keys, site_id, site_options):
+    """The site posts 50.25 of collateral, which two of the four validators' owners record."""
+
+    def record(validator, *options, exit_code=0):
+        key_path = keys / f"validator-0{validator}.key"
+        return run_command("payment", genesis, "--key", key_path, *options, exit_code=exit_code)
+
+    def read_account():
+        text = run_command("account", *site_options).stdout
+        return text, Decimal(re.search(r"([\d.]+) .*deposited", text)[1])
+
+    deposit, receipt = read_account()[1], ("--number", 1, "--received", f"{site_id}=50.25")
+    assert "such as 1250.40" in record(0, "--number", 1, "--received", f"{site_id}=1,50", exit_code=2).stderr
+    assert "has been collected" in record(0, "--number", 1, "--payout", f"{site_id}=1", exit_code=1).stderr
+    assert ["has taken effect" in record(index, *receipt).stdout for index in range(2)] == [False, True]
+    assert "taken effect already" in record(2, *receipt, exit_code=1).stderr
+    while "after payment batch 1" not in (account := read_account())[0]:
+        assert process.poll() is None
+    assert account[1] == deposit + Decimal("50.25")
+    assert "50.250000 paid" in run_command("statement", *site_options).stderr
 
 
 def test_flagged_site_reads_its_statement_and_disputes_and_a_quorum_rules(tmp_path):
@@ -79,6 +102,8 @@ def test_flagged_site_reads_its_statement_and_disputes_and_a_quorum_rules(tmp_pa
                 penalty
             ]
             assert f"case {case}, closed at height" in statement.stderr
+
+            check_payments(process, genesis, keys, site_id, site_options)
 
             proof_options = ("--validator", 1, "--proof-file", tmp_path / "proof")
             assert len(parse_rows(run_command("read", "prices", *site_options, *proof_options).stdout)) == 96

@@ -19,7 +19,7 @@ from gridquorum.market.settlement.interval_end import settle_due_interval
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
+from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.physics.district import PhysicalDistrict
@@ -56,9 +56,11 @@ def create_scenario(loads_kw, limit_kw=None, extra_devices=(), **keys):
 
 
 class MeteredDistrict:
-    def __init__(self, scenario, reading_period_ms=INTERVAL_MS, **parameters):
+    def __init__(self, scenario, reading_period_ms=INTERVAL_MS, billing=None, **parameters):
         addresses = [("127.0.0.1", 1 + index) for index in range(4)]
-        market_parameters = MarketParameters(metering=MeteringParameters(**parameters))
+        market_parameters = MarketParameters(
+            metering=MeteringParameters(**parameters), billing=billing or BillingParameters()
+        )
         district = found_district(scenario, addresses, market_parameters, b"test")
         self.scenario, self.genesis, self.keys = scenario, district.genesis, district.keys
         self.physics = PhysicalDistrict(scenario, district, reading_period_ms)

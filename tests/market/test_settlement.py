@@ -12,6 +12,7 @@ from gridquorum.protocol.encoding import ZERO_DIGEST, encode
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payments import MAX_PAYMENT_MICROS, Payment, PaymentBatch, Tariff
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.in_process import InProcessDistrict
@@ -141,11 +142,17 @@ INDEXES = st.sampled_from([0, 1, 2, 3, 4, (1 << 31) - 1])
 TIMES_MS = COUNTERS | st.integers(0, 3 * INTERVAL_MS).map(lambda offset_ms: 1_799_625_600_000 + offset_ms)
 REGISTERS = st.tuples(*[st.sampled_from([0, 1, 50_000, 1 << 31, (1 << 32) - 1])] * 4)
 CARDS = st.builds(MeterCard, st.just("serial"), st.just(bytes(32)), st.tuples(COUNTERS, COUNTERS))
+PAYMENTS = st.builds(Payment, INDEXES, st.sampled_from([-MAX_PAYMENT_MICROS, -1, 1, MAX_PAYMENT_MICROS]))
+TARIFF_PRICES = st.sampled_from([-(1 << 31), 0, (1 << 31) - 1]).map(
+    lambda price: np.full(192, price, "<i4").tobytes()
+)
 PAYLOADS = st.one_of(
     st.builds(Reading, COUNTERS, TIMES_MS, REGISTERS, st.just(ZERO_DIGEST)),
     st.builds(MeterService, COUNTERS, INDEXES, COUNTERS, CARDS, TIMES_MS),
     st.builds(Dispute, COUNTERS, st.text(max_size=3)),
     st.builds(Ruling, COUNTERS, COUNTERS, st.sampled_from(Verdict), st.none() | INDEXES, COUNTERS),
+    st.builds(PaymentBatch, COUNTERS, COUNTERS, st.tuples(PAYMENTS, PAYMENTS), TIMES_MS),
+    st.builds(Tariff, INDEXES, COUNTERS, COUNTERS, TARIFF_PRICES, INDEXES, INDEXES),
 )
 
 
@@ -163,6 +170,7 @@ def test_no_signed_entry_makes_execution_raise(blocks):
         for entry in entries:
             is_account_entry_pending(district.topology, district.accounts, entry, district.time_ms)
         district.commit(entries, district.time_ms + INTERVAL_MS)
+        district.publish()
     data = encode_state(replace(create_state(district.genesis), accounts=district.accounts))
     assert encode_state(decode_snapshot(district.genesis, data, State)) == data
     check_money_is_conserved(district)

@@ -13,13 +13,12 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
-from gridquorum.market.settlement.amounts import sum_amounts
+from gridquorum.market.settlement.amounts import share_amount, sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import (
     Position,
-    TradingResults,
     assess_trades,
     compute_open_losses,
     create_empty_position,
@@ -149,16 +148,15 @@ def _record_trades(
     draft: Draft,
 ) -> Clearing:
     """Move the interval's undelivered losses from the open positions to the billing period."""
-
-    def assess_at(prices: Sequence[int]) -> TradingResults:
-        return assess_trades(position, prices, metered_w, draft.compute_rent_transfers(prices[ELECTRICITY]))
-
-    exposure = record_results(clearing.open_period.exposure, assess_at(position.prices_micros_per_kwh))
-    # A missed row is such a loss too, and the others' gains from it are those over the reference prices.
+    prices = position.prices_micros_per_kwh
+    results = assess_trades(position, prices, metered_w, draft.compute_rent_transfers(prices[ELECTRICITY]))
+    exposure = record_results(clearing.open_period.exposure, results)
+    # A missed row is such a loss too. The others gain over the reference prices, and share its charge.
     if (missed_micros := draft.sum_lines(LineKind.MISSED_ROW)).any():
-        exposure = record_results(
-            exposure, assess_at(reference_prices)._replace(undelivered_losses_micros=missed_micros)
-        )
+        transfers_micros = draft.compute_rent_transfers(reference_prices[ELECTRICITY])
+        transfers_micros += share_amount(sum_amounts(missed_micros), draft.weights_qwh)
+        results = assess_trades(position, reference_prices, metered_w, transfers_micros)
+        exposure = record_results(exposure, results._replace(undelivered_losses_micros=missed_micros))
     return replace(
         clearing,
         open_period=replace(clearing.open_period, exposure=exposure),

@@ -1,0 +1,155 @@
+"""What lies, shortages and congestion cost, with real agents in small districts."""
+
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.events import DeviceOutage, SiteAttack
+from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.specification import (
+    ConnectionLimits,
+    CurtailableLoad,
+    FixedLoad,
+    Generator,
+    Grid,
+    SiteSpecification,
+)
+from tests.attacks.attack_run import ObservedDistrict
+from tests.attacks.payments import compute_payments
+from tests.attacks.shells import add_shells
+from tests.market.metered_district import START, START_INTERVAL
+
+HOSPITAL, STORE, PLANT, GRID, SHELL_SELLER, SHELL_BUYER = range(6)
+TARIFF, PRICE_CAP, SCARCITY_CAP = 0.2, 5.0, 1.25
+
+
+def create_scenario(grid_kw=3000, plant_cost=0.1, curtailment_cost=20.0, extra_load_kw=None):
+    """A hospital draws 2,000 kW and a cold store 200 kW. A plant supplies 1,000 kW, and the grid the rest.
+
+    `extra_load_kw` maps an interval to what the hospital draws in addition.
+    """
+    extra_kw = np.zeros(3 * HORIZON)
+    extra_kw[list(extra_load_kw or {})] = list((extra_load_kw or {}).values())
+    hospital = (
+        FixedLoad(market="electricity", profile=1.0, scale_kw=2000),
+        FixedLoad(market="electricity", profile="extra", scale_kw=1),
+    )
+    store = CurtailableLoad(
+        market="electricity", profile=1.0, scale_kw=200, min_fraction=0.0, cost_per_kwh=curtailment_cost
+    )
+    plant = Generator(market="electricity", max_kw=1000, cost_per_kwh=plant_cost)
+    grid = Grid(max_import_kw=grid_kw, max_export_kw=1000, import_price=TARIFF, export_price=0.05)
+    sites = (
+        SiteSpecification("hospital", feeder="f", electricity=ConnectionLimits(2500, 0), devices=hospital),
+        SiteSpecification("store", feeder="f", electricity=ConnectionLimits(250, 0), devices=(store,)),
+        SiteSpecification("plant", feeder="f", electricity=ConnectionLimits(0, 1000), devices=(plant,)),
+        SiteSpecification("grid", electricity=ConnectionLimits(1000, grid_kw), devices=(grid,)),
+    )
+    forecast = Forecast(START_INTERVAL, {"extra": extra_kw}, ZoneInfo("UTC"))
+    return Scenario(start=START, timezone="UTC", sites=sites, forecast=forecast)
+
+
+def run_district(scenario, interval_count, *events):
+    district = ObservedDistrict(replace(scenario, events=events))
+    district.run_until(15 * interval_count + 1)
+    return district
+
+
+def sum_lines(district, site, *kinds, bills=slice(None)):
+    lines = (line for _, items in district.bills[bills] for line in items[site].lines)
+    return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds) / 1e6
+
+
+@pytest.mark.parametrize(
+    ("mode", "partner", "interval_count"),
+    [
+        ("shell_trade", SHELL_SELLER, 6),
+        ("shell_trade", PLANT, 6),
+        ("shell_ahead", PLANT, 8),
+        ("shell_hold", PLANT, 8),
+    ],
+)
+def test_coalition_gains_nothing_when_its_shell_defaults(mode, partner, interval_count):
+    scenario, coalition = add_shells(create_scenario()), [partner, SHELL_BUYER]
+    site_ids = tuple(scenario.sites[site].id for site in coalition)
+    attack = SiteAttack(site_ids, mode, at_minute=14, duration_minutes=15 * interval_count)
+    honest, district = (run_district(scenario, interval_count + 3, *events) for events in ((), (attack,)))
+    prices, honest_payments = honest.list_prices(), compute_payments(honest.state)
+    collateral = district.state.accounts.clearing.deposits_micros[SHELL_BUYER] / 1e6
+    assert compute_payments(district.state)[SHELL_BUYER] > 2 * collateral, "the attack has not moved prices"
+
+    payments = compute_payments(district.state, dict.fromkeys(coalition, 0))
+    gains = district.compute_value(prices) - payments - honest.compute_value(prices) + honest_payments
+    assert payments[SHELL_BUYER] == pytest.approx(collateral, abs=0.01)
+    assert gains[coalition].sum() < 1
+    assert gains[HOSPITAL] > -0.01 * honest_payments[HOSPITAL]
+    assert district.state.accounts.credit.available_micros[SHELL_BUYER] < 0
+
+
+def test_one_short_interval_costs_a_hospital_the_cap_and_not_the_shadow_price():
+    scenario = create_scenario(1300, curtailment_cost=120.0, extra_load_kw={2: 150})
+    district = run_district(scenario, 3)
+    summary, bills = district.bills[2]
+    assert summary.shadow_prices_micros_per_kwh[0] > 100_000_000
+    assert summary.prices_micros_per_kwh[0] == PRICE_CAP * 1e6
+    assert bills[STORE].scheduled_w[0] == pytest.approx(150_000, abs=10_000), (
+        "dispatch follows the shadow price"
+    )
+    assert sum_lines(district, HOSPITAL, LineKind.TRADE, bills=slice(2, 3)) == 2150 / 4 * PRICE_CAP
+
+
+def test_cap_falls_for_a_supplier_that_stays_indispensable():
+    scenario = create_scenario(1500, plant_cost=200.0, curtailment_cost=250.0)
+    positions = run_district(scenario, 0).state.accounts.positions
+    prices = [position.prices_micros_per_kwh[0] / 1e6 for position in positions.values()]
+    assert prices == [PRICE_CAP] * 16 + [SCARCITY_CAP] * (len(prices) - 16)
+
+
+def test_congestion_rent_goes_to_the_members():
+    district = run_district(create_scenario(1500, plant_cost=0.5), 8)
+    rent = 8 * 1500 / 4 * (0.5 - TARIFF)
+    assert -sum_lines(district, GRID) == pytest.approx(8 * 1500 / 4 * TARIFF, rel=0.01)
+    assert sum_lines(district, GRID, LineKind.RENT) == pytest.approx(rent, rel=0.01)
+    refunds = [-sum_lines(district, site, LineKind.RENT) for site in (HOSPITAL, STORE, PLANT)]
+    assert refunds[HOSPITAL] == pytest.approx(10 * refunds[STORE], rel=0.01)
+    assert sum(refunds) > 0
+    assert sum(refunds) + district.state.accounts.funds.rent_micros / 1e6 == pytest.approx(rent, rel=0.01)
+
+
+def test_uncongested_grid_connection_pays_no_rent():
+    assert sum_lines(run_district(create_scenario(), 4), GRID, LineKind.RENT) == 0
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        SiteAttack(("plant",), "fake_outage", at_minute=14, duration_minutes=90),
+        DeviceOutage(("plant",), "generator", at_minute=14, duration_minutes=90),
+    ],
+    ids=["faked", "real"],
+)
+def test_outage_that_fails_solves_pays_for_each_roll(event):
+    district = run_district(create_scenario(1500), 9, event)
+    failed_count = len({record.first_interval for record in district.solves if record.failure})
+    assert failed_count >= 6
+    assert all(record.failure.sites[0] == PLANT for record in district.solves if record.failure)
+    district.run_until(15 * (HORIZON + 8))
+    charges = [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)]
+    assert charges == pytest.approx([0, 0, failed_count * 500 / 4 * PRICE_CAP, 0], rel=0.02)
+    assert district.flags == []
+
+
+def test_interval_without_a_plan_has_the_usual_price_and_a_real_shortage_is_nobodys_fault():
+    """The last plan ends with a scarce interval, and the next four are infeasible."""
+    extra_load_kw = {98: 150} | dict.fromkeys(range(99, 103), 400)
+    district = run_district(create_scenario(1300, extra_load_kw=extra_load_kw), 103)
+    summaries = [summary for summary, _ in district.bills[98:103]]
+    assert [summary.is_unplanned for summary in summaries] == [False] + [True] * 4
+    prices = [summary.prices_micros_per_kwh[0] / 1e6 for summary in summaries]
+    assert prices == pytest.approx([PRICE_CAP] + [TARIFF] * 4, rel=0.01)
+    assert [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)] == [0] * 4

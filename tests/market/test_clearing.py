@@ -1,0 +1,221 @@
+"""Billing periods, payments and the default waterfall."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from gridquorum.market.settlement.amounts import compute_values, scale_amounts, sum_amounts
+from gridquorum.market.settlement.clearing import MAX_CLOSED_PERIOD_COUNT, compute_payable
+from gridquorum.market.settlement.positions import TradingResults
+from gridquorum.market.settlement.waterfall import Exposure, allocate_default, record_results
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.parameters import BillingParameters
+from gridquorum.protocol.payments import Payment, PaymentBatch
+from gridquorum.protocol.units import DAY_MS, HORIZON
+from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.market.test_settlement import check_money_is_conserved, create_power_w
+
+GRID = 2
+# Site 0 draws 400 kW and site 1 100 kW, at 0.2 per kWh. Each has twice that as its connection.
+INVOICES_MICROS = [1_920_000_000, 480_000_000, -2_400_000_000]
+COLLATERAL_MICROS = [800_000_000, 200_000_000, 0]
+DAILY = BillingParameters(period_day_count=1, payment_term_day_count=0, payment_grace_day_count=0)
+
+
+class ClearedDistrict(MeteredDistrict):
+    def __init__(self, billing=DAILY):
+        super().__init__(create_scenario([400, 100]), billing=billing)
+        self.bank_micros = sum(COLLATERAL_MICROS)
+
+    def run_days(self, day_count):
+        for _ in range(2 * day_count):
+            self.publish()
+            self.run(HORIZON // 2)
+
+    def sign_batch(self, amounts_micros, is_complete=False, signers=(0, 1), number=None):
+        payments = tuple(Payment(site, int(amount)) for site, amount in amounts_micros.items())
+        number = number or self.accounts.clearing.batch_number + 1
+        batch = PaymentBatch(self.height, number, payments, self.time_ms * is_complete)
+        return [self.sign(batch, self.keys.validators[index].owner) for index in signers]
+
+    def pay(self, amounts_micros, is_complete=False):
+        """Return the rejections."""
+        reasons = self.commit(self.sign_batch(amounts_micros, is_complete))
+        self.bank_micros += 0 if reasons else sum(amounts_micros.values())
+        return reasons
+
+    def check_bank_account(self):
+        clearing = self.accounts.clearing
+        assert clearing.deposits_micros.min() >= 0 and clearing.reserve_micros >= 0
+        assert clearing.deposits_micros.sum() + clearing.reserve_micros == self.bank_micros
+        assert (compute_payable(clearing) <= clearing.deposits_micros).all()
+
+
+@pytest.fixture
+def district():
+    """After the first period. Its positions last another half day."""
+    district = ClearedDistrict()
+    district.run_days(1)
+    return district
+
+
+def test_period_closes_into_netted_invoices(district):
+    bills = district.bills[-1]
+    assert [bill.account.invoices[0].amount_micros for bill in bills] == INVOICES_MICROS
+    assert [bill.due_micros for bill in bills] == [*INVOICES_MICROS[:2], 0]
+    assert [bill.account.uninvoiced_micros for bill in bills] == [0, 0, 0]
+    assert district.bills[-2][0].account.invoices == ()
+
+
+def test_creditor_is_paid_only_once_the_money_is_collected(district):
+    assert district.pay({GRID: -1}) == [Reason.NOT_PAYABLE] * 2
+    assert district.pay({0: INVOICES_MICROS[0]}) == []
+    district.run(1)
+    assert district.bills[-1][GRID].account.payable_micros == 0
+    assert district.pay({1: INVOICES_MICROS[1]}) == []
+    district.run(1)
+    assert [bill.deposit_micros for bill in district.bills[-1]] == [*COLLATERAL_MICROS[:2], 2_400_000_000]
+    assert district.pay({GRID: INVOICES_MICROS[GRID] - 1}) == [Reason.NOT_PAYABLE] * 2
+    assert district.pay({GRID: INVOICES_MICROS[GRID]}) == []
+    assert district.pay({0: -1}) == [Reason.NOT_PAYABLE] * 2, "collateral cannot be withdrawn"
+    district.check_bank_account()
+
+
+def test_batch_needs_an_honest_witness_and_takes_effect_once(district):
+    first, second, third = district.sign_batch({0: 5}, signers=(0, 1, 2))
+    assert district.commit([district.sign(first.payload, district.keys.sites[0].owner)]) == [Reason.WRONG_KEY]
+    assert district.commit([first, first, *district.sign_batch({0: 6}, signers=(3,))]) == [Reason.DUPLICATE]
+    assert district.accounts.clearing.batch_number == 0
+    assert district.commit([second, third, first]) == [Reason.REPLAY] * 2
+    assert district.accounts.clearing.deposits_micros[0] == COLLATERAL_MICROS[0] + 5
+    assert district.commit(district.sign_batch({0: 5}, number=3)) == [Reason.WRONG_BATCH] * 2
+    assert district.pay({3: 5}) == [Reason.OUT_OF_BOUNDS] * 2
+    future = replace(first.payload, number=2, complete_until_ms=district.time_ms + 1)
+    assert district.commit([district.sign(future, district.keys.validators[0].owner)]) == [
+        Reason.OUT_OF_BOUNDS
+    ]
+
+
+def test_posted_collateral_raises_the_credit_at_once():
+    district = ClearedDistrict()
+    district.pay({1: 7})
+    assert district.accounts.credit.available_micros[1] == COLLATERAL_MICROS[1] + 7
+
+
+def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_recovered(district):
+    district.pay({0: INVOICES_MICROS[0]}, is_complete=True)
+    district.run(1)
+    unpaid_micros, bills = INVOICES_MICROS[1] - COLLATERAL_MICROS[1], district.bills[-1]
+    assert (bills[1].deposit_micros, bills[1].account.arrears_micros) == (0, unpaid_micros)
+    assert district.sum_lines(0, LineKind.DEFAULT) == pytest.approx(unpaid_micros, rel=1e-4)
+    assert bills[GRID].account.payable_micros == pytest.approx(-INVOICES_MICROS[GRID], rel=1e-4)
+    assert district.accounts.credit.available_micros[1] == 0
+
+    district.pay({1: bills[1].due_micros})
+    district.run(1)
+    bills = district.bills[-1]
+    assert (bills[1].deposit_micros, bills[1].account.arrears_micros) == (COLLATERAL_MICROS[1], 0)
+    assert district.sum_lines(0, LineKind.DEFAULT) == pytest.approx(0, abs=unpaid_micros * 1e-4)
+    district.check_bank_account()
+
+
+def test_district_that_records_no_payment_has_no_default_and_keeps_its_credit():
+    district = ClearedDistrict()
+    district.run_days(MAX_CLOSED_PERIOD_COUNT + 2)
+    invoices = [invoice.amount_micros for invoice in district.bills[-1][0].account.invoices]
+    assert invoices == [INVOICES_MICROS[0]] * (MAX_CLOSED_PERIOD_COUNT - 1) + [3 * INVOICES_MICROS[0]]
+    assert district.accounts.credit.available_micros.tolist() == COLLATERAL_MICROS
+
+
+def test_members_that_pay_ten_days_late_run_for_months_under_the_default_terms():
+    district = ClearedDistrict(BillingParameters())
+    # Past the day on which the first invoice would default, and two periods.
+    for _ in range(77):
+        district.run_days(1)
+        del district.bills[:-1]
+        bills = district.bills[-1]
+        assert not any(bill.account.arrears_micros for bill in bills)
+        assert (district.accounts.credit.available_micros >= COLLATERAL_MICROS).all()
+        is_late = any(item.due_ms + 10 * DAY_MS == district.time_ms for item in bills[0].account.invoices)
+        payments = {bill.site: bill.due_micros * is_late for bill in bills}
+        assert district.pay(payments | {GRID: -bills[GRID].account.payable_micros}, is_complete=True) == []
+    assert district.bank_micros == district.accounts.clearing.deposits_micros.sum()
+    assert district.bills[-1][0].account.required_collateral_micros == 45 * INVOICES_MICROS[0]
+
+
+AMOUNTS = st.integers(-3_000_000_000, 3_000_000_000)
+STEPS = st.tuples(
+    st.floats(-8, 8), st.integers(-700, 700), st.dictionaries(st.integers(0, GRID), AMOUNTS), st.booleans()
+)
+
+
+@settings(max_examples=10, deadline=None)
+@given(st.lists(STEPS, min_size=6, max_size=12))
+def test_payments_sum_to_zero_and_nobody_is_paid_what_was_not_collected(steps):
+    district = ClearedDistrict()
+    for price, power_kw, amounts_micros, is_complete in steps:
+        district.publish(create_power_w(power_kw, 100), price)
+        district.run(HORIZON // 4)
+        district.pay({site: abs(amount) for site, amount in amounts_micros.items()}, is_complete)
+        district.pay(amounts_micros)
+        district.run(1)
+        assert district.pay(dict(enumerate(-compute_payable(district.accounts.clearing)))) == []
+        district.check_bank_account()
+    check_money_is_conserved(district)
+    for site, bill in enumerate(district.bills[-1]):
+        paid_micros = sum(bills[site].account.payment_micros for bills in district.bills)
+        owed_micros = bill.account.uninvoiced_micros + sum(
+            item.amount_micros for item in bill.account.invoices
+        )
+        assert (
+            owed_micros - bill.deposit_micros
+            == district.sum_lines(site) - paid_micros - COLLATERAL_MICROS[site]
+        )
+
+
+def allocate(intervals, shortfalls):
+    """Each interval has the gains, undelivered losses and overpayments by site. Return the net charges."""
+    exposure = Exposure(np.zeros(len(shortfalls), np.int64), {})
+    for results in intervals:
+        exposure = record_results(exposure, TradingResults(*(10**6 * np.array(results))))
+    allocation = allocate_default(exposure, 10**6 * np.array(shortfalls), np.full(len(shortfalls), 4000))
+    return np.rint((allocation.charges_micros - allocation.write_offs_micros) / 10**6).tolist()
+
+
+def test_default_falls_on_the_gains_of_the_same_intervals_only():
+    attack = [[0, 90, 10, 0], [100, 0, 0, 0], [0] * 4]
+    outage = [[0, 0, 500, 0], [0, 0, 0, 500], [0] * 4]
+    assert allocate([attack, outage], [100, -999, -999, -999]) == [-100, 90, 10, 0]
+    assert allocate([attack, outage], [130, -999, -999, -999]) == [-130, 100, 20, 10]
+
+
+def test_each_gainer_gives_back_up_to_the_whole_default_and_the_rest_refunds_the_buyers():
+    assert allocate([[[0, 50, 250, 0], [100, 0, 0, 0], [0, 0, 0, 200]]], [100, -999, -999, -999]) == [
+        -100,
+        50,
+        100,
+        -50,
+    ]
+
+
+def test_loss_that_is_passed_through_a_second_shell_is_unwound_too():
+    intervals = [[[0, 100, 0, 0], [100, 0, 0, 0], [0] * 4], [[0, 0, 100, 0], [0, 100, 0, 0], [0] * 4]]
+    assert allocate(intervals, [100, 0, -999, -999]) == [-100, 0, 100, 0]
+
+
+def test_more_shells_than_are_tracked_are_unwound_together():
+    interval = [[0] * 40 + [400, 0], [10] * 40 + [0, 0], [0] * 42]
+    assert allocate([interval], [10] * 40 + [-999, -999]) == [-10] * 40 + [400, 0]
+
+
+@given(st.integers(-(1 << 33), 1 << 33), st.integers(-(1 << 40), 1 << 40), st.integers(0, 1 << 70))
+def test_arithmetic_does_not_overflow(energy_qwh, price, numerator):
+    values = compute_values(np.full(4, energy_qwh), price)
+    assert sum_amounts(values) == 4 * (energy_qwh * price // 4000)
+    expected = int(values[0]) * numerator >> 70
+    assert scale_amounts(values, numerator, 1 << 70)[0] == pytest.approx(
+        expected, abs=2 + abs(values[0]) / 2**31
+    )
