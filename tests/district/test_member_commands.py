@@ -1,4 +1,4 @@
-"""The audit, statement, account, payment, read, dispute and ruling commands against real validator processes."""
+"""The commands by which members read, audit, pay and rule, against real validator processes."""
 
 import csv
 import json

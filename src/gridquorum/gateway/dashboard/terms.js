@@ -59,11 +59,15 @@ export const LINE_KINDS = {
   penalty: { name: "Penalty", text: "A fee for a proven violation, or one that a ruling set." },
   rent: {
     name: "Congestion rent",
-    text: "What the grid connection earns while it is at its limit. It goes to the members that draw.",
+    text: "What the grid connection earns while it is at its limit. It goes back to the members.",
   },
   default: {
     name: "Default",
     text: "A share of an invoice that a member did not pay, or its later recovery.",
+  },
+  missed_row: {
+    name: "Missed row",
+    text: "Your site delivered less than half of its row, so that energy is settled at the usual price.",
   },
   failed_solve: {
     name: "Failed solve",
