@@ -24,6 +24,7 @@ from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.site.specification import Generator
 from tests.attacks.honest_run import ENERGY_CENTRE, RESTARTING_FACTORY, add_disruptions
+from tests.site.builders import list_set_points
 
 # The days from a generated season's start to the next clock change in London.
 CLOCK_CHANGE_DAY_BY_SEASON = {"winter": 75, "autumn": 19}
@@ -85,11 +86,11 @@ class HonestRun:
 
     def _observe_devices(self, index):
         agents, interval = self.district.agents, self.scenario.start_interval + index
-        set_points = agents[RESTARTING_FACTORY].planner.get_set_points(interval)
+        set_points = list_set_points(agents[RESTARTING_FACTORY].planner, interval)
         loads = (point for point in set_points if point.device.type_name == "fixed_load")
         self._factory_loads_kw.append(sum(point.draw_kw[ELECTRICITY] for point in loads))
         for site, agent in enumerate(agents[:ENERGY_CENTRE]):
-            for point in agent.planner.get_set_points(interval):
+            for point in list_set_points(agent.planner, interval):
                 if isinstance(point.device, Generator) and -sum(point.draw_kw) > MIN_RUNNING_KW:
                     self._first_standby_indexes.setdefault((site, point.device.market), index)
 

@@ -25,6 +25,7 @@ from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
 from tests.oracle.model import PlanInputs
 from tests.scenario.random_districts import RandomDistrict
+from tests.site.builders import set_outage
 
 ROUND_MS = 50
 SHIFT_INTERVAL_COUNT = 8
@@ -115,7 +116,7 @@ class Driver:
 
     def toggle_outage(self, site, device_type):
         self.outages ^= {(site, device_type)}
-        self.planners[site].set_outage(device_type, self.interval, (site, device_type) in self.outages)
+        set_outage(self.planners[site], device_type, self.interval, (site, device_type) in self.outages)
 
     def set_forecast(self, forecast):
         self.scenario = structs.replace(self.scenario, forecast=forecast)

@@ -1,5 +1,7 @@
 """Small sites and steps whose results can be computed by hand."""
 
+from types import SimpleNamespace
+
 import numpy as np
 
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
@@ -23,6 +25,25 @@ def create_controller(planner):
     types = [device.type_name for device in planner.specification.devices]
     names = [f"{name}-{index}" if name in types[:index] else name for index, name in enumerate(types)]
     return Controller(planner, names, SiteRecord(), planner.first_interval, planner.first_interval)
+
+
+def list_set_points(planner, interval):
+    """Return each device with its controls and the resulting draw from each market."""
+    controls = planner.list_controls(range(interval, interval + 1))
+    return [
+        SimpleNamespace(
+            device=model.device,
+            controls_kw=dict(zip(model.control_names, controls_kw[:, 0].tolist(), strict=True)),
+            draw_kw=tuple(model.compute_draw_kw(planner.forecast, interval, controls_kw)[:, 0].tolist()),
+        )
+        for model, controls_kw in zip((item.model for item in planner.timelines), controls, strict=True)
+    ]
+
+
+def set_outage(planner, device_type, interval, is_out_of_service):
+    for timeline in planner.timelines:
+        if timeline.model.device.type_name == device_type:
+            timeline.set_service(interval, not is_out_of_service)
 
 
 def create_vector(electricity=0, heat=0):

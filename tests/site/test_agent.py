@@ -24,7 +24,7 @@ from gridquorum.site.control.records import Commitment
 from gridquorum.site.problem import LocalProblem
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeCluster, FakeLedger, create_genesis, create_key
 from tests.network.support import run_in_loop, wait_until
-from tests.site.builders import create_controller, create_planner
+from tests.site.builders import create_controller, create_planner, list_set_points
 
 SITE = 2
 # Draws 100 kW below 0.2 per kWh, and nothing above.
@@ -75,7 +75,7 @@ def get_electricity_w(entry):
 
 
 def get_draw_kw(core, interval=FIRST_INTERVAL):
-    return core.planner.get_set_points(interval)[0].draw_kw[0]
+    return list_set_points(core.planner, interval)[0].draw_kw[0]
 
 
 def test_bid_is_the_signed_proximal_step_and_each_round_is_answered_once(ledger):

@@ -3,7 +3,14 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from gridquorum.site import specification as spec
-from tests.site.builders import adopt_answer, answer_prices, create_planner, create_steps, create_vector
+from tests.site.builders import (
+    adopt_answer,
+    answer_prices,
+    create_planner,
+    create_steps,
+    create_vector,
+    list_set_points,
+)
 from tests.site.random_sites import START_INTERVAL as START
 
 
@@ -72,7 +79,7 @@ def test_leaking_storage_sells_at_once_and_refills_in_the_last_interval():
 def test_lossless_storage_never_charges_and_discharges_together():
     planner = create_planner(spec.Storage("heat", 100, 400, 40))
     adopt_answer(planner, START, heat=create_steps((0.2, 1), (0.1, 95)))
-    assert planner.get_set_points(START)[0].controls_kw == pytest.approx(
+    assert list_set_points(planner, START)[0].controls_kw == pytest.approx(
         {"charge_kw": 0, "discharge_kw": 160}
     )
 

@@ -4,7 +4,7 @@ import pytest
 
 from gridquorum.site import specification as spec
 from gridquorum.site.planner import SitePlanner
-from tests.site.builders import adopt_answer, create_planner
+from tests.site.builders import adopt_answer, create_planner, list_set_points
 from tests.site.random_sites import START_INTERVAL
 
 
@@ -16,7 +16,7 @@ def plan_temperatures(initial_c, hard_max_c, limits_kw=1000):
     planner = create_planner(zone, limits=spec.ConnectionLimits(limits_kw, 0))
     adopt_answer(planner, START_INTERVAL, electricity=1000)
     intervals = range(START_INTERVAL, START_INTERVAL + 96)
-    powers_kw = [planner.get_set_points(interval)[0].draw_kw[0] for interval in intervals]
+    powers_kw = [list_set_points(planner, interval)[0].draw_kw[0] for interval in intervals]
     return [planner.project_states(interval + 1)[0] for interval in intervals], powers_kw
 
 
@@ -42,5 +42,5 @@ def test_restart_inside_a_window_keeps_its_whole_energy():
     planner = SitePlanner(first.specification, first.forecast, midnight + 48)
     planner.reset(midnight + 48, START_INTERVAL)
     planner.record_state(0, midnight + 48, 360)
-    draws_kw = [planner.get_set_points(midnight + offset)[0].draw_kw[0] for offset in range(48, 96)]
+    draws_kw = [list_set_points(planner, midnight + offset)[0].draw_kw[0] for offset in range(48, 96)]
     assert sum(draws_kw) / 4 == pytest.approx(600, abs=0.01)

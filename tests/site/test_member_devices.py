@@ -18,7 +18,7 @@ from gridquorum.site.specification import ChargingSession, EvCharger, FixedLoad,
 from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 from tests.scenario.builders import START, build_document, build_load, build_rows, write_scenario
-from tests.site.builders import adopt_answer, answer_prices, create_planner
+from tests.site.builders import adopt_answer, answer_prices, create_planner, list_set_points
 from tests.site.random_sites import START_INTERVAL
 
 RISING_PRICES = np.linspace(0.1, 0.2, 96)
@@ -90,7 +90,7 @@ def test_each_month_pays_its_own_peak(tmp_path):
 def test_higher_export_price_never_pays_for_importing_and_exporting_at_once():
     planner = create_planner(Grid(100, 100, 0.08, 0.15))
     planner.adopt_row(START_INTERVAL, np.array([[-30_000] * 96, [0] * 96]))
-    assert planner.get_set_points(START_INTERVAL)[0].controls_kw == pytest.approx(
+    assert list_set_points(planner, START_INTERVAL)[0].controls_kw == pytest.approx(
         {"import_kw": 30, "export_kw": 0}, abs=0.01
     )
     assert (adopt_answer(planner, START_INTERVAL, 0.1).power_w[0] == -100_000).all()

@@ -7,7 +7,15 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from gridquorum.site import specification as spec
 from gridquorum.site.forecast import ForecastError
-from tests.site.builders import adopt_answer, answer_prices, create_planner, create_steps, create_vector
+from tests.site.builders import (
+    adopt_answer,
+    answer_prices,
+    create_planner,
+    create_steps,
+    create_vector,
+    list_set_points,
+    set_outage,
+)
 from tests.site.random_sites import START_INTERVAL as START
 
 LOAD = spec.FixedLoad("electricity", 1.0, 100)
@@ -27,7 +35,7 @@ def test_solve_that_was_not_adopted_changes_nothing():
     planner = create_planner(STORE)
     adopt_answer(planner, START, RISING_PRICES)
     answer_prices(planner.create_problem(START + 1), -RISING_PRICES)
-    assert planner.get_set_points(START + 1)[0].draw_kw == pytest.approx((40, 0))
+    assert list_set_points(planner, START + 1)[0].draw_kw == pytest.approx((40, 0))
 
 
 def test_measured_state_replaces_the_projection_from_its_interval_on():
@@ -43,7 +51,7 @@ def test_measured_state_replaces_the_projection_from_its_interval_on():
 def test_problem_is_frozen_against_later_changes():
     planner = create_planner(spec.Pv(1.0, 30))
     problem = planner.create_problem(START)
-    planner.set_outage("pv", START, True)
+    set_outage(planner, "pv", START, True)
     assert_array_equal(answer_prices(problem, 0.1).power_w[0], -30_000)
     assert_array_equal(answer_prices(planner.create_problem(START), 0.1).power_w[0], 0)
 
@@ -51,7 +59,7 @@ def test_problem_is_frozen_against_later_changes():
 INPUT_CHANGES = {
     "state": lambda planner: planner.record_state(0, START + 1, 5.0),
     "plan": lambda planner: adopt_answer(planner, START, -RISING_PRICES),
-    "outage": lambda planner: planner.set_outage("storage", START + 1, True),
+    "outage": lambda planner: set_outage(planner, "storage", START + 1, True),
     "forecast": lambda planner: setattr(
         planner, "forecast", dataclasses.replace(planner.forecast, columns={"load": np.full(97, 2.0)})
     ),
@@ -80,10 +88,13 @@ def test_prepared_problem_is_used_only_while_its_inputs_hold(change):
 def test_generator_ramps_up_from_zero_after_an_outage(caplog):
     planner = create_planner(spec.Chp(100, 0.1, 1.0, min_kw=50, ramp_kw=20))
     adopt_answer(planner, START, 0.3)
-    planner.set_outage("chp", START + 1, True)
-    assert [planner.get_set_points(START + offset)[0].draw_kw for offset in (0, 1)] == [(-100, -100), (0, 0)]
+    set_outage(planner, "chp", START + 1, True)
+    assert [list_set_points(planner, START + offset)[0].draw_kw for offset in (0, 1)] == [
+        (-100, -100),
+        (0, 0),
+    ]
     assert_array_equal(adopt_answer(planner, START + 2, 0.3).power_w, 0)
-    planner.set_outage("chp", START + 3, False)
+    set_outage(planner, "chp", START + 3, False)
     assert_array_equal(adopt_answer(planner, START + 4).power_w[0, :4], [-20_000, -40_000, -50_000, -50_000])
     assert "cannot reach its output range" in caplog.text
 
@@ -121,7 +132,7 @@ def test_adopted_row_is_delivered_by_the_cheapest_devices():
     row_w = create_vector(heat=create_steps((-130_000, 95), (-900_000, 1)))
     plan = planner.adopt_row(START, row_w)
     assert_array_equal(plan.power_w, np.maximum(row_w, -200_000))
-    outputs_kw = [set_point.controls_kw["power_kw"] for set_point in planner.get_set_points(START)]
+    outputs_kw = [set_point.controls_kw["power_kw"] for set_point in list_set_points(planner, START)]
     assert outputs_kw == pytest.approx([30, 100], abs=1e-3)
 
 
@@ -145,14 +156,14 @@ def test_later_fallback_repeats_the_last_plan_by_time_of_day():
 def test_intervals_without_a_plan_follow_the_fallback():
     planner = create_planner(spec.ThermalZone("heat", 50, 1.0, 100, 2, 0.0, 20, 20.0, 24.0, 40))
     assert planner.project_states(START + 300) == [pytest.approx(20)]
-    assert planner.get_set_points(START + 299)[0].draw_kw == pytest.approx((0, 40))
+    assert list_set_points(planner, START + 299)[0].draw_kw == pytest.approx((0, 40))
 
 
 def test_intervals_outside_the_history_or_the_forecast_are_refused():
     planner = create_planner(spec.Pv("solar", 10), solar=np.ones(300))
     plan = adopt_answer(planner, START + 200)
     with pytest.raises(ValueError, match="precedes"):
-        planner.get_set_points(START + 103)
+        list_set_points(planner, START + 103)
     with pytest.raises(ValueError, match="the plan's is"):
         planner.adopt_plan(START + 201, plan)
     with pytest.raises(ForecastError, match="'solar' has 300 intervals"):

@@ -6,7 +6,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from gridquorum.site.specification import ConnectionLimits, ShiftableLoad
-from tests.site.builders import adopt_answer, create_planner, create_steps
+from tests.site.builders import adopt_answer, create_planner, create_steps, list_set_points, set_outage
 from tests.site.random_sites import START_INTERVAL as START
 
 
@@ -36,7 +36,7 @@ def test_every_window_receives_its_energy_over_days_of_rolling_plans():
         adopt_answer(planner, START + offset, prices[offset : offset + 96])
         if offset in (24, 120, 216):
             intervals = range(START + max(offset - 32, 0), START + offset)
-            energy_kwh = sum(planner.get_set_points(interval)[0].draw_kw[0] for interval in intervals) / 4
+            energy_kwh = sum(list_set_points(planner, interval)[0].draw_kw[0] for interval in intervals) / 4
             assert energy_kwh == pytest.approx(60 if offset == 24 else 80)
 
 
@@ -65,8 +65,8 @@ def test_equal_times_mean_back_to_back_daily_windows():
 def test_window_that_lost_time_to_an_outage_runs_at_full_power_and_warns(caplog):
     planner = create_planner(create_load())
     adopt_answer(planner, START)
-    planner.set_outage("shiftable_load", START, True)
-    planner.set_outage("shiftable_load", START + 20, False)
+    set_outage(planner, "shiftable_load", START, True)
+    set_outage(planner, "shiftable_load", START + 20, False)
     assert_array_equal(adopt_answer(planner, START + 20).power_w[0, :5], [40_000] * 4 + [0])
     assert "needs 60.000 kWh" in caplog.text
 

@@ -12,9 +12,9 @@ from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
 from gridquorum.site.problem import W_PER_KW, DeviceInput, IntegerArray, LocalPlan, LocalProblem, Rescheduling
 from gridquorum.site.specification import Grid, SiteSpecification
-from gridquorum.site.timeline import DeviceTimeline, SetPoint
+from gridquorum.site.timeline import DeviceTimeline
 
-__all__ = ["LocalPlan", "LocalProblem", "SetPoint", "SitePlanner", "rotate_profile"]
+__all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "rotate_profile"]
 
 HISTORY_INTERVAL_COUNT = HORIZON  # How long before the newest plan's start intervals stay accessible.
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
@@ -124,12 +124,6 @@ class SitePlanner:
         """Return the standing vector at which the site is held while it is silent."""
         return self._plan_fallback(first_interval).power_w
 
-    def get_set_points(self, interval: int) -> list[SetPoint]:
-        """Return the set-points in force, in the order of the specification's devices."""
-        self._check_interval(interval)
-        self._cover_intervals(interval + 1)
-        return [timeline.get_set_point(self.forecast, interval) for timeline in self.timelines]
-
     def list_controls(self, intervals: range) -> list[FloatArray]:
         """Return each device's set-points in force, by control and interval."""
         self._check_interval(intervals.start)
@@ -156,12 +150,6 @@ class SitePlanner:
         if not np.isfinite(state):
             raise ValueError(f"`state` = {state} of device {device_index} is not finite")
         self.timelines[device_index].record_state(interval, state)
-
-    def set_outage(self, device_type: str, interval: int, is_out_of_service: bool) -> None:
-        """Take the devices of a type such as "chp" out of service from `interval` on, or restore them."""
-        for timeline in self.timelines:
-            if timeline.model.device.type_name == device_type:
-                timeline.set_service(interval, not is_out_of_service)
 
     def _reuse_problem(self, first_interval: int) -> LocalProblem:
         limits_w = self._trading_limits_w

@@ -1,8 +1,6 @@
 """One device's set-points in force, outages and state over time."""
 
 import sys
-from collections.abc import Mapping
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -12,16 +10,6 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device
 
 _OPEN_END = sys.maxsize
-
-
-@dataclass(frozen=True)
-class SetPoint:
-    """One device in one interval. A store with both controls above 0 shares the interval between them."""
-
-    device: Device
-    controls_kw: Mapping[str, float]
-    draw_kw: tuple[float, ...]
-    """The resulting draw from each market."""
 
 
 class DeviceTimeline:
@@ -100,12 +88,6 @@ class DeviceTimeline:
             return planned_kw
         state, fraction = self.project_state(forecast, interval), 1 - self.get_elapsed_fraction(interval)
         return self.model.limit_controls(forecast, interval, state, planned_kw, fraction)
-
-    def get_set_point(self, forecast: Forecast, interval: int) -> SetPoint:
-        controls_kw = self.get_controls(forecast, interval)
-        draw_kw = self.model.compute_draw_kw(forecast, interval, np.array(controls_kw)[:, None])[:, 0]
-        named_controls_kw = dict(zip(self.model.control_names, controls_kw, strict=True))
-        return SetPoint(self.model.device, named_controls_kw, tuple(draw_kw.tolist()))
 
     def list_controls(self, forecast: Forecast, first_interval: int, end_interval: int) -> FloatArray:
         """Return the set-points by control and interval."""
