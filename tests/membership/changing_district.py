@@ -100,10 +100,13 @@ class ChangingDistrict(District):
             assert np.abs(self.rows_w.sum(0) - self.state.schedule.plan.shift_w).max() <= 10_000
             self.commit()
 
-    def seal_ledger(self):
+    @property
+    def signers(self):
         validators = [SimpleNamespace(signing=create_key("vote", i)) for i in range(VALIDATOR_COUNT)]
-        district = SimpleNamespace(genesis=self.genesis, keys=SimpleNamespace(validators=validators))
-        return seal_blocks(district, self.contents)
+        return SimpleNamespace(genesis=self.genesis, keys=SimpleNamespace(validators=validators))
+
+    def seal_ledger(self):
+        return seal_blocks(self.signers, self.contents)
 
     def _sign_readings(self, time_ms):
         entries = []

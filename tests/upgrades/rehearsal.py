@@ -48,6 +48,7 @@ class Rehearsal:
         district = self.district
         self._stop_down_validator()
         self._prepare(self.running, self.current, self.first)
+        self._switch_and_return()
         self._stop_during_solve()
         self._record_tips()
         self._log("all validators of release 0.1.0 have stopped")
@@ -169,6 +170,17 @@ class Rehearsal:
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(prepare, validators))
 
+    def _switch_and_return(self):
+        """Validator 0 switches alone, and goes back."""
+        district, process = self.district, self.district.validators[0]
+        process.kill()
+        district.start_validator(0, self.current)
+        wait_until(lambda: "peers_not_upgraded" in process.log_path.read_text())
+        process.kill()
+        height = district.read_tip(KILLED).context.height
+        district.start_validator(0, self.first)
+        self._wait_for_tip(lambda tip: tip.context.height > height)
+
     def _stop_during_solve(self):
         district = self.district
         district.request_solve()
@@ -246,7 +258,7 @@ def main():
         root / "district", arguments.sites, arguments.validators, agent_process_count
     ) as district:
         rehearsal = Rehearsal(root, district, log)
-        rehearsal.found_district(arguments.meter_period_s, min_round_count=0)
+        rehearsal.found_district(arguments.meter_period_s, min_round_count=10)
         rehearsal.upgrade_from_first_release()
         log(f"all {rehearsal.check_readings():,} readings were accepted")
         pauses_s = rehearsal.check_ledger(rehearsal.current, rehearsal.first, [rehearsal.down])

@@ -21,6 +21,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import DocumentKind, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 from gridquorum.storage.archive import get_segment_heights
+from gridquorum.storage.errors import StorageError
 from gridquorum.validator.execution import execute_batches
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
@@ -31,10 +32,11 @@ def list_rules_heights(copy: LedgerCopy) -> dict[int, range]:
     """Return the heights by rules version. Raises InputError if one is later than this release's."""
 
     def read_version(height: int) -> int:
-        # A moved segment has no upgrade in it. A damaged block is reported by the audit of its height.
+        """Take that of the next readable block. The audit of a height reports its damage."""
         archive = copy.reader.history.archive
-        while archive.is_moved(height):
-            height = get_segment_heights(height, archive.block_count).stop
+        with suppress(StorageError):
+            while archive.is_moved(height):
+                height = get_segment_heights(height, archive.block_count).stop
         for later_height in range(height, min(height + MAX_SKIPPED_BLOCK_COUNT, copy.height + 1)):
             with suppress(FaultError, DecodeError):
                 return copy.read_block(later_height).block.header.rules_version

@@ -2,7 +2,7 @@
 
 import os
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
 
@@ -44,10 +44,13 @@ def write_prepared_upgrade(data_directory: Path, upgrade: PreparedUpgrade) -> No
 
 
 def open_earlier_release(data_directory: Path, genesis: Genesis) -> EarlierRelease | None:
-    """Return None if no upgrade to this release was prepared, or if the earlier one has been removed."""
+    """Return None if no upgrade to this release was prepared, or if the earlier one is no longer there."""
     upgrade = read_prepared_upgrade(data_directory)
-    if upgrade and upgrade.later.rules_version == RULES_VERSION and Path(upgrade.earlier.python).exists():
-        return EarlierRelease(upgrade.earlier, genesis)
+    if upgrade and upgrade.later.rules_version == RULES_VERSION:
+        with suppress(InputError):
+            return EarlierRelease(
+                inspect_earlier_installation(Path(upgrade.earlier.python).parents[1]), genesis
+            )
     return None
 
 
