@@ -1,0 +1,89 @@
+# Credit, price caps and default
+
+## Problem
+The attack table showed that no flagged attacker gained, but it assumed that every loser pays. Nothing recorded a payment. With that
+assumption dropped, release 0.1.0 had six faults:
+
+| Observed | Cause |
+| --- | --- |
+| Two sites without equipment gained 4.4 million in 90 s, with no flag | One bid 120 per kWh and the other offered at 100. Both withdrew, and the loser walked away. |
+| One short interval cost a hospital 60,002 instead of 100 | Bills used the shadow price, up to 256 |
+| The deposit was only a line on a bill | No periods, payments or defaults |
+| The grid connection kept 1,838 of congestion rent in a day | It was paid the district's price for the utility's energy |
+| A liar that signed one solve request failed solves for free | The rule for defaulters trusted that request |
+| A hospital paid 100 times the usual once the schedule had run out | The last interval's price applied for ever |
+
+## What others do
+Power markets cap prices (4 per kWh in Europe's day-ahead market), and Australia and Texas lower the cap after sustained
+scarcity. Australia bills a suspended market at past prices for the time of day. Pools size collateral by the energy that a member can
+take before a default is known, pay creditors short when a debtor fails, and then spread the loss. Clearing houses use the defaulter's
+margin first, and may cut the gains of the other side before they charge everyone.
+
+## Credit
+| Option | Result |
+| --- | --- |
+| Margin for the worst case: cap times 24 hours, 96 per kW | Not built. The base collateral would cover 1% of a connection, and standby plant could never run for the first time. |
+| A standing declaration of the excess | Not built. The agent would declare its whole connection, and so would an attacker. The flag in the bid declares the same, and programs written for 0.1.0 already set it. |
+| **Collateral less undelivered losses covers the excess** | A shell gets one round trip. Its loss then removes its excess, and its metered range is 0. |
+
+So credit limits how often an attack can run, not its first blow. A shell can also buy a metered range by drawing for one interval,
+and no limit may cut that range. The guarantee therefore has to come from the waterfall.
+
+Losses on *delivered* energy do not reduce credit. Otherwise every buyer would lose its excess after a shortage that did not come. An energy
+centre with a real outage does lose its excess: in a 6-site district its credit fell from 3,626 to 273.
+
+The earlier rules had four ranges, suspects, accomplices and defaulters. They held honest sites at rows that those could not follow, and one
+signed request defeated them. `credit` had 763 lines, and has under 500 with the meter cases that moved in. What is lost: attackers that together
+withdraw supply or raise their draw *within* their metered ranges can fail a solve that would balance at their last rows. They are named, and pay.
+
+## The waterfall
+These variants were reasoned through, each against the attack that breaks it. Only the last was built.
+
+| Second step | Breaks on |
+| --- | --- |
+| Cut all gains of the billing period in proportion | Honest gains from other events dilute the partner's share |
+| Cut the gains of the same *plan* | The plan in which the price falls back also has gains for honest sellers, who lost as much when it rose |
+| Cut the gains of the same *interval* in proportion | A real supplier keeps most of its windfall when a shell bids up the newest interval, because the grid and others share the cut |
+| Scale all results of the interval by the share that was paid | A tiny shell cancels a large member's real loss |
+| Net a site's losses against its gains | A second shell passes the loss on, and ends at 0 with nothing to unwind |
+| **Each gainer gives back up to the whole unpaid loss, and the surplus refunds overpaying buyers. Losses are gross, and unwinding repeats.** | A partner keeps its share of what *honest* sites lost on undelivered trades in those intervals |
+
+The surplus goes only to buyers. If it also refunded sellers, a supplier could withhold its plant and have a shell's default repay its buy-back.
+
+A matrix of debtors by gainers would take 13 GB at 40,000 sites. The 16 largest losers of a period have a vector each, and the rest share one.
+
+### A wrong guess: that a phantom bid must be withdrawn
+A shell that *keeps* its position makes no trading loss. The interval's last price is its own, so its deviation is refunded at that price, and it
+pays only the adder while its partner sells at the cap. Nothing defaults, and nothing is unwound. A row that is mostly missed is therefore
+settled at the usual price, and that charge counts as an undelivered loss. The first version still let the pair gain 69 on a collateral of 4,000:
+the charge went to the balancing account, the partner received a third of it, and the unwind did not count that as a gain.
+
+Missed *draw* used to be excused within the metered range, for factories that stop. That would let a shell with a bought range hold prices
+up for ever. It now counts, and costs an honest factory only its excess.
+
+## Payments
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Who records | Over a third of the validator owners, in batches | A quorum: 21 signatures for a fact that one honest witness establishes. A treasurer: a central operator. |
+| When an invoice defaults | When a record that is complete past the grace period lacks it | At the due date: late bookkeeping would default honest members, and simulations would need a bank |
+| Collateral | One deposit per site, of which a part must stay | A separate account billed by `DEPOSIT` lines: billed is not collected |
+| The first collateral | Attested by the genesis or the approval | Collected by the first invoice: a new district would have no excess for two months |
+| Batch identity | An explicit number | The next free number: the owners who sign after it took effect would record it twice |
+
+Default on delivered energy cannot be bounded by one period alone, since a site draws on during the payment term. So from its first invoice,
+its collateral covers 45 days of it. Before that, a member that never pays costs up to 75 days of its energy, less its base collateral.
+
+## The cap
+A cap that falls while an interval is still traded lets a site sell at 4 and buy back at 1. So the first scarce price fixes an interval's cap,
+and the budget counts intervals, including planned ones. A cumulative price threshold over settled intervals, as in Australia, would act a day
+too late here, because buyers trade 24 hours ahead. The price of that choice is that a phantom shortage can use up the week's 16 intervals.
+
+## Rent
+The ledger cannot infer the tariff from bids, since a connection at its limit answers every price alike. The connection declares it. Refunding
+the rent in the same interval would give each buyer the tariff as its effective price, and a reason to overstate its demand, so it is paid
+out over about a day. A feeder's rent can enter the same account.
+
+## Failed solves
+Telling a faked outage from a real one is impossible at the time. It is also unnecessary: a real outage that still balances pays scarcity
+prices, so one that fails the solve should not be cheaper. Both pay the missing energy at the cap, once per roll. Real demand never pays, because its
+meter confirms its bid and it withdraws nothing.
