@@ -75,3 +75,36 @@ The cap costs something in small districts: with steps of up to 30% of a connect
 Dropping both markets' shifts would let an inflexible heat network cancel every electricity repayment, so
 the retry drops the failed market's first. Its drift is written off, since carrying it would make every
 later solve fail once.
+
+## One rule, and no spacing
+A real district waited 293 s for a solve, and a model up to 744 s. Three triggers shared one rate limit, no solve began within 60 s of
+another or in an interval's last minute, and the adaptive threshold ignored 535 kW in a 17 MW district. All of it saved solves that cost a
+second each. The sections above describe that design (commit 8a07f2c); the cap, the spreading and the infeasible shifts still hold.
+
+The rule is now: unplanned drift so far, plus the change in power over 15 minutes, against 0.5% of the draw. Figures are in `docs/meters.md`.
+
+| Question | Choice | The others |
+| --- | --- | --- |
+| What does a solve 4 s after a step plan? | The step's drift until the interval's end, which no later solve can prevent | The drift so far is 2 kWh of a 2 MW step, so the new schedule equals the old. That is why the old design needed a wait and a follow-up solve. Projecting a full 15 minutes would count twice what the site bids for the next interval, and trigger again every 146 s. Both were reasoned, not built. |
+| Does the power survive a boundary? | No; every meter reads again 4 s later | The old deviation says little under a new schedule, and the roll would plan it for a whole interval. The price is the slowest case: a step whose reading is committed just after the boundary waits for the next one. |
+| Who pays for a solve? | The largest outlooks, up to half the threshold | Charging in proportion lets 400 noisy meters trigger 400 times as often. Charging all contributors, or those up to the whole threshold, lets a liar at 99% exhaust its honest neighbours. |
+| What happens without allowance? | The meter's outlook counts from when it has allowance again | A separate fallback timer would be a second rule. Leaving the meter out also keeps it from masking others. |
+
+Planning the projection opened a hole in the cap: a liar could have a shift planned, withdraw the energy, and keep its cap. An interval
+now uses the largest of the counted drift, the planned drift and their difference.
+
+The threshold was zero until the first interval began, and the comparison was `>=`. Every reading before the founding then opened a solve,
+170 in 20 s, and no allowance was charged. A test of leader rotation found it, and none of the drift tests did.
+
+## When a meter signs
+An absolute step of 20 kW cannot see 2% of the draw spread over 400 sites. With a relative threshold of 0.75%, the unreported steps sum to
+at most that share, which leaves 2% - 0.75% for the threshold and an earlier offset of the other sign.
+
+- Signing at the moment of detection mixes the old power with the new. The ledger then sees a quarter of the step, solves, and solves again.
+  Signing the sample *before* the step, and another 4 s later, shows it once.
+- The first version looked for steps only 4 s after any reading. A step just after a periodic reading then took 8 s to report, and 17 s to
+  reach a schedule near a boundary (1 of 100 at 17 MW). It now pauses only while a follow-up reading is due.
+- Registers count whole Wh, which is 900 W over 4 s. A 2% step on a 40 kW site needs a longer window, so there are five.
+- A load that fluctuates would sign every 4 s. Small steps therefore spend an allowance, and without it the meter reports 20 s means, which
+  also averages the noise that the ledger sees. With 5% of noise per second on every site, 400 meters still signed 257 times an hour each, and caused 220
+  solves an hour. A threshold that adapts to such noise is what failed before, so it stays a parameter.

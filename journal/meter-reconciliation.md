@@ -162,3 +162,48 @@ meter shows in both places; the district's finding is dropped while a feeder's e
 A value that falls and is then continued is a rollback even if the next reading is above the base again;
 otherwise a thief could remove a little less than one reading's energy each time. Zero is exempt, because
 faulty meters repeat it.
+
+That rule also suspended a meter whose sum lacked one phase for two readings, since the second continues the first. The two differ only in how
+they end: a glitch jumps back to the old line, and a rollback passes the base at its usual rate. So the verdict now waits for the first
+reading that is plausible after the base. If it is also plausible after the refused one, the meter's last power decides. A register that
+keeps falling, or stays low for 90 minutes, is not waited for.
+
+A clock that is months behind harms only a meter's first base: later ones are cumulative, but a false first one refunds every estimate since
+its date. Refusing all old readings would have refused a halt's backlog, so only a first base must lie near the unsettled intervals.
+
+## Detection on columns, attribution in the audit
+Everything above describes commit 8a07f2c. One suspended meter stopped its feeder's check, since intervals were summed until all meters had
+reported. And a Kalman filter per feeder, in a Python loop, settled an interval in 390 ms at 4,000 sites.
+
+The ledger now runs one accumulated test against two references, zero and the recent gap, for all feeders at once. The filter predicted the gap
+from learned gains. Its replacement learns nothing about gains, and bounds what any honest gains could do with the change in the mix of loads.
+The regression moved to `audit`, where it can use floating point and sums that merge across workers.
+
+| Absent meters | Result |
+| --- | --- |
+| Widen each interval by the connection's range | A thief makes its own readings late, and is never tested |
+| Accumulate, and withdraw the slack when the readings arrive | The slack of a meter that never returns grows without limit, and blinds the test again |
+| Treat a meter as lost after 8 intervals | A thief stays silent for 9, and then reports anything |
+| **Run the first two side by side** | In use; they differ by one term |
+| Slack for the whole of an estimated interval | A check meter's owner hid a lie behind a rebase. Only the unmeasured time counts now. |
+
+Seeds 1-3, with 900 to 1,200 large thieves and as many lying check meters per row:
+
+| Suspects | Thief held in 2 h | ... that bids as it meters | An honest suspect beside a thief / a lying check meter |
+| --- | --- | --- | --- |
+| 8a07f2c (its own study) | 99.996% | 79% | 5% / 15% |
+| Any site whose shortfall or fall explains half, from the first sample (commit 0434a25) | 99.8% | 54% | 67% / 84% |
+| **Only close matches; without one, every site that is large enough** | 99.9% | 99.6% | 5% / 98% |
+
+The rational thief bids as it meters, since that avoids the deviation adder, and within two hours it looks like a lying check meter. Holding its
+money was judged worth more than sparing neighbours a hold that is returned. The price of dropping the filter is in `docs/meters.md`: fewer thieves are named
+on the ledger, and a few are missed whose theft coincides with a large change in the mix of loads.
+
+The first margin was one standard deviation plus five of the baseline's, with an alarm at 10. Honest months peaked at 0.16 of that alarm, so it
+became 0.5, 4.5 and 8. They then peaked at 0.29, and sites with 5-10% of a feeder were held in 83% of the trials instead of 65%. Bounding the
+gains by 2.6 standard deviations instead of 3.5 would catch most of the remaining large thieves, but about one pattern in 200 of four equal
+loads exceeds that bound, which a district with 2,000 feeders would meet. That was calculated, not run.
+
+Small districts whose honest meters drop out at random then opened `district_gap` in every one of six runs. The range of an absent check meter
+was derived from the feeder's residual, which also contained the corrections of earlier intervals. The 400-site months had no outages, and
+the outage tests had one at a time. That run is now a test.

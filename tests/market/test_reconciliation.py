@@ -355,6 +355,29 @@ def test_theft_behind_late_readings_is_found_when_they_arrive(silent_count):
     assert (list_findings(district)[-1], list_held_sites(district)) == (("feeder_gap", None), [0])
 
 
+def run_with_meter_outages(seed, day_count):
+    """Up to six honest sites with varying loads. Each meter loses its readings a tenth of the time."""
+    generator = np.random.default_rng(seed)
+    loads_kw = np.rint(10 ** generator.uniform(1, 3.5, generator.integers(1, 7)))
+    district = MeteredDistrict(create_scenario(loads_kw.tolist(), seed=seed, **NOISE))
+    outage_counts = np.zeros(len(loads_kw) + 2, int)
+    for index in range(96 * day_count):
+        if index % 96 == 0:
+            power_w = np.zeros((len(loads_kw) + 1, 2, 96))
+            factors = np.repeat(generator.uniform(-0.5, 1.5, (len(loads_kw), 12)), 8, axis=1)
+            power_w[:-1, 0] = 1000 * loads_kw[:, None] * factors
+            district.publish(power_w)
+        is_starting = generator.random(len(outage_counts)) < 0.02
+        outage_counts = np.where(is_starting, generator.geometric(0.2, len(outage_counts)), outage_counts - 1)
+        district.run(1, np.flatnonzero(outage_counts > 0).tolist())
+    return district
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_outages_of_honest_meters_open_no_gap(seed):
+    assert {rule for rule, _ in list_findings(run_with_meter_outages(seed, 2))} <= {"meter_silent"}
+
+
 def test_district_is_checked_while_a_check_meter_is_silent():
     district = start_district()
     district.physics.meters[len(LOADS_KW)].adversaries.append(ScaledMeter(1.1))

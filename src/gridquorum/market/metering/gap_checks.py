@@ -61,11 +61,7 @@ def check_gaps(
     parameters, slack_wh = topology.parameters, _compute_slack_wh(topology, feeders, deliveries)
     sample = Sample(deliveries, scheduled_w // QWH_PER_WH, slack_wh, is_incomplete, is_suspended)
     feeder_monitor, result = gaps.check_balances(checks.feeders, feeders, sample, parameters)
-    # The sites' meters bound the energy of an absent check meter more tightly than their connections do.
-    site_slack_wh = feeders.sum_meters(slack_wh * (feeders.signs < 0))
-    implied_wh = (site_slack_wh + result.band_wh - SIGNS * result.residual_wh)[:, 1:].clip(0)
-    site_slack_wh, check_slack_wh = np.split(slack_wh, [topology.site_count], axis=1)
-    sample = sample._replace(slack_wh=np.hstack((site_slack_wh, np.minimum(check_slack_wh, implied_wh))))
+    sample = sample._replace(slack_wh=_narrow_check_meter_slack(topology, feeders, sample))
     # A feeder's gap may be its check meter's error, which has the opposite sign in the district's balance.
     has_witness, steps_wh = district.signs.sum(axis=0) < 0, -SIGNS * result.step_wh
     doubts_wh = (result.step_bound_wh + steps_wh) * (result.has_excess & (steps_wh > 0))
@@ -130,6 +126,16 @@ def _compute_slack_wh(topology: Topology, feeders: Balances, deliveries: Deliver
     slack_wh *= deliveries.is_estimated[:, None]
     # The other meters see that energy with their gain errors, and with its losses.
     return slack_wh + slack_wh * (feeders.losses_ppm + 2 * topology.parameters.meter_tolerance_ppm) // PPM
+
+
+def _narrow_check_meter_slack(topology: Topology, feeders: Balances, sample: Sample) -> Int64Array:
+    """The sites' meters bound an absent check meter's energy more tightly than their connections do."""
+    deliveries, count, slack_wh = sample.deliveries, topology.site_count, sample.slack_wh.copy()
+    error_ppm = 2 * topology.parameters.meter_tolerance_ppm + gaps.LOSS_UNCERTAINTY_PPM
+    bounds_wh = feeders.sum_meters((slack_wh + deliveries.gross_wh * error_ppm // PPM) * (feeders.signs < 0))
+    errors_wh = (compute_feeder_flows(topology, deliveries.net_wh[:count]) - deliveries.net_wh)[count:]
+    slack_wh[:, count:] = (bounds_wh[:, 1:] + SIGNS * errors_wh).clip(0, slack_wh[:, count:])
+    return slack_wh
 
 
 def _list_findings(
