@@ -98,7 +98,7 @@ class HonestRun:
         bids = [entry.payload for entry in block.entries if isinstance(entry.payload, Bid)]
         self.counts.update(bids=len(bids), notices=sum(bid.has_notice for bid in bids))
         if (solve := transition.state.solve) is not None and solve.round == 1:
-            state, allowed_w = transition.state, solve.register.limits.allowed_w
+            state, allowed_w = transition.state, solve.bids.limits.allowed_w
             connections_w = state.roster.topology.connections_w
             self._envelope_w = np.maximum(self._envelope_w, state.accounts.credit.envelope_w)
             is_within_range = allowed_w < np.minimum(self._envelope_w, connections_w)

@@ -148,7 +148,7 @@ class ObservedDistrict(InProcessDistrict):
         if (
             solve is None
             or transition.outcome.solve_end
-            or (solve.register.is_contained != parent.solve.register.is_contained).any()
+            or (solve.bids.is_contained != parent.solve.bids.is_contained).any()
         ):
             return
         rejected = {rejection.entry_index for rejection in transition.outcome.rejections}
@@ -158,7 +158,7 @@ class ObservedDistrict(InProcessDistrict):
         self.tainted_round_count += outcome.prices != transition.outcome.prices
 
     def _describe_contained_inputs(self, solve):
-        contained_w = clip_to_range(solve.register.answers.power_w, solve.register.limits.metered_w)
+        contained_w = clip_to_range(solve.bids.answers.power_w, solve.bids.limits.metered_w)
         sites = self.scenario.sites
         return PlanInputs(
             solve.task.first_interval,

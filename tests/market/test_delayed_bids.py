@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from gridquorum.market.solve import closing
+from gridquorum.market.exchange import accuracy
 from gridquorum.validator.batches.dissemination import CENSORSHIP_BLOCK_COUNT, REPORT_BLOCK_COUNT
 from tests.market.district import District
 from tests.market.test_solve import compute_max_price_error
@@ -15,7 +15,7 @@ MAX_DELAY_ROUND_COUNT = REPORT_BLOCK_COUNT + CENSORSHIP_BLOCK_COUNT - 1
 @pytest.fixture(autouse=True)
 def close_like_a_large_district(monkeypatch):
     """A small district converges so far before closing that a delay in closing has no effect."""
-    monkeypatch.setattr(closing, "MAX_STRICTNESS", 1)
+    monkeypatch.setattr(accuracy, "LARGE_SITE_COUNT", 1)
 
 
 def open_solve_after_demand_change():
@@ -31,17 +31,17 @@ def open_solve_after_demand_change():
 
 
 def run_delayed_solve(district, get_commit_round):
-    """Return each round's level."""
-    delayed_bids, levels = defaultdict(list), []
+    """Return each round's step scale."""
+    delayed_bids, scales = defaultdict(list), []
 
     def create_entries():
         solve = district.state.solve
-        levels.append(solve.exchange.level)
+        scales.append(solve.exchange.step_scale)
         delayed_bids[get_commit_round(solve)] += district.create_bids()
         return delayed_bids.pop(solve.round, [])
 
     assert district.run_solve(create_entries).failure is None
-    return levels
+    return scales
 
 
 @pytest.mark.parametrize(
@@ -58,17 +58,17 @@ def test_rounds_without_bids_do_not_pass_for_convergence(get_commit_round):
     assert compute_max_price_error(district) < 0.003
 
 
-def test_closing_lowers_the_level_only_after_answers_to_it():
+def test_closing_lowers_the_scale_only_after_answers_to_it():
     district = open_solve_after_demand_change()
-    levels = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
-    passed_levels = list(dict.fromkeys(levels))[1:-1]
-    assert passed_levels
-    assert all(levels.count(level) > MAX_DELAY_ROUND_COUNT for level in passed_levels)
+    scales = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
+    passed_scales = list(dict.fromkeys(scales))[1:-1]
+    assert passed_scales
+    assert all(scales.count(scale) > MAX_DELAY_ROUND_COUNT for scale in passed_scales)
 
 
-def test_closing_does_not_wait_for_delayed_bids_near_the_timeout():
+def test_closing_does_not_wait_for_delayed_bids_after_the_closing_deadline():
     district = open_solve_after_demand_change()
-    for _ in range(5):
+    for _ in range(4):
         district.commit(elapsed_ms=9000, closes_round=False)
-    levels = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
-    assert levels[0] > levels[1] > levels[2] > levels[3]
+    scales = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
+    assert scales[0] > scales[1] > scales[2] > scales[3]

@@ -6,6 +6,7 @@ from numpy.testing import assert_array_equal
 
 from gridquorum.market.exchange import update as exchange
 from gridquorum.market.exchange import weights
+from gridquorum.market.exchange.accuracy import is_infeasibility_proven, measure_accuracy
 from gridquorum.market.exchange.convexity import (
     HISTORY_LENGTH,
     AnswerHistory,
@@ -13,7 +14,6 @@ from gridquorum.market.exchange.convexity import (
     derive_answers,
     find_non_convex,
 )
-from gridquorum.market.solve import closing
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import compute_step_bits, expand_steps
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
@@ -52,8 +52,8 @@ def answer_requests(requests, power_w):
 
 
 @pytest.mark.parametrize("bits", [0, 12])
-@pytest.mark.parametrize(("site_count", "levels"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1001, [2**28])])
-def test_update_matches_python_integers_at_extreme_inputs(site_count, levels, bits):
+@pytest.mark.parametrize(("site_count", "step_scales"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1001, [2**28])])
+def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scales, bits):
     random = np.random.default_rng(site_count)
     width_w = draw_extremes(random, site_count, 1, 2 * MAX_POWER_W)[:, :, -1:]
     width_w[-1, 1] = 0
@@ -61,20 +61,20 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, levels, bi
     warm_start = exchange.WarmStart(
         0, draw_prices(random) >> bits, draw_vectors(random, site_count) >> bits, warm_weights
     )
-    state = exchange.start_exchange(MarketParameters(warm_level=2**28), width_w, warm_start, 0)
+    state = exchange.start_exchange(
+        MarketParameters(warm_level=2**28, infeasible_price=exchange.MAX_PRICE), width_w, warm_start, 0
+    )
     previous = draw_answers(random, site_count)
-    for level in levels:
+    for step_scale in step_scales:
         power_w = (draw_vectors(random, site_count) >> bits) * (width_w > 0)
         target_w = draw_vectors(random, 1)[0] >> bits
         masks = random.random((3, site_count)) < [[0.9], [0.9], [0.1]]
         answers = answer_requests(state.requests, power_w)
         assert_array_equal(answers.gradient, exact_exchange.compute_gradient(power_w, state.requests))
-        observation = exchange.observe_round(state, target_w, answers, previous, *masks)
-        updated = exchange.update_exchange(
-            state, observation, level, is_closing=False, is_relaxed=True, adapts_weights=True
-        )
+        observation = exchange.observe_round(state, target_w, answers, previous, *masks, adapts_weights=True)
+        updated = exchange.update_exchange(state, observation, step_scale, is_relaxed=True)
         prices, reference_w, step_w, expected_weights = exact_exchange.compute_next_round(
-            state, power_w, previous, target_w, masks, level, updated.min_weights
+            state, power_w, previous, target_w, masks, step_scale, updated.min_weights
         )
         # The weights of a market in which a site cannot trade have no effect.
         assert_array_equal(updated.weights * (width_w > 0), expected_weights * (width_w > 0))
@@ -85,17 +85,31 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, levels, bi
         state, previous = updated, answers
 
 
-@pytest.mark.parametrize(("gradient", "expected"), [(0, True), (2**56, False), (-(2**56), False)])
-def test_saving_does_not_overflow_at_the_largest_step(gradient, expected):
-    zeros, is_accepted = np.zeros((60, *VECTOR_SHAPE), np.int32), np.ones(60, bool)
-    requests = exchange.Requests(
-        np.zeros(VECTOR_SHAPE, np.int64), zeros, compute_step_bits(zeros + np.int64(2**31))
-    )
-    answers = create_answers(zeros, zeros + np.int64(gradient), requests.step_bits)
-    observation = exchange.Observation(
-        answers, answers, is_accepted, is_accepted, ~is_accepted, zeros, *[requests.prices] * 4
-    )
-    assert closing.has_converged(requests, observation) == expected
+def observe_answers(state, power_w, gradient):
+    shape, is_accepted = state.requests.step_bits.shape, np.ones(len(state.width_w), bool)
+    power_w, gradient = np.broadcast_to(power_w, shape), np.broadcast_to(gradient, shape)
+    answers = create_answers(power_w.astype(np.int32), gradient.astype(np.int64), state.requests.step_bits)
+    return exchange.observe_round(state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted, False)
+
+
+@pytest.mark.parametrize(("difference", "is_accurate"), [(0, True), (2**56, False), (-(2**56), False)])
+def test_error_does_not_overflow_at_the_largest_step(difference, is_accurate):
+    state = exchange.start_exchange(MarketParameters(cold_level=2**28), np.full((60, 2, 1), 2**32), None, 0)
+    observation = observe_answers(state, 0, difference - state.requests.prices)
+    assert (measure_accuracy(state, observation, np.ones(60, bool)).error_percent == 0) == is_accurate
+
+
+@pytest.mark.parametrize(("cost", "is_proven"), [(256, True), (255, True), (100, False), (5, False)])
+def test_maximum_price_proves_no_infeasibility_while_one_small_site_is_cheaper(cost, is_proven):
+    parameters = MarketParameters(starting_prices=(256 * PRICE_SCALE, 0))
+    width_w = np.full((100, 2, 1), 1_000_000)
+    width_w[0] = 50_000
+    state = exchange.start_exchange(parameters, width_w, None, 0)
+    power_w, gradient = np.zeros((2, 100, *VECTOR_SHAPE), np.int64)
+    gradient -= state.requests.prices
+    power_w[1, 0, 7], gradient[0, 0, 7] = 20_000, -cost * PRICE_SCALE
+    observation = observe_answers(state, power_w, gradient)
+    assert is_infeasibility_proven(state, observation, power_w.sum(0), 10_000) == is_proven
 
 
 def is_non_convex(answers, earlier, site):
@@ -151,10 +165,10 @@ def test_with_unchanged_steps_the_price_update_is_admms():
     requests, is_accepted = state.requests, np.ones(4, bool)
     power_w = np.random.default_rng(4).integers(0, 2**19, (4, *VECTOR_SHAPE), np.int32)
     answers = answer_requests(requests, power_w)
-    observation = exchange.observe_round(state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted)
-    updated = exchange.update_exchange(
-        state, observation, state.level, is_closing=False, is_relaxed=False, adapts_weights=False
+    observation = exchange.observe_round(
+        state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted, False
     )
+    updated = exchange.update_exchange(state, observation, state.step_scale, is_relaxed=False)
     expected = requests.prices + power_w.sum(0) * PRICE_SCALE / state.total_step_w
     np.testing.assert_allclose(updated.requests.prices, expected, atol=8)
     np.testing.assert_allclose(updated.requests.reference_w, power_w - power_w.mean(0) * 5 / 4, atol=1)

@@ -2,9 +2,7 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from gridquorum.market.solve.solve import MAX_PAUSED_ROUND_COUNT, PAUSE_STALE_ROUND_COUNT
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.validator.clients import FAILOVER_ROUND_COUNT
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
@@ -81,17 +79,18 @@ def test_site_that_is_omitted_until_a_solve_ends_keeps_its_grace_period_in_the_n
     check_victim_is_scheduled(district)
 
 
-@pytest.mark.parametrize(("grace_ms", "is_contained"), [(50, True), (20_000, False)])
-def test_omitted_site_is_contained_only_after_the_pauses_and_the_grace_period(grace_ms, is_contained):
-    district = District(balance_tolerance_w=20, grace_ms=grace_ms)
+@pytest.mark.parametrize("period", [5, 12])
+def test_site_that_is_heard_only_periodically_still_determines_the_prices(period):
+    district = District(grace_ms=50)
     district.run_solve()
-    district.open_solve()
-    while not district.state.solve.is_closing:
-        district.commit(district.create_bids())
-    solve = replace(district.state.solve, paused_round_count=MAX_PAUSED_ROUND_COUNT)
-    district.state = replace(district.state, solve=solve)
-    for _ in range(PAUSE_STALE_ROUND_COUNT):
-        district.commit(district.create_bids([VICTIM, 1]))
-    assert district.state.solve.register.is_contained[VICTIM] == is_contained
-    assert district.run_solve().failure is None
-    assert district.state.accounts.penalties.due_micros == {}
+    district.demand_w[VICTIM] += 100_000
+
+    def create_bids():
+        is_heard = district.outcome.open_solve.round % period == 1
+        return district.create_bids([] if is_heard else [VICTIM, 1])
+
+    solve_end = district.run_solve(create_bids)
+    assert solve_end.failure is None
+    assert district.get_rows()[VICTIM].round > solve_end.round_count - period
+    assert compute_max_price_error(district) < 0.005
+    assert district.outcome.flags == ()

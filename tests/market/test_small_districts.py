@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-from gridquorum.market.solve.solve import FORCED_CLOSING_ROUND
 from tests.oracle.comparison import measure_schedule
 from tests.oracle.driver import Driver, load_district
 from tests.scenario.builders import GENERATOR, build_document, build_load, build_rows, build_scenario
@@ -27,4 +26,4 @@ def test_high_price_converges_although_a_site_is_not_connected_to_its_market(tmp
     driver.run_step("c")
     result = driver.run_step("r")
     assert result.is_published
-    assert result.round_count < FORCED_CLOSING_ROUND
+    assert result.round_count < 60

@@ -119,7 +119,7 @@ def test_grace_restarts_with_a_new_term_and_lets_a_censored_site_in():
     district.open_solve()
     for round_number in range(1, 150):
         district.term = int(round_number >= 75)
-        assert not district.commit(district.create_bids(excluded=[0])).open_solve.is_closing
+        assert district.commit(district.create_bids(excluded=[0])).solve_end is None
         assert 0 in get_awaited_sites(district)
     assert district.run_solve().failure is None
     assert compute_max_price_error(district) < 0.005
@@ -159,13 +159,94 @@ def test_site_that_is_always_late_counts_and_is_awaited_only_on_probation():
     assert compute_max_price_error(district) < 0.01
 
 
-def test_first_vector_is_rejected_during_closing():
-    district = District(grace_ms=0, balance_tolerance_w=0)
+def test_site_whose_first_vector_arrives_during_closing_gets_the_row_that_it_signed():
+    district = District(grace_ms=0)
     district.open_solve()
     while not district.outcome.open_solve.is_closing:
         district.commit(district.create_bids(excluded=[3]))
+    assert district.commit(district.create_bids()).rejections == ()
+    solve_end = district.run_solve()
+    assert district.get_rows()[3].round == solve_end.round_count
+    assert compute_max_price_error(district) < 0.005
+
+
+def test_first_vector_is_rejected_after_the_closing_deadline():
+    district = District()
+    district.open_solve()
+    for _ in range(6):
+        district.commit(district.create_bids(excluded=[3]), elapsed_ms=5000)
     (rejection,) = district.commit(district.create_bids()).rejections
     assert (rejection.site, rejection.reason, district.outcome.flags) == (3, Reason.CLOSING, ())
+
+
+def test_site_that_was_silent_in_the_last_solve_can_return_until_round_8():
+    district = District()
+    district.run_solve(lambda: district.create_bids(excluded=[3]))
+    district.demand_w, district.slope_w = np.roll([district.demand_w, district.slope_w], -1, -1)
+    district.open_solve()
+    solve_end = district.run_solve(
+        lambda: district.create_bids([3] * (district.outcome.open_solve.round < 8))
+    )
+    assert district.get_rows()[3].round == solve_end.round_count
+
+
+def create_radial_district(supply_w=330_000):
+    """Site 2 can supply `supply_w`, and site 1 draws 300 kW."""
+    district = District()
+    district.lower_w[:] = district.upper_w[:] = 0
+    district.lower_w[2, 0] = -supply_w
+    district.lower_w[1, 0] = district.upper_w[1, 0] = 300_000
+    return district
+
+
+def test_site_that_falls_silent_after_a_harmful_bid_is_held_instead_of_failing_the_solve():
+    district = create_radial_district()
+    district.run_solve()
+    district.open_solve()
+    district.commit([*district.create_bids([2]), district.create_bid(2, 0)])
+    assert district.run_solve(lambda: district.create_bids([2])).failure is None
+    assert district.get_rows()[2].is_held
+
+
+@pytest.mark.parametrize(("site", "power_w", "imbalance_w"), [(2, 0, 300_000), (1, -20_000, -20_000)])
+def test_responsive_site_that_leaves_its_row_is_named_and_never_held(site, power_w, imbalance_w):
+    district = create_radial_district()
+    district.run_solve()
+    district.lower_w[site, 0, 40] = district.upper_w[site, 0, 40] = power_w
+    while (solve_end := district.run_solve()).is_retried:
+        district.lower_w[site, 0, 40] = max(
+            power_w, -district.get_request(site).limits.allowed[0].max_supply_w
+        )
+        assert not district.state.solve.bids.is_contained.any()
+    if solve_end.failure is None:
+        assert not any(row.is_held for row in district.get_rows())
+    else:
+        failure = solve_end.failure
+        assert (failure.market, failure.interval, failure.imbalance_w) == (
+            0,
+            FIRST_INTERVAL + 41,
+            imbalance_w,
+        )
+        assert failure.sites == (site,)
+
+
+def test_shortage_within_the_tolerance_is_published_at_the_maximum_price():
+    district = create_radial_district()
+    district.run_solve()
+    district.lower_w[2, 0, 40] = -295_000
+    solve_end = district.run_solve()
+    assert (solve_end.failure, solve_end.max_imbalance_w) == (None, 5000)
+    assert solve_end.round_count < 50
+    assert decode_vector64(district.outcome.prices)[0, 40] == 256 * PRICE_SCALE
+
+
+def test_imbalance_in_a_market_that_no_answering_site_trades_in_is_infeasible():
+    district = District()
+    district.commit(
+        [district.sign(Fallback(0, 1, FIRST_INTERVAL, encode_vector32(np.full(VECTOR_SHAPE, 50_000))), 0)]
+    )
+    failure = district.run_solve(lambda: [district.create_bid(5)]).failure
+    assert (failure.cause, failure.market, failure.imbalance_w) == (FailureCause.INFEASIBLE, HEAT, 50_000)
 
 
 def test_infeasible_solve_names_the_shortfall_and_keeps_the_schedule():

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum import market
-from gridquorum.market.solve.lifecycle import start_solve
+from gridquorum.market.solve_lifecycle import start_solve
 from gridquorum.protocol.encoding import decode, decode_vector32, decode_vector64, encode_vector32
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.outcome import Reason, Request, Trigger

@@ -23,7 +23,7 @@ class RandomDistrict:
     def build(self, directory, site_count=None):
         """`site_count` includes the four sites that every district has."""
         choose = self.random.choice
-        start = START + datetime.timedelta(minutes=15 * self.random.randrange(365 * 96))
+        start = self.start = START + datetime.timedelta(minutes=15 * self.random.randrange(365 * 96))
         for index in range(site_count - 4 if site_count else choose([1, 2, 3, 5, 9, 15, 29, 60])):
             size_kw = 20 + self.random.lognormvariate(5, 1.1)
             powers_kw = [size_kw * self.random.uniform(0.2, 1) for _ in range(self.random.randint(1, 4))]
@@ -88,10 +88,13 @@ class RandomDistrict:
             "type": "storage",
             "capacity_kwh": capacity_kwh,
             "initial_kwh": capacity_kwh * choose([0, 0.5, 1]),
+            "min_kwh": capacity_kwh * choose([0, 0, 0.2]),
             "efficiency": choose([1, 0.95, 0.85]),
             "loss_per_hour": choose([0, 0.005]),
             "cost_per_kwh": currency * choose([0, 0.01]),
         }
+        arrival = self.start + datetime.timedelta(hours=first_hour)
+        session = {"arrival": arrival, "departure": arrival + datetime.timedelta(hours=hour_count)}
         is_freezer = market == "electricity"
         zone = {
             "type": "thermal_zone",
@@ -113,6 +116,11 @@ class RandomDistrict:
                 rated | zone,
                 plant | {"type": "generator", "market": market},
                 plant | {"type": "chp", "heat_to_power_ratio": HEAT_TO_POWER_RATIO},
+                {
+                    "type": "ev_charger",
+                    "max_kw": power_kw,
+                    "sessions": [session | {"energy_kwh": shiftable["energy_kwh"]}],
+                },
                 {"type": "pv", "profile": "sun", "peak_kw": power_kw},
                 {"type": "heat_pump", "max_kw": power_kw, "cop": "cop"},
             ]
@@ -134,6 +142,9 @@ class RandomDistrict:
             "import_price": "import_price",
             "export_price": "export_price",
         }
+        if self.random.random() < 0.2:
+            grid["peak_charge_per_kw"] = self.currency * choose([1, 10])
+            grid["base_peak_kw"] = electricity_kw * self.random.uniform(0.1, 0.4)
         limits = {
             "max_draw_kw": math.ceil(grid["max_export_kw"]),
             "max_supply_kw": math.ceil(grid["max_import_kw"]),

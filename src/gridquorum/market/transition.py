@@ -24,8 +24,8 @@ from gridquorum.market.settlement.accounts import (
 )
 from gridquorum.market.settlement.interval_end import get_settlement_due_ms, settle_due_interval
 from gridquorum.market.solve.admission import Submission
-from gridquorum.market.solve.lifecycle import advance_solve
-from gridquorum.market.solve.triggers import get_next_solve, start_due_solve
+from gridquorum.market.solve_lifecycle import advance_solve
+from gridquorum.market.solve_triggers import get_next_solve, start_due_solve
 from gridquorum.market.state import State, compute_checkpoint_root, encode_state
 from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
@@ -78,7 +78,7 @@ def get_open_round(state: State) -> OpenRound | None:
 
 def get_heard_rounds(state: State) -> list[int]:
     """Return each site's latest round of the open solve with a bid on the ledger; 0 if it has none."""
-    return [] if state.solve is None else state.solve.attendance.heard_rounds.tolist()
+    return [] if state.solve is None else state.solve.participation.heard_rounds.tolist()
 
 
 def get_due_time_ms(state: State) -> int:

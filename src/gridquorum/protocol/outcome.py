@@ -35,7 +35,7 @@ class Reason(IntEnum):
     SUPERSEDED = 9
     # The site's vector is held for the rest of this solve.
     CONTAINED = 10
-    # A site's first vector of a solve arrived during closing.
+    # A site's first vector arrived when the solve was overdue.
     CLOSING = 11
     INVALID_EVIDENCE = 12
     # A register fell, or advanced by more than the meter's rating allows.

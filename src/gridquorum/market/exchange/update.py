@@ -9,6 +9,7 @@ from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask, clip_values, split_sites
 from gridquorum.market.columns import BY_SITE
@@ -27,7 +28,7 @@ MAX_PRICE_DIFFERENCE: Final = 1 << 30
 # A round may change a price by this much, or by half of that price if that is more.
 BASE_PRICE_CHANGE: Final = 4 * PRICE_SCALE
 # A late answer revealed its cost under a smaller step, which must not multiply its share in the price.
-MAX_PULL_PER_WIDTH: Final = 4
+MAX_RESPONSE_PER_WIDTH: Final = 4
 
 
 class WarmStart(Record, frozen=True):
@@ -49,35 +50,39 @@ class Exchange(Struct, frozen=True):
     requests: Requests
     width_w: Int64Array
     weights: Logarithms
-    level: int
+    step_scale: int
+    # The step scale of the first round.
+    full_step_scale: int
+    max_price: int
     # By market and interval.
     total_step_w: Int64Array
     min_weights: Logarithms
     accepted_imbalance_w: Int64Array
 
-    @property
-    def has_shortage(self) -> bool:
-        is_lowered = self.min_weights < weight_rules.MIN_WEIGHT - weight_rules.OCTAVE
-        return bool((is_lowered | (np.abs(self.requests.prices) > weight_rules.SCARCITY_PRICE)).any())
-
 
 class Observation(Struct, frozen=True):
     """What a round has shown. A site that is neither accepted nor held is assumed to follow its request."""
 
-    # Each site's last accepted answer, after this round and before it.
+    # Each site's last accepted answer.
     answers: Answers
-    previous: Answers
     is_accepted: Mask
-    # The sites that had an accepted answer before this round.
-    has_previous: Mask
     is_held: Mask
     assumed_w: Int32Array
+    # By market and interval: the sum of the steps of the sites that are not held.
+    free_step_w: Int64Array
+    # Where the price cannot move further against the imbalance. The imbalances below are 0 there, as if a
+    # participant bought or sold any amount at the maximum price, which makes every exchange feasible.
+    is_exhausted: Mask
     imbalance_w: Int64Array
     # The price change that would remove the imbalance if every site moved by its whole step.
     imbalance_price: Int64Array
-    # Those of `answers`, which an assumption about a missing site cannot hide.
+    # That of `answers`, which an assumption about a missing site cannot hide.
     accepted_imbalance_w: Int64Array
-    accepted_imbalance_price: Int64Array
+    # How far the sites have moved between their last two answers, in total.
+    movement_w: Int64Array
+    # Adapted to this round's answers.
+    weights: Logarithms
+    min_weights: Logarithms
 
 
 def get_starting_prices(parameters: MarketParameters) -> Int64Array:
@@ -89,7 +94,7 @@ def start_exchange(
 ) -> Exchange:
     width_w = weight_rules.limit_widths(width_w)
     if warm_start is None:
-        prices, level = get_starting_prices(parameters), parameters.cold_level
+        prices, step_scale = get_starting_prices(parameters), parameters.cold_level
         reference_w = np.zeros((len(width_w), *VECTOR_SHAPE), np.int32)
         weights = np.zeros(reference_w.shape, np.int16)
     else:
@@ -98,15 +103,18 @@ def start_exchange(
         # better than the same time of the day before.
         columns[-1] = HORIZON - 1
         columns %= HORIZON
-        prices, level = warm_start.prices.take(columns, axis=-1), parameters.warm_level
+        prices, step_scale = warm_start.prices.take(columns, axis=-1), parameters.warm_level
         reference_w = warm_start.reference_w.take(columns, axis=-1) * (width_w > 0)
         weights = warm_start.weights.take(columns, axis=-1).clip(*weight_rules.WARM_WEIGHT_RANGE)
-    step_bits = weight_rules.compute_steps(width_w, weights, level, prices)
+    prices = clip_values(prices, parameters.infeasible_price)
+    step_bits = weight_rules.compute_steps(width_w, weights, step_scale, prices)
     return Exchange(
         Requests(prices, reference_w, step_bits),
         width_w,
         weights,
-        level,
+        step_scale,
+        step_scale,
+        parameters.infeasible_price,
         expand_steps(step_bits).sum(0),
         np.full(VECTOR_SHAPE, weight_rules.MIN_WEIGHT, np.int16),
         np.zeros(VECTOR_SHAPE, np.int64),
@@ -121,116 +129,108 @@ def observe_round(
     is_accepted: Mask,
     has_previous: Mask,
     is_held: Mask,
+    adapts_weights: bool,
 ) -> Observation:
+    """`previous` has the accepted answers before `answers`, of the sites in `has_previous`."""
     requests, assumed_w, total_w = exchange.requests, answers.power_w, answers.total_w
     if (is_missing := ~(is_accepted | is_held)).any():
         assumed_w = assumed_w.copy()
         assumed_w[is_missing] = requests.reference_w[is_missing]
         total_w = assumed_w.sum(0, np.int64)
-    imbalance_w, accepted_imbalance_w = total_w - target_w, answers.total_w - target_w
-    free_step_w = _subtract_held_steps(exchange.total_step_w, requests.step_bits, is_held)
+    prices, accepted_imbalance_w = requests.prices, answers.total_w - target_w
+    free_step_w = exchange.total_step_w - sum_steps(requests.step_bits, is_held)
+    is_exhausted = (prices * np.sign(accepted_imbalance_w) >= exchange.max_price) | (free_step_w == 0)
+    imbalance_w = (total_w - target_w) * ~is_exhausted
+    accepted_imbalance_w *= ~is_exhausted
+    imbalance_price = divide_by_steps(imbalance_w, free_step_w, prices)
+    weights, movement_w = exchange.weights, np.zeros(VECTOR_SHAPE, np.int64)
+    min_weights = weight_rules.adapt_min_weights(
+        exchange.min_weights, accepted_imbalance_w, exchange.accepted_imbalance_w, prices, imbalance_price
+    )
+    if adapts_weights:
+        weights, movement_w = weight_rules.compute_weight_changes(
+            requests.step_bits, prices, imbalance_price, answers, previous, has_previous
+        )
+        weights += exchange.weights
+        np.maximum(weights, min_weights, out=weights)
+        np.minimum(weights, np.full_like(min_weights, weight_rules.MAX_WEIGHT), out=weights)
+        weights[~is_accepted] = exchange.weights[~is_accepted]
     return Observation(
         answers,
-        previous,
         is_accepted,
-        has_previous,
         is_held,
         assumed_w,
+        free_step_w,
+        is_exhausted,
         imbalance_w,
-        _divide_by_steps(imbalance_w, free_step_w, requests.prices),
+        imbalance_price,
         accepted_imbalance_w,
-        _divide_by_steps(accepted_imbalance_w, free_step_w, requests.prices),
+        movement_w,
+        weights,
+        min_weights,
     )
 
 
 def update_exchange(
-    exchange: Exchange,
-    observation: Observation,
-    level: int,
-    is_closing: bool,
-    is_relaxed: bool,
-    adapts_weights: bool,
+    exchange: Exchange, observation: Observation, step_scale: int, is_relaxed: bool
 ) -> Exchange:
     """Return the next round's exchange.
 
     The new price is the mean of the sites' marginal costs, weighted by their new steps. With unchanged steps
     that is ADMM's multiplier update; with changed ones, it keeps the change itself from causing imbalance.
     """
-    prices, accepted_imbalance_w = exchange.requests.prices, observation.accepted_imbalance_w
-    weights, min_weights = exchange.weights, exchange.min_weights
-    # Closing accelerates the prices already, and pauses so that they wait for a missing site.
-    if not is_closing:
-        min_weights = weight_rules.adapt_min_weights(
-            min_weights,
-            accepted_imbalance_w,
-            exchange.accepted_imbalance_w,
-            prices,
-            observation.imbalance_price,
-        )
-    if adapts_weights:
-        weights = _adapt_weights(exchange, observation, min_weights)
-    step_bits = weight_rules.compute_steps(exchange.width_w, weights, level, prices)
-    pull_w, total_pull_w, total_step_w = _compute_pulls(exchange, observation, step_bits)
-    free_step_w = _subtract_held_steps(total_step_w, step_bits, observation.is_held)
-    price_change = _divide_by_steps(-total_pull_w, free_step_w, prices)
+    prices, is_moving = exchange.requests.prices, observation.is_accepted & ~observation.is_held
+    step_bits = weight_rules.compute_steps(exchange.width_w, observation.weights, step_scale, prices)
+    response_w, total_step_w = compute_price_responses(
+        exchange, observation.answers, prices, step_bits, is_moving
+    )
+    free_step_w = total_step_w - sum_steps(step_bits, observation.is_held)
+    price_change = divide_by_steps(-response_w.sum(0, np.int64), free_step_w, prices)
+    price_change[observation.is_exhausted] = 0
     # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
-    correction = _divide_by_steps(observation.imbalance_w, free_step_w, prices) * 5 // 4
+    correction = divide_by_steps(observation.imbalance_w, free_step_w, prices) * 5 // 4
     if is_relaxed:
         correction += price_change >> 1
-    reference_w = _compute_references(observation, step_bits, correction, pull_w if is_relaxed else None)
-    requests = Requests(clip_values(prices + price_change, MAX_PRICE), reference_w, step_bits)
-    return Exchange(
-        requests, exchange.width_w, weights, level, total_step_w, min_weights, accepted_imbalance_w
+    reference_w = _compute_references(observation, step_bits, correction, response_w if is_relaxed else None)
+    return replace(
+        exchange,
+        requests=Requests(clip_values(prices + price_change, exchange.max_price), reference_w, step_bits),
+        weights=observation.weights,
+        step_scale=step_scale,
+        total_step_w=total_step_w,
+        min_weights=observation.min_weights,
+        accepted_imbalance_w=observation.accepted_imbalance_w,
     )
 
 
-def _adapt_weights(exchange: Exchange, observation: Observation, min_weights: Logarithms) -> Logarithms:
-    weights = weight_rules.compute_weight_changes(
-        exchange.requests.step_bits,
-        exchange.requests.prices,
-        observation.imbalance_price,
-        observation.answers,
-        observation.previous,
-        observation.has_previous,
-    )
-    weights += exchange.weights
-    np.maximum(weights, min_weights, out=weights)
-    np.minimum(weights, np.full_like(min_weights, weight_rules.MAX_WEIGHT), out=weights)
-    is_missing = ~observation.is_accepted
-    weights[is_missing] = exchange.weights[is_missing]
-    return weights
-
-
-def _compute_pulls(
-    exchange: Exchange, observation: Observation, step_bits: StepBits
-) -> tuple[Int32Array, Int64Array, Int64Array]:
-    """Return how much less each site would draw at the old price, the sum of that, and that of the steps."""
-    pull_w = np.empty(step_bits.shape, np.int32)
-    total_pull_w, total_step_w = np.zeros((2, *VECTOR_SHAPE), np.int64)
-    max_pull_w = np.minimum(MAX_PULL_PER_WIDTH * exchange.width_w, MAX_POWER_W)
-    max_pull_w[~observation.is_accepted | observation.is_held] = 0
-    min_pull_w = -max_pull_w
-    for sites in split_sites(len(pull_w)):
+def compute_price_responses(
+    exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
+) -> tuple[Int32Array, Int64Array]:
+    """Return how much less each counted site would draw at `prices`, and the sum of all sites' steps."""
+    response_w, total_step_w = np.empty(step_bits.shape, np.int32), np.zeros(VECTOR_SHAPE, np.int64)
+    max_response_w = np.minimum(MAX_RESPONSE_PER_WIDTH * exchange.width_w, MAX_POWER_W)
+    max_response_w[~is_counted] = 0
+    min_response_w = -max_response_w
+    for sites in split_sites(len(response_w)):
         shifts = step_bits[sites].astype(np.int64)
-        difference = observation.answers.gradient[sites] + exchange.requests.prices
+        difference = answers.gradient[sites] + prices
         block_w = _multiply_by_steps(clip_values(difference, MAX_PRICE_DIFFERENCE), shifts)
-        np.minimum(block_w, max_pull_w[sites], out=block_w)
-        pull_w[sites] = np.maximum(block_w, min_pull_w[sites], out=block_w)
-        total_pull_w += block_w.sum(0)
+        np.minimum(block_w, max_response_w[sites], out=block_w)
+        response_w[sites] = np.maximum(block_w, min_response_w[sites], out=block_w)
         total_step_w += np.left_shift(1, shifts, out=shifts).sum(0)
     # That sum has each step twice, and 1 for a step of 0.
     total_step_w -= (exchange.width_w == 0).sum(0)
-    return pull_w, total_pull_w, total_step_w >> 1
+    return response_w, total_step_w >> 1
 
 
 def _compute_references(
-    observation: Observation, step_bits: StepBits, correction: Int64Array, pull_w: Int32Array | None
+    observation: Observation, step_bits: StepBits, correction: Int64Array, response_w: Int32Array | None
 ) -> Int32Array:
     reference_w = np.empty(step_bits.shape, np.int32)
     for sites in split_sites(len(reference_w)):
         share_w = _multiply_by_steps(correction, step_bits[sites].astype(np.int64))
-        if pull_w is not None:
-            share_w += (pull_w[sites] >> 1).astype(np.int64)
+        if response_w is not None:
+            share_w += (response_w[sites] >> 1).astype(np.int64)
         np.subtract(observation.assumed_w[sites].astype(np.int64), share_w, out=share_w)
         reference_w[sites] = clip_values(share_w, MAX_POWER_W)
     is_fixed = observation.is_held[:, None] | (step_bits[:, :, 0] == 0)
@@ -238,11 +238,12 @@ def _compute_references(
     return reference_w
 
 
-def _subtract_held_steps(total_step_w: Int64Array, step_bits: StepBits, is_held: Mask) -> Int64Array:
-    return total_step_w - expand_steps(step_bits[is_held]).sum(0) if is_held.any() else total_step_w
+def sum_steps(step_bits: StepBits, sites: Mask) -> Int64Array:
+    total_step_w: Int64Array = expand_steps(step_bits[sites]).sum(0)
+    return total_step_w
 
 
-def _divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:
+def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:
     """Return the limited price change that moves sites with these steps by power_w in total."""
     change = (clip_values(power_w, MAX_IMBALANCE_W) << PRICE_BITS) // np.maximum(total_step_w, 1)
     limit = np.minimum(np.maximum(np.abs(prices) >> 1, BASE_PRICE_CHANGE), MAX_PRICE_DIFFERENCE)

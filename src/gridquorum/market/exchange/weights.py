@@ -1,4 +1,4 @@
-"""Adapts the step of each site, market and interval: step = width * weight * level.
+"""Adapts the step of each site, market and interval: step = width * weight * step_scale.
 
 The factors are base-2 logarithms in 1 / OCTAVE, so a product is a sum of 16-bit integers.
 docs/exchange.md gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
@@ -13,17 +13,17 @@ from numpy.typing import NDArray
 from gridquorum.market.arrays import Mask, divide_magnitudes, split_sites
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits
-from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
+from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 Logarithms = NDArray[np.int16]
 
 _OCTAVE_BITS: Final = 4
 OCTAVE: Final = 1 << _OCTAVE_BITS
-LEVEL_BITS: Final = 16
-MIN_WEIGHT: Final = -5 * OCTAVE
+STEP_SCALE_BITS: Final = 16
+MIN_WEIGHT: Final = -6 * OCTAVE
 MAX_WEIGHT: Final = 5 * OCTAVE // 2
 # What the last solve learned holds only in part, so a warm start limits the weights to this range.
-WARM_WEIGHT_RANGE: Final = (-15 * OCTAVE // 4, 2 * OCTAVE)
+WARM_WEIGHT_RANGE: Final = (-5 * OCTAVE, 3 * OCTAVE // 2)
 # The minimum weight of an interval in which an imbalance above MIN_PERSISTENT_IMBALANCE_W persists.
 LOWEST_MIN_WEIGHT: Final = -15 * OCTAVE
 MIN_PERSISTENT_IMBALANCE_W: Final = 100
@@ -59,11 +59,11 @@ def compute_logarithms(values: Int64Array | int) -> Logarithms:
     return np.asarray(np.searchsorted(_THRESHOLDS, values, "right") - 1, np.int16)
 
 
-def compute_steps(width_w: Int64Array, weights: Logarithms, level: int, prices: Int64Array) -> StepBits:
+def compute_steps(width_w: Int64Array, weights: Logarithms, step_scale: int, prices: Int64Array) -> StepBits:
     """Return the nearest powers of two: at least 1, except where `width_w` is 0."""
     scarcity = compute_logarithms(np.maximum(np.abs(prices), SCARCITY_PRICE))
     # Half an octave rounds, and a whole one turns an exponent into a bit length.
-    offset = compute_logarithms(level * SCARCITY_PRICE >> LEVEL_BITS) + 3 * OCTAVE // 2
+    offset = compute_logarithms(step_scale * SCARCITY_PRICE >> STEP_SCALE_BITS) + 3 * OCTAVE // 2
     logarithms = weights + (offset - scarcity)
     logarithms += compute_logarithms(width_w)
     logarithms >>= _OCTAVE_BITS
@@ -101,12 +101,13 @@ def compute_weight_changes(
     answers: Answers,
     previous: Answers,
     has_previous: Mask,
-) -> Logarithms:
+) -> tuple[Logarithms, Int64Array]:
     """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case.
 
+    Also returns the sum of the sites' absolute changes in power.
     Movement and resistance are in W / (2 * PRICE_SCALE), the unit of a price shifted by `step_bits`.
     """
-    changes = np.empty(step_bits.shape, np.int16)
+    changes, total_change_w = np.empty(step_bits.shape, np.int16), np.zeros(VECTOR_SHAPE, np.int64)
     balancing_prices, price_changes = prices + imbalance_price, np.abs(imbalance_price)
     damping, is_first = WEIGHT_DAMPING_W << (PRICE_BITS + 1), ~has_previous
     for sites in split_sites(len(changes)):
@@ -116,7 +117,7 @@ def compute_weight_changes(
         resistance = gradient - previous.gradient[sites]
         if is_first[sites].any():
             power_change[is_first[sites]] = resistance[is_first[sites]] = 0
-        np.abs(power_change, out=power_change)
+        total_change_w += np.abs(power_change, out=power_change).sum(0)
         power_change <<= PRICE_BITS + 1
         movement = gradient + balancing_prices
         _scale_by_steps(np.abs(movement, out=movement), shifts)
@@ -130,7 +131,7 @@ def compute_weight_changes(
         resistance >>= (2 * _MAX_WEIGHT_CHANGE).bit_length() - 1
         changes[sites] = divide_magnitudes(movement, resistance)
     changes -= _MAX_WEIGHT_CHANGE
-    return changes
+    return changes, total_change_w
 
 
 def _scale_by_steps(magnitudes: Int64Array, shifts: Int64Array) -> None:

@@ -3,7 +3,7 @@
 Anyone can replay or garble an entry, so only a fresh, correctly signed violation counts against a site.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -14,7 +14,7 @@ from gridquorum.market.block import Findings
 from gridquorum.market.credit.ranges import BidRanges
 from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
 from gridquorum.market.exchange.update import Requests
-from gridquorum.market.solve.attendance import MAX_LATE_ROUND_COUNT
+from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.encoding import Digest, encode_vector32
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.outcome import Reason
@@ -41,7 +41,7 @@ class RoundRecord(Struct, frozen=True):
     entries: dict[int, bytes]
 
 
-class Register(Struct, frozen=True):
+class BidTable(Struct, frozen=True):
     """The bids of one solve. Arrays are by site, and a round number of 0 means never."""
 
     lower_w: Int64Array
@@ -60,7 +60,7 @@ class Register(Struct, frozen=True):
     @classmethod
     def create(
         cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: BidRanges
-    ) -> "Register":
+    ) -> "BidTable":
         zeros = np.zeros(len(held_w), np.int64)
         entries = (None,) * len(held_w)
         return cls(
@@ -76,11 +76,22 @@ class Register(Struct, frozen=True):
     def is_contained(self) -> Mask:
         return self.violation_counts >= MAX_VIOLATION_COUNT
 
-    def contain_sites(self, sites: list[int]) -> "Register":
+    def contain_sites(self, sites: list[int]) -> "BidTable":
         """Keep `sites` at their present vectors for the rest of the solve."""
         violation_counts = self.violation_counts.copy()
         violation_counts[sites] = MAX_VIOLATION_COUNT
         return structs.replace(self, violation_counts=violation_counts)
+
+    def discard_vectors(self, sites: list[int]) -> "BidTable":
+        """Put `sites` back at their held vectors."""
+        is_kept = ~np.isin(np.arange(len(self.entries)), sites)
+        return structs.replace(
+            self,
+            entries=tuple(entry if kept else None for entry, kept in zip(self.entries, is_kept, strict=True)),
+            answered_rounds=self.answered_rounds * is_kept,
+            accepted_rounds=self.accepted_rounds * is_kept,
+            history=self.history.discard(~is_kept, self.held_w),
+        )
 
 
 def is_round_answerable(bid_round: int, open_round: int) -> bool:
@@ -88,23 +99,23 @@ def is_round_answerable(bid_round: int, open_round: int) -> bool:
 
 
 class Admission:
-    """Builds the register that follows one round, without changing the one before it."""
+    """Builds the table that follows one round, without changing the one before it."""
 
     def __init__(
-        self, register: Register, round_number: int, is_closing: bool, district: Digest, findings: Findings
+        self, bids: BidTable, round_number: int, is_overdue: bool, district: Digest, findings: Findings
     ) -> None:
-        self._register = register
+        self._table = bids
         self._round = round_number
-        self._is_closing = is_closing
+        self._is_overdue = is_overdue
         self._district = district
         self._findings = findings
         self._discarded_sites: list[int] = []
-        self._entries = list(register.entries)
-        self._answered_rounds = register.answered_rounds.copy()
-        self._accepted_rounds = register.accepted_rounds.copy()
-        self._violation_counts: list[int] = register.violation_counts.tolist()
-        self._history = register.history
-        self._rounds = register.rounds
+        self._entries = list(bids.entries)
+        self._answered_rounds = bids.answered_rounds.copy()
+        self._accepted_rounds = bids.accepted_rounds.copy()
+        self._violation_counts: list[int] = bids.violation_counts.tolist()
+        self._history = bids.history
+        self._rounds = bids.rounds
 
     def admit(
         self, submissions: Sequence[Submission], requests: Requests, heard_rounds: Int64Array
@@ -124,31 +135,17 @@ class Admission:
             self._check_vectors(newest)
         return np.array(heard, np.int64)
 
-    def contain_forgers(self, sites: Iterable[int]) -> None:
-        """Hold sites that had an entry with an invalid signature authenticated."""
-        for site in sites:
-            self._findings.flag(site, Reason.BAD_SIGNATURE)
-            self._violation_counts[site] = MAX_VIOLATION_COUNT
-            self._discard_vector(site)
-
-    def build_register(self) -> Register:
-        register, history = self._register, self._history
-        if self._discarded_sites:
-            history = history.discard(
-                np.isin(np.arange(len(self._entries)), self._discarded_sites), register.held_w
-            )
-        return Register(
-            register.lower_w,
-            register.upper_w,
-            register.held_w,
-            register.limits,
-            tuple(self._entries),
-            self._answered_rounds,
-            self._accepted_rounds,
-            np.array(self._violation_counts, np.int64),
-            history,
-            self._rounds,
+    def build_table(self) -> BidTable:
+        bids = structs.replace(
+            self._table,
+            entries=tuple(self._entries),
+            answered_rounds=self._answered_rounds,
+            accepted_rounds=self._accepted_rounds,
+            violation_counts=np.array(self._violation_counts, np.int64),
+            history=self._history,
+            rounds=self._rounds,
         )
+        return bids.discard_vectors(self._discarded_sites) if self._discarded_sites else bids
 
     def _select_newest(self, submissions: Sequence[Submission], heard: list[int]) -> dict[int, Submission]:
         newest: dict[int, Submission] = {}
@@ -181,7 +178,7 @@ class Admission:
 
     def _check_vectors(self, candidates: dict[int, Submission]) -> None:
         """Works on arrays of all sites, because gathering and scattering rows would cost more."""
-        register, site_count = self._register, len(self._entries)
+        bids, site_count = self._table, len(self._entries)
         vectors, round_numbers = [_ZERO_VECTOR] * site_count, [0] * site_count
         has_notice = np.zeros(site_count, np.bool_)
         for site, candidate in candidates.items():
@@ -192,12 +189,12 @@ class Admission:
         answers = self._derive_answers(power_w, rounds)
         is_candidate = rounds > 0
         extremes_w = find_extremes(power_w)
-        is_out_of_bounds = find_out_of_bounds(extremes_w, register.lower_w, register.upper_w)
-        is_beyond_limit, is_unannounced = register.limits.find_violations(extremes_w, has_notice)
+        is_out_of_bounds = find_out_of_bounds(extremes_w, bids.lower_w, bids.upper_w)
+        is_beyond_limit, is_unannounced = bids.limits.find_violations(extremes_w, has_notice)
         is_valid = is_candidate & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
-        width_w = (register.upper_w - register.lower_w).max((1, 2))
+        width_w = (bids.upper_w - bids.lower_w).max((1, 2))
         is_non_convex = self._history.find_violations(answers, is_valid, width_w)
-        is_valid &= ~is_non_convex & ((register.accepted_rounds > 0) | (not self._is_closing))
+        is_valid &= ~is_non_convex & ((bids.accepted_rounds > 0) | (not self._is_overdue))
         for site in np.flatnonzero(is_valid).tolist():
             self._entries[site] = candidates[site].entry
         self._answered_rounds[is_valid] = rounds[is_valid]
@@ -236,19 +233,16 @@ class Admission:
             self._reject(submission, Reason.CONTAINED)
         elif not all(entry.is_signature_valid(self._district) for entry in (submission.entry, *evidence)):
             self._reject(submission, Reason.BAD_SIGNATURE)
-            self.contain_forgers([site])
+            self._findings.flag(site, Reason.BAD_SIGNATURE)
+            self._violation_counts[site] = MAX_VIOLATION_COUNT
+            self._discarded_sites.append(site)
         else:
             self._reject(submission, reason)
             self._findings.flag(site, reason)
             self._violation_counts[site] += count
-            # During closing the others could no longer follow a jump to the held vector.
-            if self._violation_counts[site] >= MAX_VIOLATION_COUNT and not self._is_closing:
-                self._discard_vector(site)
-
-    def _discard_vector(self, site: int) -> None:
-        self._discarded_sites.append(site)
-        self._entries[site] = None
-        self._answered_rounds[site] = self._accepted_rounds[site] = 0
+            # In an overdue solve the others could no longer follow a jump to the held vector.
+            if self._violation_counts[site] >= MAX_VIOLATION_COUNT and not self._is_overdue:
+                self._discarded_sites.append(site)
 
     def _reject(self, submission: Submission, reason: Reason) -> None:
         self._findings.reject(submission.entry_index, submission.bid.site, reason)
@@ -267,10 +261,10 @@ def reject_forgeries(
     return signed
 
 
-def find_forgers(register: Register, district: Digest) -> list[int]:
+def find_forgers(bids: BidTable, district: Digest) -> list[int]:
     """Return the sites whose last accepted vector lacks a valid signature."""
     return [
         site
-        for site, entry in enumerate(register.entries)
+        for site, entry in enumerate(bids.entries)
         if entry is not None and not entry.is_signature_valid(district)
     ]

@@ -8,7 +8,8 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import clip_to_range
 from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.market.solve.solve import Solve
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.outcome import FailureCause, SolveFailure
+from gridquorum.protocol.units import HORIZON, Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
@@ -25,27 +26,44 @@ def find_containable_excess(solve: Solve, tolerance_w: int) -> Mask:
     return np.stack(((signs < 0).any(1), (signs > 0).any(1)), -1) & bool(can_balance and exceeds_shift)
 
 
-def rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:
+def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:
+    """Return the largest imbalance that caused the failure, if any. `standing_w` has the last rows."""
+    if solve.failure_cause is None:
+        return None
+    signs = _find_failing_signs(solve, tolerance_w)
+    magnitudes_w = solve.imbalance_w * signs if signs.any() else np.abs(solve.imbalance_w)
+    market, offset = divmod(int(magnitudes_w.argmax()), HORIZON)
+    is_interrupted = solve.failure_cause == FailureCause.INTERRUPTED
+    return SolveFailure(
+        market,
+        solve.task.first_interval + offset,
+        int(solve.imbalance_w[market, offset]),
+        solve.failure_cause,
+        () if is_interrupted else _rank_sites(solve, standing_w, tolerance_w),
+    )
+
+
+def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:
     """Return the violators and the sites beyond their metered ranges, then those that moved towards the
     imbalance from `standing_w`, then the silent ones."""
-    register, signs = solve.register, _find_failing_signs(solve, tolerance_w)
-    movement_w = ((register.answers.power_w - standing_w) * signs).clip(0).sum((1, 2))
-    is_implicated = (register.violation_counts > 0) | _compute_excess(solve, signs).any((1, 2))
-    is_named = is_implicated | (register.accepted_rounds == 0) | (movement_w > tolerance_w)
+    bids, signs = solve.bids, _find_failing_signs(solve, tolerance_w)
+    movement_w = ((bids.answers.power_w - standing_w) * signs).clip(0).sum((1, 2))
+    is_implicated = (bids.violation_counts > 0) | _compute_excess(solve, signs).any((1, 2))
+    is_named = is_implicated | (bids.accepted_rounds == 0) | (movement_w > tolerance_w)
     order = np.lexsort((-movement_w, ~is_implicated))
     return tuple(order[is_named[order]][:MAX_NAMED_SITE_COUNT].tolist())
 
 
 def _compute_excess(solve: Solve, signs: Int64Array) -> Int64Array:
     """Return what each site adds to the imbalance beyond its metered range."""
-    power_w = solve.register.answers.power_w.astype(np.int64)
-    return ((power_w - clip_to_range(power_w, solve.register.limits.metered_w)) * signs).clip(0)
+    power_w = solve.bids.answers.power_w.astype(np.int64)
+    return ((power_w - clip_to_range(power_w, solve.bids.limits.metered_w)) * signs).clip(0)
 
 
 def _find_failing_signs(solve: Solve, tolerance_w: int) -> Int64Array:
     """Return the imbalance's sign by market and interval, or 0 where it does not cause the failure.
 
-    A solve fails as soon as one price is exhausted, when intervals at ordinary prices have not yet converged.
+    A solve can be proven infeasible before the intervals at ordinary prices have converged.
     """
     signs: Int64Array = np.sign(solve.imbalance_w) * (np.abs(solve.imbalance_w) > tolerance_w)
     is_scarce = solve.exchange.requests.prices * signs >= SCARCITY_PRICE

@@ -62,7 +62,7 @@ class TagCorrupter(Colluder):
         solve, bid = self.node.chain.tip.state.solve, entry.payload
         if solve is None or not isinstance(bid, Bid) or not self._is_colluding(entry):
             return False
-        return not solve.register.is_contained[bid.site]
+        return not solve.bids.is_contained[bid.site]
 
     def _is_colluding(self, entry: Entry) -> bool:
         return isinstance(entry.payload, Bid) and entry.public_key in self._mac_keys

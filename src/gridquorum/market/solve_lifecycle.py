@@ -12,19 +12,21 @@ from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
 from gridquorum.market.exchange.update import start_exchange
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import plan_target, record_failure
-from gridquorum.market.solve.admission import Register, Submission
-from gridquorum.market.solve.attendance import Attendance
-from gridquorum.market.solve.failures import find_containable_excess, rank_sites
-from gridquorum.market.solve.solve import Solve, Task, advance_time, close_round, start_grace
+from gridquorum.market.solve.admission import BidTable, Submission
+from gridquorum.market.solve.failures import describe_failure, find_containable_excess
+from gridquorum.market.solve.participation import Grace, Participation, start_grace
+from gridquorum.market.solve.phases import advance_time, close_round
+from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.state import State
-from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, Trigger
+from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 
 def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int64Array) -> State:
     """Open a solve for the intervals after the block's. The sites' vectors are to sum to shift_w."""
     first_interval = block.time_ms // INTERVAL_MS + 1
-    task = Task(trigger, first_interval, shift_w, block.time_ms + state.roster.parameters.solve_timeout_ms)
+    timeout_ms = state.roster.parameters.solve_timeout_ms
+    task = Task(trigger, first_interval, shift_w, block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms)
     state = structs.replace(
         state, rolled_interval=first_interval, solve_start_ms=block.time_ms, is_solve_requested=False
     )
@@ -44,7 +46,7 @@ def advance_solve(
     solve = state.solve
     if solve is not None:
         solve = advance_time(solve, block, state.roster.parameters)
-    open_number = solve.number if solve is not None and solve.failure_cause is None else None
+    open_number = solve.number if solve is not None and not solve.has_ended else None
     current = []
     for submission in submissions:
         if submission.bid.solve != open_number:
@@ -55,9 +57,9 @@ def advance_solve(
             current.append(submission)
     if solve is None:
         return state
-    if block.closes_round and solve.failure_cause is None:
+    if block.closes_round and not solve.has_ended:
         solve = close_round(solve, current, state.roster, findings)
-    if solve.final_prices is not None or solve.failure_cause is not None:
+    if solve.has_ended:
         return _end_solve(state, solve, block, findings)
     return structs.replace(state, solve=solve)
 
@@ -75,17 +77,17 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     )
     if task.is_narrowed is not None:
         limits = limits.remove_excess(task.is_narrowed)
-    register = Register.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
+    bids = BidTable.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
         is_cold=state.warm_start is None,
         exchange=start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval),
-        register=register.contain_sites(get_quarantined_sites(cases)),
-        attendance=Attendance.create(state.is_site_expected),
+        bids=bids.contain_sites(get_quarantined_sites(cases)),
+        participation=Participation.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
-        grace=start_grace(parameters, task, block.time_ms, round_number=1),
+        grace=start_grace(parameters.grace_ms, block.time_ms, 1, is_connecting=False, last=Grace()),
         salts=tuple([standing.salt for standing in state.standings]),
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
@@ -96,59 +98,54 @@ def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
 
 
 def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
-    task = solve.task
-    named_sites: tuple[int, ...] = ()
+    task, failure = solve.task, None
     state = structs.replace(state, solve=None)
     if solve.failure_cause == FailureCause.INTERRUPTED:
         state = _restart_after_halt(state, task, block)
     else:
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
-        state = structs.replace(state, is_site_expected=solve.attendance.heard_rounds > 0)
+        state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
     if result := solve.get_result():
         plan, warm_start = result
         schedule, document = publish_plan(plan, block.height, state.roster.topology.grid_sites)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
-    elif solve.failure_cause != FailureCause.INTERRUPTED:
+    else:
         tolerance_w = state.roster.parameters.balance_tolerance_w
-        named_sites = rank_sites(solve, _compute_standing_vectors(state, task), tolerance_w)
-        if solve.failure_cause == FailureCause.INFEASIBLE:
-            state = _retry_infeasible(state, solve, block)
+        failure = describe_failure(solve, _compute_standing_vectors(state, task), tolerance_w)
+        if failure is not None and failure.cause == FailureCause.INFEASIBLE:
+            state = _retry_infeasible(state, solve, failure, block)
     findings.solve_end = SolveEnd(
         solve.number,
         task.trigger,
         solve.round - 1,
         solve.submission_count,
         solve.max_imbalance_w,
-        solve.describe_failure(named_sites),
+        failure,
         is_retried=state.solve is not None,
     )
     return state
 
 
-def _retry_infeasible(state: State, solve: Solve, block: BlockInput) -> State:
+def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
     """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
     task = solve.task
     is_narrowed = find_containable_excess(solve, state.roster.parameters.balance_tolerance_w)
     if task.is_narrowed is None and is_narrowed.any():
         return _open_solve(state, block, structs.replace(task, is_narrowed=is_narrowed))
     if task.shift_w.any():
-        return _open_solve(state, block, structs.replace(task, shift_w=_drop_shift(solve)))
-    if failure := solve.describe_failure():
-        accounts = record_failure(
-            state.accounts, failure, task.first_interval, solve.register.answers.power_w
+        return _open_solve(
+            state, block, structs.replace(task, shift_w=_drop_shift(task.shift_w, failure.market))
         )
-        state = structs.replace(state, accounts=accounts)
-    return state
+    accounts = record_failure(state.accounts, failure, task.first_interval, solve.bids.answers.power_w)
+    return structs.replace(state, accounts=accounts)
 
 
-def _drop_shift(solve: Solve) -> Int64Array:
-    """Keep the other market's shift if the market that failed has one of its own."""
-    failure, shift_w = solve.describe_failure(), solve.task.shift_w.copy()
-    if failure is None or not shift_w[failure.market].any():
-        return np.zeros_like(shift_w)
-    shift_w[failure.market] = 0
-    return shift_w
+def _drop_shift(shift_w: Int64Array, market: int) -> Int64Array:
+    """Keep the other market's shift if `market` has one of its own."""
+    kept_w: Int64Array = shift_w * shift_w[market].any()
+    kept_w[market] = 0
+    return kept_w
 
 
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
@@ -157,6 +154,8 @@ def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
     else:
         state = start_shifted_solve(state, block, Trigger.ROLL)
     if solve := state.solve:
-        grace = start_grace(state.roster.parameters, solve.task, block.time_ms, 1, is_connecting=True)
+        grace = start_grace(
+            state.roster.parameters.grace_ms, block.time_ms, 1, is_connecting=True, last=Grace()
+        )
         state = structs.replace(state, solve=structs.replace(solve, grace=grace))
     return state

@@ -1,8 +1,9 @@
-"""Which sites a round waits for, and whether a solve may close without the others."""
+"""Which sites a round waits for, and whether a solve may end without the others."""
 
 from typing import Final
 
 import numpy as np
+from msgspec import Struct
 
 from gridquorum.market.arrays import Mask
 from gridquorum.protocol.encoding import Record
@@ -16,9 +17,36 @@ MAX_STALE_ROUND_COUNT: Final = 6
 PUNCTUAL_ROUND_COUNT: Final = 4
 # Every so many rounds, late sites are awaited too, so that they can catch up.
 PROBATION_PERIOD: Final = 8
+# A site that was silent in the last solve gets no grace period, but this many rounds to return.
+RETURN_ROUND_COUNT: Final = 8
+# Enough to change relay and to remove a censor, both of which count rounds.
+MIN_GRACE_ROUND_COUNT: Final = 16
+# Multiples of grace_ms: the period while sites may still be connecting, and the longest one.
+CONNECTING_GRACE_FACTOR: Final = 2
+MAX_GRACE_FACTOR: Final = 4
 
 
-class Attendance(Record, frozen=True):
+class Grace(Struct, frozen=True):
+    """The period in which a solve waits for unheard sites.
+
+    A leader can advance block time by twice the allowed clock skew at once, which is more than the default
+    grace_ms. So the period also lasts until end_round, unless block time has reached max_end_ms.
+    """
+
+    end_ms: int = 0
+    end_round: int = 0
+    max_end_ms: int = 0
+
+    def is_active(self, time_ms: int, round_number: int) -> bool:
+        return time_ms < (self.max_end_ms if round_number < self.end_round else self.end_ms)
+
+
+def start_grace(grace_ms: int, time_ms: int, round_number: int, is_connecting: bool, last: Grace) -> Grace:
+    end_ms = max(time_ms + grace_ms * (CONNECTING_GRACE_FACTOR if is_connecting else 1), last.end_ms)
+    return Grace(end_ms, round_number + MIN_GRACE_ROUND_COUNT, time_ms + MAX_GRACE_FACTOR * grace_ms)
+
+
+class Participation(Record, frozen=True):
     """Arrays by site. A round number of 0 means never."""
 
     # Whether the site was heard in the last solve.
@@ -30,12 +58,12 @@ class Attendance(Record, frozen=True):
     punctual_rounds: Int64Array
 
     @classmethod
-    def create(cls, is_expected: Mask) -> "Attendance":
+    def create(cls, is_expected: Mask) -> "Participation":
         never = np.zeros(len(is_expected), np.int64)
         return cls(is_expected, never, never, never)
 
-    def record_bids(self, heard_rounds: Int64Array, round_number: int) -> "Attendance":
-        return Attendance(
+    def record_bids(self, heard_rounds: Int64Array, round_number: int) -> "Participation":
+        return Participation(
             self.is_expected,
             heard_rounds,
             np.where(heard_rounds > self.heard_rounds, round_number, self.arrival_rounds),

@@ -1,7 +1,7 @@
 """When the next solve starts: at once for drift or a site's request, and otherwise at the next roll."""
 
 from gridquorum.market.block import BlockInput
-from gridquorum.market.solve.lifecycle import start_shifted_solve
+from gridquorum.market.solve_lifecycle import start_shifted_solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import INTERVAL_MS

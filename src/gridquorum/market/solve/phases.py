@@ -1,0 +1,227 @@
+"""The phases of a solve, and every transition between them.
+
+    SEARCHING <---> CLOSING ---> PUBLISHED
+        |              |             ^
+        +--> OVERDUE <-+             |        any of the first three ---> FAILED
+                +--------------------+
+
+Each block that closes a round admits its bids, measures the error of the standing answers (see
+`exchange/accuracy.py`), applies the rules below in order, and computes the next requests.
+
+1. The solve is *waiting* while a site that may be censored or reconnecting is unheard (see
+   `participation.py`). A waiting solve is SEARCHING, and ends only by rule 7. A site that was silent in the
+   last solve delays only the end, until RETURN_ROUND_COUNT.
+2. A round is a *step* if sites with 7/8 of the step weight have answered since the last step. Only steps
+   shrink the step scale or use up MAX_STEP_COUNT, so delaying bids gains a leader nothing.
+3. SEARCHING uses the full step scale. It becomes CLOSING once the error is within its target.
+4. CLOSING shrinks the step scale in each step until the vectors balance, and then enlarges it while the
+   error exceeds its target. When neither applies the solve is PUBLISHED, unless a signature is
+   invalid: that contains its site, and restarts the search. Small steps cannot move a site far, so an error
+   beyond REOPENING_ERROR_PERCENT restarts the search too.
+5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
+   step. OVERDUE is CLOSING that ignores the error and admits no further site.
+6. The solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the maximum price, and
+   the answers prove that nobody can remove it, or an OVERDUE solve has reached the smallest step scale. A
+   site that has stopped answering cannot move, so its vector is first replaced by its held one if that helps.
+7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile.
+
+The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
+is heard, published prices agree with the marginal costs that those sites have signed.
+"""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.exchange.accuracy import Accuracy, PriceMean, is_infeasibility_proven, measure_accuracy
+from gridquorum.market.exchange.update import Observation, observe_round, sum_steps, update_exchange
+from gridquorum.market.members.roster import Roster
+from gridquorum.market.solve.admission import Admission, Submission, find_forgers, reject_forgeries
+from gridquorum.market.solve.participation import (
+    CONNECTING_GRACE_FACTOR,
+    MAX_LATE_ROUND_COUNT,
+    MAX_STALE_ROUND_COUNT,
+    start_grace,
+)
+from gridquorum.market.solve.solve import Phase, Progress, Solve
+from gridquorum.protocol.outcome import FailureCause, Reason
+from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.units import Int64Array
+
+# Limits on `Accuracy.error_percent`. Shrinking steps add noise, so the second is wider.
+TARGET_ERROR_PERCENT: Final = 100
+REOPENING_ERROR_PERCENT: Final = 400
+# A round is a step once no more than this fraction of the step weight has yet to answer.
+MISSING_STEP_DIVISOR: Final = 8
+MAX_STEP_COUNT: Final = 160
+MIN_STEP_SCALE: Final = 4
+# A longer gap between two blocks is a halt of the ledger, not a slow round.
+MAX_BLOCK_GAP_MS: Final = 10_000
+
+
+def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) -> Solve:
+    """Apply a block's time and term: rule 7, and the start of a grace period."""
+    gap_ms, task, grace = block.time_ms - solve.time_ms, solve.task, solve.grace
+    follows_halt = gap_ms > MAX_BLOCK_GAP_MS
+    # A leader that survives a whole grace period is not censoring; a new one has yet to show that.
+    if block.term != solve.term or follows_halt or not solve.participation.heard_rounds.any():
+        is_connecting = solve.is_cold or gap_ms > parameters.grace_ms
+        grace = start_grace(parameters.grace_ms, block.time_ms, solve.round, is_connecting, grace)
+    is_interrupted = solve.is_interrupted or follows_halt
+    solve = replace(solve, term=block.term, time_ms=block.time_ms, grace=grace, is_interrupted=is_interrupted)
+    # The solve would be overdue without the sites that have yet to reconnect.
+    lacks_grace = block.time_ms + CONNECTING_GRACE_FACTOR * parameters.grace_ms > task.closing_deadline_ms
+    if block.time_ms > task.deadline_ms or (follows_halt and lacks_grace):
+        return _fail_solve(solve, FailureCause.INTERRUPTED if is_interrupted else FailureCause.TIMEOUT)
+    return solve
+
+
+def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster, findings: Findings) -> Solve:
+    """Apply rules 1 to 6."""
+    parameters = roster.parameters
+    solve = _admit_bids(solve, submissions, roster, findings)
+    observation = _observe_round(solve)
+    accuracy = measure_accuracy(solve.exchange, observation, _find_counted_sites(solve))
+    is_step = _is_step(solve, observation)
+    progress = _advance_progress(solve, observation, accuracy, is_step, parameters)
+    solve = replace(solve, progress=progress)
+    tolerance_w, is_overdue = parameters.balance_tolerance_w, progress.phase == Phase.OVERDUE
+    is_balanced = solve.max_imbalance_w <= tolerance_w and (
+        accuracy.is_imbalance_negligible or _is_closing_finished(solve)
+    )
+    is_accurate = is_overdue or accuracy.error_percent <= TARGET_ERROR_PERCENT
+    step_scale, admitted = solve.exchange.step_scale, solve.bids
+    if not solve.is_closing:
+        step_scale = solve.exchange.full_step_scale
+    elif is_step and not is_balanced:
+        step_scale = max(step_scale * 5 // 8, MIN_STEP_SCALE)
+    elif is_step and not is_accurate:
+        step_scale = min(step_scale * 8 // 5, solve.exchange.full_step_scale)
+
+    if solve.may_end:
+        if solve.is_closing and is_balanced and is_accurate:
+            solve = _try_publishing(solve, accuracy, roster, findings)
+        elif _is_infeasible(solve, observation, tolerance_w):
+            solve = _try_failing(solve, observation, tolerance_w)
+    if solve.has_ended:
+        return replace(solve, round=solve.round + 1)
+    if solve.bids is not admitted:
+        # The other sites need their full steps to follow a jump to a held vector.
+        progress = replace(progress, phase=Phase.OVERDUE if is_overdue else Phase.SEARCHING)
+        solve = replace(solve, progress=replace(progress, price_mean=PriceMean()))
+        observation, step_scale = _observe_round(solve), solve.exchange.full_step_scale
+    is_relaxed = solve.round > 1 and not solve.is_closing
+    exchange = update_exchange(solve.exchange, observation, step_scale, is_relaxed)
+    return replace(solve, exchange=exchange, round=solve.round + 1)
+
+
+def _try_publishing(solve: Solve, accuracy: Accuracy, roster: Roster, findings: Findings) -> Solve:
+    """Bids may have been authenticated by MAC only, but a schedule is signed."""
+    if forgers := find_forgers(solve.bids, roster.district):
+        for site in forgers:
+            findings.flag(site, Reason.BAD_SIGNATURE)
+        bids = solve.bids.discard_vectors(forgers).contain_sites(forgers)
+        return replace(solve, bids=bids, checks_signatures=True)
+    prices = solve.progress.price_mean.compute_prices(accuracy, solve.exchange.max_price)
+    return replace(solve, progress=replace(solve.progress, phase=Phase.PUBLISHED), prices=prices)
+
+
+def _try_failing(solve: Solve, observation: Observation, tolerance_w: int) -> Solve:
+    bids, signs = solve.bids, _find_failing_signs(solve, observation, tolerance_w)
+    is_obstructing = observation.is_held & (((bids.answers.power_w - bids.held_w) * signs).sum((1, 2)) > 0)
+    if is_obstructing.any():
+        return replace(solve, bids=bids.discard_vectors(np.flatnonzero(is_obstructing).tolist()))
+    return _fail_solve(solve, FailureCause.INFEASIBLE)
+
+
+def _advance_progress(
+    solve: Solve, observation: Observation, accuracy: Accuracy, is_step: bool, parameters: MarketParameters
+) -> Progress:
+    """Return the phase by rules 3 to 5, with this round's step and prices."""
+    progress, phase = solve.progress, solve.progress.phase
+    if is_step:
+        step_count = progress.step_count + (not solve.is_waiting)
+        progress = replace(progress, step_count=step_count, step_round=solve.round)
+    # The minimum counts full rounds, so a late bid that skipped one is made up for.
+    min_submission_count = parameters.min_round_count * int(solve.find_responsive_sites().sum())
+    if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
+        return replace(progress, step_count=0)
+    max_error_percent = TARGET_ERROR_PERCENT if phase == Phase.SEARCHING else REOPENING_ERROR_PERCENT
+    if phase == Phase.OVERDUE or progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline:
+        phase = Phase.OVERDUE
+    elif accuracy.error_percent <= max_error_percent and not solve.is_waiting:
+        phase = Phase.CLOSING
+    else:
+        return replace(progress, phase=Phase.SEARCHING, price_mean=PriceMean())
+    price_mean = progress.price_mean.add_round(solve.exchange, observation)
+    return replace(progress, phase=phase, price_mean=price_mean)
+
+
+def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster, findings: Findings) -> Solve:
+    if solve.checks_signatures:
+        submissions = reject_forgeries(submissions, roster.district, findings)
+    is_overdue = solve.progress.phase == Phase.OVERDUE and bool(solve.bids.accepted_rounds.any())
+    admission = Admission(solve.bids, solve.round, is_overdue, roster.district, findings)
+    rejection_count = len(findings.rejections)
+    heard_rounds = admission.admit(submissions, solve.exchange.requests, solve.participation.heard_rounds)
+    accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
+    return replace(
+        solve,
+        bids=admission.build_table(),
+        participation=solve.participation.record_bids(heard_rounds, solve.round),
+        submission_count=solve.submission_count + accepted_count,
+    )
+
+
+def _observe_round(solve: Solve) -> Observation:
+    bids = solve.bids
+    stale_round_counts = solve.round - bids.accepted_rounds
+    is_absent = (bids.accepted_rounds == 0) & ~solve.participation.is_expected
+    return observe_round(
+        solve.exchange,
+        solve.task.shift_w,
+        bids.answers,
+        bids.history.slots[1],
+        is_accepted=stale_round_counts == 0,
+        has_previous=bids.history.counts > 1,
+        is_held=bids.is_contained | is_absent | (stale_round_counts > MAX_STALE_ROUND_COUNT),
+        adapts_weights=solve.round > 1 or not solve.is_cold,
+    )
+
+
+def _find_counted_sites(solve: Solve) -> Mask:
+    rounds = solve.bids.accepted_rounds
+    return (rounds > 0) & (solve.round - rounds <= MAX_LATE_ROUND_COUNT) & ~solve.bids.is_contained
+
+
+def _is_step(solve: Solve, observation: Observation) -> bool:
+    if solve.is_past_closing_deadline:
+        return True
+    is_behind = ~observation.is_held & (solve.bids.answered_rounds <= solve.progress.step_round)
+    behind_step_w = sum_steps(solve.exchange.requests.step_bits, is_behind)
+    return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(observation.free_step_w.sum())
+
+
+def _find_failing_signs(solve: Solve, observation: Observation, tolerance_w: int) -> Int64Array:
+    signs: Int64Array = np.sign(solve.imbalance_w) * (np.abs(solve.imbalance_w) > tolerance_w)
+    return signs * observation.is_exhausted
+
+
+def _is_closing_finished(solve: Solve) -> bool:
+    return solve.progress.phase == Phase.OVERDUE and solve.exchange.step_scale == MIN_STEP_SCALE
+
+
+def _is_infeasible(solve: Solve, observation: Observation, tolerance_w: int) -> bool:
+    if not _find_failing_signs(solve, observation, tolerance_w).any():
+        return False
+    return _is_closing_finished(solve) or is_infeasibility_proven(
+        solve.exchange, observation, solve.imbalance_w, tolerance_w
+    )
+
+
+def _fail_solve(solve: Solve, cause: FailureCause) -> Solve:
+    return replace(solve, progress=replace(solve.progress, phase=Phase.FAILED), failure_cause=cause)
