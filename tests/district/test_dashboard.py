@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from playwright.sync_api import expect
 
-from gridquorum.simulation.events import ValidatorFault
+from gridquorum.simulation.events import DeviceOutage, ValidatorFault
 from tests.district.support import COMMAND, FULL, TIMEOUT_S, District, Size
 from tests.gateway.support import (
     DESKTOP,
@@ -40,6 +40,27 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode, summary
             assert page.inner_text("#electricity-figure h2") == "Electricity price"
             page.reload()
             page.wait_for_selector("#figures .figure")
+
+
+def test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step(tmp_path):
+    district = District(tmp_path, SIZE)
+    for device_type in ("grid", "generator", "chp"):
+        site_ids = tuple(
+            site.id
+            for site in district.scenario.sites
+            if any(device.__struct_config__.tag == device_type for device in site.devices)
+        )
+        if site_ids:
+            district.add_events(DeviceOutage(at_minute=6, sites=site_ids, device_type=device_type))
+    with open_page() as page, serve_simulation(district, 1400, "started: device_outage") as (api, _):
+        load_dashboard(page, api)
+        notice = page.locator("#notices [data-key=failure]")
+        expect(notice).to_contain_text(re.compile(r"shortage of [\d.,]+ [kM]W of electricity on \w+ \d+ Jan"))
+        expect(notice).to_contain_text("The schedule of solve 2, published Tue 12 Jan 00:00, stays in force.")
+        expect(notice).to_contain_text("Next step: For an imbalance")
+        expect(page.locator("#notices [data-key=schedule_stale]")).to_contain_text(
+            "No schedule has been published since Tue 12 Jan 00:00."
+        )
 
 
 def test_run_that_ends_becomes_a_recording(tmp_path):

@@ -166,7 +166,7 @@ def is_local(url):
 
 @contextmanager
 def open_page(**options):
-    """Fails if the page throws, violates its content policy or requests another host."""
+    """Skips without `chromium` on PATH. Fails if the page throws, breaks its policy or asks another host."""
     if (executable_path := shutil.which("chromium") or shutil.which("chromium-browser")) is None:
         pytest.skip("needs `chromium` on PATH")
     problems = []

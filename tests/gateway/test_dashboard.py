@@ -3,8 +3,11 @@
 import re
 
 import pytest
+from msgspec import to_builtins
 from playwright.sync_api import expect
 
+from gridquorum.gateway.views import describe_problem
+from gridquorum.health.problems import Problem, ProblemCode
 from tests.gateway.support import (
     DESKTOP,
     PHONE,
@@ -141,6 +144,17 @@ def test_data_that_is_not_current_is_dimmed_and_never_called_now(site_api):
         page.route("**/v1/*", lambda route: route.abort())
         expect_state("Gateway unreachable", is_live=False)
         assert "are from Mon 11 Jan 01:20, and are not being updated" in page.inner_text("#notices")
+
+
+def test_validators_own_problem_and_a_missing_history_are_shown(site_api):
+    problem = to_builtins(describe_problem(Problem.from_code(ProblemCode.DISK_SPACE)))
+    with open_page() as page:
+        change_answer(page, "validators", lambda answer: answer["validators"][2].update(problems=[problem]))
+        change_answer(page, "district", lambda district: district.update(has_history=False))
+        load_dashboard(page, site_api)
+        assert "validator-02: its disk is almost full" in page.inner_text("#validators article")
+        assert page.inner_text("#validators code") == "validator move-segments"
+        assert "still reading earlier blocks" in page.inner_text("#notices")
 
 
 def test_members_text_stays_text(incident_api):

@@ -101,6 +101,7 @@ class Endpoints:
             follower.members.parameters.currency,
             views.convert_time(status.time_ms) if status else None,
             follower.is_lagging,
+            follower.has_history,
             list(map(views.describe_problem, follower.health.list_problems())),
         )
 

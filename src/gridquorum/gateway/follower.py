@@ -46,6 +46,8 @@ class Follower:
         self.replay: Replay | None = None
         self.verifier = Verifier(self.genesis)
         self.timeline = Timeline()
+        # Until then, the timeline begins with the gateway's start.
+        self.has_history = False
         # Lags the timeline while a new schedule or bill is being read.
         self.documents: Documents | None = None
         self.health = self._create_health_monitor()
@@ -167,4 +169,4 @@ class Follower:
             for header in page.value[: get_last_height() - height + 1]:
                 history.add_header(header)
             await asyncio.sleep(0)
-        self.timeline = history
+        self.timeline, self.has_history = history, True

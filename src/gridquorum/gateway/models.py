@@ -58,7 +58,8 @@ class DistrictAnswer(Answer):
     """`time` is that of the block. `site_id` is null unless the gateway has a site's key.
 
     `is_live` is false for a recording. `ledger_time` and `problems` are what f + 1 validators claim, and
-    `is_lagging` is true while they report blocks that the gateway has failed to read for 5 s.
+    `is_lagging` is true while they report blocks that the gateway has failed to read for 5 s. Until
+    `has_history`, the solves and flags from before the gateway's start are missing.
     """
 
     time: datetime | None
@@ -72,6 +73,7 @@ class DistrictAnswer(Answer):
     currency: str
     ledger_time: datetime | None
     is_lagging: bool
+    has_history: bool
     problems: list[Problem]
 
 

@@ -24,10 +24,8 @@ function describeViolations({ flag, counts_by_rule: countsByRule }) {
 
 function describeFlagStep(flag, quorum) {
   if (flag.validator) return "Its owner checks that the key runs in one process only, or replaces the key.";
-  if (flag.case === null)
-    return "The site's owner checks its agent. The bids were rejected, and no ruling is needed.";
-  if (flag.clears_by === "complete_readings")
-    return "The owner reconnects the meter. The case then closes by itself.";
+  if (flag.case === null) return "The site's owner checks its agent. The rejected bids need no ruling.";
+  if (flag.clears_by === "complete_readings") return "The owner reconnects the meter, which closes the case.";
   return (
     `Money for this case is held until ${quorum} validator owners sign the same ` +
     `\`gridquorum ruling --case ${flag.case}\`. The owner may object first with ` +

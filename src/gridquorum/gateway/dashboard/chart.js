@@ -1,9 +1,9 @@
 // A chart that fits its container, with a readout of the values at a cursor. The mouse, a tap and the arrow
 // keys move the cursor, and a redraw keeps it.
 //
-// Its options are `title`; `createXAxis`, which gets the number of labels that fit; `positions`, the ascending
-// x values that the cursor can select, with `defaultPosition`, `formatPosition` and `cursorOffset`; and
-// `panels`, each with a `height`, a `y` axis, `series` and `rules`. A series with a `label` is in the readout.
+// Its options are `title`; `createXAxis`, which gets the number of labels that fit; `positions`, the
+// ascending x values that the cursor can select, with `defaultPosition`, `formatPosition` and `cursorOffset`;
+// and `panels`, each with a `height`, a `y` axis, `series` and `rules`. The readout has the labelled series.
 
 import { html, svg } from "./dom.js";
 import { drawRule, drawSeries } from "./marks.js";

@@ -37,4 +37,9 @@ export const formatEnergy = (energyKwh) => formatPower(energyKwh, "h");
 export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatName = (name) => name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
 export const formatList = (items) => new Intl.ListFormat("en").format(items);
-export const formatSentence = (clause) => `${clause[0].toUpperCase()}${clause.slice(1)}.`;
+
+// The gateway's messages are clauses, with times in UTC.
+export function formatSentence(clause) {
+  const text = clause.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, (time) => formatDayTime(time));
+  return `${text[0].toUpperCase()}${text.slice(1)}.`;
+}

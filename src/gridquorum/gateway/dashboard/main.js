@@ -76,7 +76,8 @@ function renderPage() {
   findElement("main").hidden = !plan;
   findElement("main").classList.toggle("stale", Boolean(state.isFrozen));
   findElement("main").classList.toggle("halted", Boolean(state.isHalted));
-  updateCard("notices", renderNotices, state, district?.problems ?? [], failures?.streaks[0]);
+  const lacksHistory = Boolean(plan) && !district.has_history;
+  updateCard("notices", renderNotices, state, district?.problems ?? [], failures?.streaks[0], lacksHistory);
   showReplay(district);
   if (district) renderHeader(answers);
   if (plan) renderCards(answers);

@@ -1,5 +1,5 @@
 // Updates elements in place, so that a redraw keeps the focus, the scroll position, the selected text and
-// whatever the reader has opened. Siblings correspond by `data-key`, or else by their order within a tag name.
+// whatever the reader has opened. Siblings correspond by tag name and `data-key`, and then by their order.
 
 function indexByKey(nodes) {
   const counts = new Map();

@@ -1,7 +1,7 @@
 // The intervals that a card shows, and its chart over them.
 //
-// A `view` has `timeMs`, the time that the data holds for; `isLive`, whether that is the present; `range`, which
-// is "day" or "near"; and `currency`.
+// A `view` has `timeMs`, the time that the data holds for; `isLive`, whether that is the present; `range`,
+// which is "day" or "near"; and `currency`.
 
 import { createLinearAxis, createTimeAxis } from "./axes.js";
 import { createChart } from "./chart.js";

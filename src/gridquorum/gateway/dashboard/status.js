@@ -10,6 +10,9 @@ import { summarizeValidators } from "./validators.js";
 
 // The state or the streak of failures explains these.
 const EXPLAINED_CODES = ["halted", "no_quorum", "solve_failed"];
+const HISTORY_NOTICE = {
+  title: "The gateway is still reading earlier blocks, so cases and solves may be missing",
+};
 
 const describeFrozenData = (district) =>
   district?.time && `The figures below are from ${formatDayTime(district.time)}, and are not being updated.`;
@@ -79,13 +82,14 @@ function createNotice(key, { title, paragraphs = [], nextStep }, tone) {
   );
 }
 
-export function renderNotices(state, problems, latestStreak) {
+export function renderNotices(state, problems, latestStreak, lacksHistory) {
   const remedy = problems.find(({ code }) => code === "solve_failed")?.remedy;
   const nextStep = remedy && formatSentence(remedy);
   return [
     state.notice && createNotice("state", state.notice, state.tone),
     latestStreak?.recovery_solve === null &&
       createNotice("failure", { ...describeStreak(latestStreak), nextStep }, "bad"),
+    lacksHistory && createNotice("history", HISTORY_NOTICE, "neutral"),
     ...problems
       .filter(({ code }) => !EXPLAINED_CODES.includes(code))
       .map(({ code, cause, remedy }) =>
