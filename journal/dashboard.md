@@ -22,6 +22,11 @@ still arrive, and a background tab, which does not poll. Both now dim the page.
 The two survivors of a crash report too few peers, which had made them "faulty". Only a validator that does not answer is
 "down". If none answers, the page does not claim a halt, since the gateway may be the one that is cut off.
 
+A later run of the `withhold` test never showed a figure. Such validators ignore half of all clients, and an observer
+subscribes to only f + 1, which can be exactly those two. A gateway that gets no push within 5 s now reads its first header.
+In three of four further runs they ignored the gateway, and the two others did not both report a stall. The page then
+says "No quorum" with the last block's time, and does not claim a halt.
+
 ## Redraws
 
 Each changed card was replaced whole, which dropped the tooltip, the focus and any opened row up to four times a second.

@@ -23,17 +23,23 @@ pytestmark = pytest.mark.district
 SIZE = Size(12, 4)
 
 
-@pytest.mark.parametrize(("mode", "summary"), [("crash", "2 of 4 are down"), ("withhold", "Too few vote")])
-def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode, summary):
+@pytest.mark.parametrize("mode", ["crash", "withhold"])
+def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
     district = District(tmp_path, SIZE)
     district.add_events(ValidatorFault(at_minute=6, duration_seconds=200, mode=mode, validators=(0, 1)))
     with open_page() as page, serve_simulation(district, 60, f"started: {mode}") as (api, _):
         load_dashboard(page, api)
-        expect(page.locator("#connection")).to_have_text(re.compile("Halted since"))
+        page.wait_for_selector("#notices [data-key=state]")
+        # Validators that withhold ignore half of all clients, by their random keys. Such a gateway
+        # cannot tell a halt from a fault of its own network, unless both other validators report one.
+        is_answered = api.get_json("v1/validators")["validators"][0]["reported_height"] is not None
+        summary = "Too few vote" if is_answered else "2 of 4 are down"
+        labels = "Halted since" if is_answered or mode == "crash" else "Halted since|No quorum, last block"
+        expect(page.locator("#connection")).to_have_text(re.compile(labels))
         time = api.get_json("v1/district")["time"][11:16]
         for _ in range(2):
-            assert page.inner_text("#connection") == f"Halted since {time}"
-            assert f"halted since Tue 12 Jan {time}" in page.inner_text("#notices")
+            assert re.fullmatch(f"({labels}) {time}", page.inner_text("#connection"))
+            assert f"are from Tue 12 Jan {time}, and are not being updated" in page.inner_text("#notices")
             assert page.inner_text("#validators-figure strong") == summary
             assert page.eval_on_selector("#electricity", "card => getComputedStyle(card).opacity") == "0.55"
             assert page.text_content("#electricity .rule text") == time
@@ -90,7 +96,8 @@ def test_recorded_demo_replays_its_load_step_and_its_crash(tmp_path):
         page.click("#play")
         page.fill("#position", str(load_step["end_height"]))
         expect(page.locator("#clock")).to_contain_text(f"Block {load_step['end_height']} ")
-        assert re.fullmatch(r"[1-9][\d.]* kWh", read_table(page, "#response tbody")[0][1])
+        scheduled_cut = next(row[1] for row in read_table(page, "#response tbody") if row[0] == "Scheduled")
+        assert re.fullmatch(r"[1-9][\d.]+ kWh", scheduled_cut)
         page.press("#position", "End")
         expect(page.locator("#clock")).to_contain_text("01:00")
 

@@ -82,7 +82,7 @@ class PrunedReader(CopyReader):
         self.first_height, self.reads = first_height, []
 
     async def _request(self, validator, query, height):
-        if height < self.first_height:
+        if height is not None and height < self.first_height:
             raise ReadError("moved away")
         self.reads.append((query, height))
         return await super()._request(validator, query, height)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Final
 
 from gridquorum.client import Observer, Reader, ReadError, Verifier
@@ -115,7 +115,19 @@ class Follower:
 
     async def _observe(self) -> None:
         with closing(Observer(self.verifier, self._key, self._handle_header)):
+            header = await self._read_unpushed_header()
+        if self.timeline.header is None:
+            self._handle_header(header)
+        with closing(Observer(self.verifier, self._key, self._handle_header, self.timeline.height + 1)):
             await asyncio.Future()
+
+    async def _read_unpushed_header(self) -> Header:
+        """Return only if no header is pushed, as when all f + 1 validators of the observer are faulty."""
+        while True:
+            await asyncio.sleep(MAX_LAG_S)
+            if self.timeline.header is None:
+                with suppress(ReadError):
+                    return (await self.reader.read_header()).value
 
     async def _track_overdue_height(self) -> None:
         while True:

@@ -9,7 +9,7 @@ const ACCOUNT_PARTS = {
     "The energy that sites drew beyond their schedules, since the founding. It is negative if they drew less.",
   repaid: "The part that they have made up for, by drawing less in later intervals.",
   scheduled: "The part that the schedule in force makes up for next.",
-  carried: "The part that waits for a later schedule.",
+  carried: "The part that waits for a later schedule. It is negative while cuts anticipate drift.",
   written_off: "The part that is too large to make up for, or that a flagged site caused.",
 };
 

@@ -51,7 +51,8 @@ export function getState({ district, validators: health, plan }) {
     ];
     const nextStep = formatSentence(problem.remedy);
     if (!isHalted || !district.time) {
-      return createFrozenState("No quorum", "Too few validators answer the gateway", paragraphs, nextStep);
+      const label = district.time ? `No quorum, last block ${formatTime(district.time)}` : "No quorum";
+      return createFrozenState(label, "Too few validators answer the gateway", paragraphs, nextStep);
     }
     const title = `The district has been halted since ${formatDayTime(district.time)}`;
     return {
