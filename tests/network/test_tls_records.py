@@ -201,19 +201,27 @@ async def test_random_records_close_only_their_connection(seeds, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "record", [(HANDSHAKE, KEY_UPDATE), (APPLICATION_DATA, b"\1")], ids=["update", "byte"]
+    "record", [(HANDSHAKE, KEY_UPDATE), (APPLICATION_DATA, b"")], ids=["update", "empty"]
 )
 @run_in_loop
-async def test_records_that_make_no_frame_pause_their_connection(record, tmp_path):
+async def test_record_without_data_closes_its_connection(record, tmp_path):
     def create_records(frames):
-        return [create_frame_record(frames[0]), (APPLICATION_DATA, (1 << 20).to_bytes(4)), *[record] * 2000]
+        response, request = map(create_frame_record, frames)
+        return [response, record, request]
 
     server = RecordingHandler()
+    await send_to_listener((await start_server(server))[1], MEMBER_KEY, tmp_path / "keys", create_records)
+    assert server.frames == []
+
+
+@run_in_loop
+async def test_tiny_records_pause_their_connection():
+    server = RecordingHandler()
     _, card = await start_server(server, LIMITS._replace(frames_per_second=10))
-    sending = asyncio.create_task(send_to_listener(card, MEMBER_KEY, tmp_path / "keys", create_records))
-    await wait_until(lambda: server.closed or any(item._is_paused for item in server.connections))
-    assert not server.closed
-    sending.cancel()
+    connection = await connect_member(card)
+    for plaintext in [(1 << 20).to_bytes(4), *[b"\1"] * 2000]:
+        connection._transport.write(connection._encrypt(plaintext))
+    await wait_until(lambda: server.connections[0]._is_paused)
 
 
 @pytest.mark.parametrize("seeds", SEED_RANGES, ids=str)

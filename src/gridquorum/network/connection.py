@@ -19,15 +19,16 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
 
 HANDSHAKE_TIMEOUT_S: Final = 10.0
-# Bytes received before authentication, TLS records included.
+# Bytes that a listener receives before authentication, TLS records included.
 MAX_HANDSHAKE_SIZE: Final = 16 * 1024
 HANDSHAKE_LIMITS: Final = ConnectionLimits(
     max_frame_size=1024, bytes_per_second=1 << 20, frames_per_second=16, max_send_buffer_size=16 * 1024
 )
 _TLS_RECORD_SIZE: Final = 16 * 1024
+# A record's header ends with the 2-byte size of its body.
+_TLS_HEADER_SIZE: Final = 5
 # A memory BIO never shrinks, so a large frame passes through it in chunks.
 _SEND_CHUNK_SIZE: Final = 128 * 1024
-_TLS_RECORD_OVERHEAD: Final = 22
 # What a handler raises if it lacks a check of its input. No remote end causes others, such as a full disk.
 INPUT_ERRORS: Final = (ArithmeticError, AttributeError, LookupError, RecursionError, TypeError, ValueError)
 
@@ -43,9 +44,8 @@ class ReceiveBudget:
         self.limits = limits
         self.bytes = TokenBucket(limits.bytes_per_second, limits.bytes_per_second)
         self.frames = TokenBucket(limits.frames_per_second, limits.frames_per_second)
-        # Of TLS records that are not full. A record that has partly arrived counts as many.
-        rate = 2 * limits.frames_per_second
-        self.records = TokenBucket(rate, rate + _TLS_RECORD_SIZE // _TLS_RECORD_OVERHEAD)
+        # Of TLS records that are not full. A correct sender ends each of them with a frame.
+        self.records = TokenBucket(limits.frames_per_second, limits.frames_per_second)
 
 
 class TlsConnection(asyncio.Protocol):
@@ -69,7 +69,8 @@ class TlsConnection(asyncio.Protocol):
         self._requested_pause_s = 0.0
         self.traffic = Traffic()
         self._encoder, self._decoder = FrameEncoder(), FrameDecoder()
-        self._ciphertext_size = self._plaintext_size = self._charged_record_count = 0
+        self._handshake_size = 0
+        self._ciphertext = b""
         self._corked_data = b""
         self._is_tls_up = self._is_paused = self._is_corked = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
@@ -116,7 +117,7 @@ class TlsConnection(asyncio.Protocol):
                     [self._encrypt(view[offset : offset + _SEND_CHUNK_SIZE]) for offset in offsets]
                 )
         except ssl.SSLError as error:
-            # The remote end controls this: a partial handshake message, for one, blocks every write.
+            # The session's state depends on what the remote end has sent.
             self.close(f"the TLS session refuses to send: {error}")
 
     def close(self, cause: str = "closed locally") -> None:
@@ -134,13 +135,15 @@ class TlsConnection(asyncio.Protocol):
         self.data_received(b"")
 
     def data_received(self, data: bytes) -> None:
-        self._incoming.write(data)
         self.traffic.received_bytes += len(data)
-        self._ciphertext_size += len(data)
+        if not self.remote_key and self.session.server_side:
+            self._handshake_size += len(data)
+            if self._handshake_size > MAX_HANDSHAKE_SIZE:
+                self.close(f"the handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")
+                return
+        self._ciphertext += data
         # Bytes are charged as ciphertext, so that padding is not free.
         self._process_input(self._budget.bytes.borrow(len(data), time.monotonic()))
-        if not self.remote_key and self._ciphertext_size > MAX_HANDSHAKE_SIZE:
-            self.close(f"the handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")
 
     def connection_lost(self, exc: Exception | None) -> None:
         if exc is not None and not self._is_closed:
@@ -155,8 +158,7 @@ class TlsConnection(asyncio.Protocol):
             if not self._is_tls_up:
                 self._advance_tls_handshake()
             if self._is_tls_up:
-                self._decrypt()
-                pause_s = max(pause_s, self._charge_records(), self._deliver_frames())
+                pause_s = max(pause_s, self._decrypt(), self._deliver_frames())
         except DecodeError as error:
             self.close(str(error))
         except INPUT_ERRORS as error:
@@ -181,6 +183,7 @@ class TlsConnection(asyncio.Protocol):
             self._transport.resume_reading()
 
     def _advance_tls_handshake(self) -> None:
+        self._incoming.write(self._ciphertext)
         try:
             self.session.do_handshake()
             self._is_tls_up = True
@@ -188,6 +191,7 @@ class TlsConnection(asyncio.Protocol):
             pass
         except ssl.SSLError as error:
             raise DecodeError(f"the TLS handshake failed: {error}") from error
+        self._ciphertext = self._incoming.read()
         self._transport.write(self._outgoing.read())
         if self._is_tls_up:
             self._handler.handle_connect(self)
@@ -198,31 +202,32 @@ class TlsConnection(asyncio.Protocol):
         self.traffic.sent_bytes += len(ciphertext)
         return ciphertext
 
-    def _decrypt(self) -> None:
-        try:
-            # Each read takes one whole record. Testing `pending` avoids an exception per message.
-            while self._incoming.pending:
-                plaintext = self.session.read(_TLS_RECORD_SIZE)
-                if not plaintext:
-                    raise DecodeError("the remote end closed the TLS session")
-                self._decoder.buffer += plaintext
-                self._plaintext_size += len(plaintext)
-        except ssl.SSLWantReadError:
-            pass
-        except ssl.SSLError as error:
-            raise DecodeError(f"invalid TLS record: {error}") from error
+    def _decrypt(self) -> float:
+        """Decrypt the complete records, and return the seconds to pause.
 
-    def _charge_records(self) -> float:
-        """Return the seconds to pause. A tiny record, or a KeyUpdate, takes CPU time but makes no frame.
-
-        OpenSSL does not show all records, so their number is estimated from their overhead.
+        OpenSSL gets one record at a time, since it would skip any number of those without data. A key
+        update takes as long as 16 other records, and a partial one blocks every later write.
         """
-        overhead_size = self._ciphertext_size - self._plaintext_size
-        record_count = overhead_size // _TLS_RECORD_OVERHEAD - self._plaintext_size // _TLS_RECORD_SIZE
-        if (new_count := record_count - self._charged_record_count) <= 0:
-            return 0.0
-        self._charged_record_count = record_count
-        return self._budget.records.borrow(new_count, time.monotonic())
+        ciphertext, end, short_record_count = self._ciphertext, 0, 0
+        while True:
+            start, body_start = end, end + _TLS_HEADER_SIZE
+            if (end := body_start + int.from_bytes(ciphertext[body_start - 2 : body_start])) > len(
+                ciphertext
+            ):
+                break
+            self._incoming.write(ciphertext[start:end])
+            try:
+                plaintext = self.session.read(_TLS_RECORD_SIZE)
+            except ssl.SSLWantReadError as error:
+                raise DecodeError("a TLS record holds no application data") from error
+            except ssl.SSLError as error:
+                raise DecodeError(f"invalid TLS record: {error}") from error
+            if not plaintext:
+                raise DecodeError("the remote end closed the TLS session")
+            self._decoder.buffer += plaintext
+            short_record_count += len(plaintext) < _TLS_RECORD_SIZE
+        self._ciphertext = ciphertext[start:]
+        return self._budget.records.borrow(short_record_count, time.monotonic())
 
     def _deliver_frames(self) -> float:
         """Deliver complete frames until the peer is over its rate, and return the seconds to pause."""

@@ -22,11 +22,18 @@ class DigestPredictor(Adversary):
         # By follower that has yet to request them.
         self._guesses = {}
         self._fillers = []
+        self._attack_end_ms = 0.0
+
+    def rewrite_message(self, peer, message):
+        """A second proposal would end the term, and with it the followers' requests."""
+        is_attacking = self._scheduler.now_ms < self._attack_end_ms
+        return [] if is_attacking and isinstance(message, BlockProposal) else [message]
 
     def act(self):
         node = self.node
         if node.simplex.leader != self.index or node.dissemination.collection or self.guessed_digests:
             return
+        self._attack_end_ms = self._scheduler.now_ms + GUESS_COUNT
         filler_count = node.limits.max_block_bytes // sum(map(len, FILLER_ENTRIES)) + 1
         self._fillers = [Batch(self.index, sequence, FILLER_ENTRIES) for sequence in range(filler_count)]
         tip, time_ms = node.chain.tip, self.clock.get_time_ms()
