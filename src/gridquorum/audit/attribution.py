@@ -22,6 +22,7 @@ WINDOW_INTERVAL_COUNT: Final = 7 * HORIZON
 MIN_SCORE: Final = 49
 # A meter whose score is this far below the best is ruled out.
 SCORE_MARGIN: Final = 25
+MAX_GAIN: Final = 100
 MAX_METER_COUNT: Final = 1000
 
 
@@ -96,8 +97,11 @@ class GainFits:
             is_fit = scores >= scores.max() - SCORE_MARGIN - 4 * sums[-2, -2]
             errors, names = slopes / precisions, [*series.site_ids, None]
             errors[-1] *= -1
+            # No gain explains a meter whose true energy would be zero or reversed.
+            is_fit &= errors > 1 / MAX_GAIN - 1
             gains = {names[index]: 1 / (1 + errors[index]) for index in np.argsort(-scores) if is_fit[index]}
-            attributions.append(Attribution(series, round(sums[-1, -1]), gains))
+            if gains:
+                attributions.append(Attribution(series, round(sums[-1, -1]), gains))
         return attributions
 
     def _add_sums(self, series: Series, sums: FloatArray) -> None:
