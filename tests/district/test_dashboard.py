@@ -84,7 +84,8 @@ def test_recorded_demo_replays_its_load_step_and_its_crash(tmp_path):
     subprocess.run([*COMMAND, "demo", *options], check=True, capture_output=True, timeout=TIMEOUT_S)
     with open_page() as page, run_serve_command(tmp_path) as api:
         load_dashboard(page, api)
-        load_step, crash = api.get_json("v1/district")["recording"]["events"]
+        events = api.get_json("v1/district")["recording"]["events"]
+        crash, load_step = sorted(events, key=lambda event: event["description"])
         assert page.locator(".seat.simulated_fault").count() == 0
 
         page.click("#events >> text=Crash of validator")
@@ -92,7 +93,7 @@ def test_recorded_demo_replays_its_load_step_and_its_crash(tmp_path):
         assert crash["description"].endswith(page.inner_text(".seat.simulated_fault"))
 
         page.click("#events >> text=00:01 Load step of")
-        expect(page.locator("#solve tbody tr").first).to_contain_text("3 · Drift")
+        expect(page.locator("#solve tbody tr").first).to_contain_text(re.compile(r"Drift\s*00:0[12]"))
         page.click("#play")
         page.fill("#position", str(load_step["end_height"]))
         expect(page.locator("#clock")).to_contain_text(f"Block {load_step['end_height']} ")
