@@ -1,6 +1,6 @@
 """Plays attacks through real validator processes, one mode per interval, and checks every solve.
 
-Run it from the repository's root: python -m benchmarks.process_attacks [--attackers 40] [--modes MODE ...]
+Run it from the repository's root: python -m benchmarks.process_attacks [--attackers 10 40] [--modes MODE ...]
 It exits with 1 if a solve took over 60 s, a failure named no attacker, an honest site was flagged or lacks
 its row, or the replicas differ. Limits and cases of one mode last into the next ones of its run.
 """
@@ -10,6 +10,7 @@ import json
 import subprocess
 import sys
 import tempfile
+from itertools import product
 from pathlib import Path
 from typing import get_args
 
@@ -26,12 +27,12 @@ MAX_DURATION_S = 60
 LEAD_MINUTES = 1
 
 
-def run_district(directory, modes, arguments):
+def run_district(directory, modes, group, arguments):
     """Return the attackers' specifications and the report."""
     scenario_directory, output_directory = directory / "scenario", directory / "output"
     generate_scenario(scenario_directory, arguments.sites, seed=arguments.seed)
     scenario = load_scenario(scenario_directory)
-    attackers = [scenario.sites[site] for site in select_attackers(scenario, arguments.attackers)]
+    attackers = [scenario.sites[site] for site in select_attackers(scenario, group)]
     events = [
         SiteAttack(
             tuple(site.id for site in attackers),
@@ -88,7 +89,10 @@ def check_report(modes, attackers, report):
             flag["rule"] for flag in report["flags"] if event["start_height"] < flag["height"] <= end_height
         }
         outcomes = " ".join(f"{solve['outcome']}:{solve['round_count']}" for solve in solves)
-        print(f"| `{mode}` | {outcomes} | {duration_s:.1f} | {', '.join(sorted(rules))} |", flush=True)
+        print(
+            f"| `{mode}` | {len(attackers)} | {outcomes} | {duration_s:.1f} | {', '.join(sorted(rules))} |",
+            flush=True,
+        )
         if duration_s > MAX_DURATION_S:
             faults.append(f"{mode}: a solve took {duration_s} s")
         if any(not site_ids & set(failure["site_ids"]) for failure in failures):
@@ -102,17 +106,21 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--sites", type=int, default=400)
     parser.add_argument("--validators", type=int, default=31)
-    parser.add_argument("--attackers", default="40", help="centre, largest or a number of sites")
+    parser.add_argument(
+        "--attackers", nargs="+", default=["centre", "10", "40"], help="centre, largest or a number of sites"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--modes", nargs="+", choices=get_args(AttackMode), default=get_args(AttackMode))
     parser.add_argument("--modes-per-run", type=int, default=1)
     arguments = parser.parse_args()
-    print("| Mode | Outcome and rounds of each solve | Longest, s | Flags |\n" + "| --- " * 4 + "|")
+    print(
+        "| Mode | Attackers | Outcome and rounds of each solve | Longest, s | Flags |\n" + "| --- " * 5 + "|"
+    )
     faults = []
-    for index in range(0, len(arguments.modes), arguments.modes_per_run):
+    for group, index in product(arguments.attackers, range(0, len(arguments.modes), arguments.modes_per_run)):
         modes = arguments.modes[index : index + arguments.modes_per_run]
         with tempfile.TemporaryDirectory() as directory:
-            faults += check_report(modes, *run_district(Path(directory), modes, arguments))
+            faults += check_report(modes, *run_district(Path(directory), modes, group, arguments))
     sys.exit("\n".join(faults) or 0)
 
 

@@ -109,9 +109,7 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
     )
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
     quarantined_sites, prices = get_quarantined_sites(accounts.cases), compute_billed_prices(plan, caps)
-    losses_micros = np.zeros(topology.site_count, np.int64)
-    for position in positions.values():
-        losses_micros += compute_open_losses(position)
+    losses_micros = compute_open_losses(list(positions.values()), topology.site_count)
     clearing = replace(accounts.clearing, open_losses_micros=losses_micros)
     drift = drift_rules.record_shifts(accounts.metering.drift, positions, plan.shift_w)
     return replace(

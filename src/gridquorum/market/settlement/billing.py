@@ -160,5 +160,5 @@ def _record_trades(
     return replace(
         clearing,
         open_period=replace(clearing.open_period, exposure=exposure),
-        open_losses_micros=clearing.open_losses_micros - compute_open_losses(position),
+        open_losses_micros=clearing.open_losses_micros - compute_open_losses([position], len(metered_w)),
     )

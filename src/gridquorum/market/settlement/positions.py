@@ -1,7 +1,7 @@
 """What each site has bought for each unsettled interval. Every published plan is a trade."""
 
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -12,7 +12,10 @@ from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
 from gridquorum.market.settlement.rent import Rent, Tariffs, compute_rent_micros, get_terms
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, QWH_PER_KWH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, QWH_PER_KWH, Int64Array
+
+# Intervals times sites in one evaluation, so that its temporaries fit a core's own cache.
+BATCH_ROW_COUNT: Final = 10_000
 
 
 class Position(Record, frozen=True):
@@ -119,26 +122,43 @@ def assess_trades(
     position: Position, prices: Sequence[int], delivered_w: Int64Array, transfers_micros: Int64Array | int = 0
 ) -> TradingResults:
     """Value the position at `prices`. `transfers_micros` is what each site receives of others' gains."""
-    results_micros = np.zeros(len(delivered_w), np.int64) + transfers_micros
-    overpaid_micros, underpaid_micros = np.zeros((2, len(delivered_w)), np.int64)
-    for market, price in enumerate(prices):
-        results_micros += position.power_w[:, market] * price // QWH_PER_KWH
-        results_micros -= position.traded_micros[:, market]
-        market_w = delivered_w[:, market]
-        overpaid_micros += (
-            np.maximum(market_w, 0) * max(position.highest_prices[market] - price, 0) // QWH_PER_KWH
-        )
-        underpaid_micros += (
-            np.minimum(market_w, 0) * min(position.lowest_prices[market] - price, 0) // QWH_PER_KWH
-        )
+    return _assess_positions([position], np.array([prices]), delivered_w[None], transfers_micros)
+
+
+def compute_open_losses(positions: Sequence[Position], site_count: int) -> Int64Array:
+    """Return by site the undelivered losses of intervals that are not settled."""
+    losses_micros, batch_size = np.zeros(site_count, np.int64), max(BATCH_ROW_COUNT // site_count, 1)
+    for start in range(0, len(positions), batch_size):
+        batch = positions[start : start + batch_size]
+        prices = np.array([position.prices_micros_per_kwh for position in batch])
+        losses_micros += _assess_positions(batch, prices, None, 0).undelivered_losses_micros
+    return losses_micros
+
+
+def _assess_positions(
+    positions: Sequence[Position],
+    prices: Int64Array,
+    delivered_w: Int64Array | None,
+    transfers_micros: Int64Array | int,
+) -> TradingResults:
+    """Assess each interval by itself, and return the sums. Without `delivered_w`, the rows are delivered."""
+    power_w = np.stack([position.power_w for position in positions])
+    traded_micros = np.stack([position.traded_micros for position in positions])
+    delivered_w = power_w if delivered_w is None else delivered_w
+    falls = (np.array([position.highest_prices for position in positions]) - prices).clip(0)
+    rises = (prices - np.array([position.lowest_prices for position in positions])).clip(0)
+
+    def compute_value(energy_qwh: Int64Array, interval_prices: Int64Array) -> Int64Array:
+        values = energy_qwh * interval_prices[:, None] // QWH_PER_KWH
+        return np.asarray(values[..., ELECTRICITY] + values[..., HEAT])
+
+    cost_micros = traded_micros[..., ELECTRICITY] + traded_micros[..., HEAT]
+    results_micros = compute_value(power_w, prices) - cost_micros + transfers_micros
+    overpaid_micros = compute_value(np.maximum(delivered_w, 0), falls)
+    underpaid_micros = compute_value(np.maximum(-delivered_w, 0), rises)
     losses_micros = np.maximum(-results_micros, 0)
     return TradingResults(
-        np.maximum(results_micros, 0),
-        np.maximum(losses_micros - overpaid_micros - underpaid_micros, 0),
-        np.minimum(losses_micros, overpaid_micros),
+        np.maximum(results_micros, 0).sum(0),
+        np.maximum(losses_micros - overpaid_micros - underpaid_micros, 0).sum(0),
+        np.minimum(losses_micros, overpaid_micros).sum(0),
     )
-
-
-def compute_open_losses(position: Position) -> Int64Array:
-    """Return the undelivered losses of an interval that is not settled."""
-    return assess_trades(position, position.prices_micros_per_kwh, position.power_w).undelivered_losses_micros
