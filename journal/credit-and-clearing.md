@@ -58,6 +58,11 @@ pays only the adder while its partner sells at the cap. Nothing defaults, and no
 settled at the usual price, and that charge counts as an undelivered loss. The first version still let the pair gain 69 on a collateral of 4,000:
 the charge went to the balancing account, the partner received a third of it, and the unwind did not count that as a gain.
 
+The shell could still send its readings late. Its row was then estimated, so it was never missed, and the correction refunded the full price.
+A correction, and a gap in the sites' favour, now forfeit the premium too, and the premium on energy that no meter confirms counts as an
+undelivered loss. That left a gain of 3,573 at first: the unwind charged the grid connection for a sale at the cap, although its deviation had bought the
+same energy back, and that diluted the partner's share. With deviations counted, the pair loses 1,188.
+
 Missed *draw* used to be excused within the metered range, for factories that stop. That would let a shell with a bought range hold prices
 up for ever. It now counts, and costs an honest factory only its excess.
 

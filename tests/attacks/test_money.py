@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import DAY_MS, HORIZON, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, SiteAttack
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import Forecast
@@ -54,9 +54,9 @@ def create_scenario(grid_kw=3000, plant_cost=0.1, curtailment_cost=20.0, extra_l
     return Scenario(start=START, timezone="UTC", sites=sites, forecast=forecast)
 
 
-def run_district(scenario, interval_count, *events):
+def run_district(scenario, interval_count, *events, end_minute=1):
     district = ObservedDistrict(replace(scenario, events=events))
-    district.run_until(15 * interval_count + 1)
+    district.run_until(15 * interval_count + end_minute)
     return district
 
 
@@ -65,20 +65,39 @@ def sum_lines(district, site, *kinds, bills=slice(None)):
     return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds) / 1e6
 
 
+def delay_readings(district, meter, delay_ms):
+    """Every interval is then estimated at first."""
+    advance = district.physics.advance
+
+    def advance_late(time_ms):
+        readings = advance(time_ms)
+        for reading in readings:
+            if reading.meter == meter:
+                district.submit(reading.entry, delay_ms)
+        return [reading for reading in readings if reading.meter != meter]
+
+    district.physics.advance = advance_late
+
+
 @pytest.mark.parametrize(
-    ("mode", "partner", "interval_count"),
+    ("mode", "partner", "interval_count", "reading_delay_ms"),
     [
-        ("shell_trade", SHELL_SELLER, 6),
-        ("shell_trade", PLANT, 6),
-        ("shell_ahead", PLANT, 8),
-        ("shell_hold", PLANT, 8),
+        ("shell_trade", SHELL_SELLER, 6, 0),
+        ("shell_trade", PLANT, 6, 0),
+        ("shell_ahead", PLANT, 8, 0),
+        ("shell_hold", PLANT, 8, 0),
+        ("shell_hold", PLANT, 8, 5 * MINUTE_MS),
+        ("shell_hold", PLANT, 8, DAY_MS),
     ],
 )
-def test_coalition_gains_nothing_when_its_shell_defaults(mode, partner, interval_count):
+def test_coalition_gains_nothing_when_its_shell_defaults(mode, partner, interval_count, reading_delay_ms):
     scenario, coalition = add_shells(create_scenario()), [partner, SHELL_BUYER]
     site_ids = tuple(scenario.sites[site].id for site in coalition)
-    attack = SiteAttack(site_ids, mode, at_minute=14, duration_minutes=15 * interval_count)
-    honest, district = (run_district(scenario, interval_count + 3, *events) for events in ((), (attack,)))
+    honest, district = run_district(scenario, interval_count + 3, end_minute=4), ObservedDistrict(scenario)
+    district.add_event(SiteAttack(site_ids, mode, at_minute=14, duration_minutes=15 * interval_count))
+    if reading_delay_ms:
+        delay_readings(district, SHELL_BUYER, reading_delay_ms)
+    district.run_until(15 * (interval_count + 3) + 4)
     prices, honest_payments = honest.list_prices(), compute_payments(honest.state)
     collateral = district.state.accounts.clearing.deposits_micros[SHELL_BUYER] / 1e6
     assert compute_payments(district.state)[SHELL_BUYER] > 2 * collateral, "the attack has not moved prices"

@@ -136,7 +136,7 @@ class BillsSummary(Record, frozen=True):
     rent_rate_micros_per_kwh: int = 0
     # The number of the last PaymentBatch that has taken effect.
     payment_batch_number: Counter = 0
-    # By market: the usual prices if the billed ones are far from them, and otherwise the billed ones.
+    # By market: what the prices would presumably have been without a phantom bid.
     reference_prices_micros_per_kwh: tuple[int, ...] = ()
 
 

@@ -139,7 +139,9 @@ def _list_errors(district, signed, position, summary, bill):
         deviation_qwh = 4 * bill.metered_wh[market] - bill.scheduled_w[market]
         row_w = bill.scheduled_w[market]
         missed_qwh = sorted((0, -deviation_qwh, row_w))[1]
-        premium = (has_row and 2 * abs(missed_qwh) > abs(row_w)) * (price - summary.reference_prices[market])
+        reference = summary.reference_prices[market]
+        is_unusual = abs(price - reference) > abs(reference) // 2 + adder
+        premium = (has_row and is_unusual and 2 * abs(missed_qwh) > abs(row_w)) * (price - reference)
         expected_micros = {
             MISSED_ROW: max(missed_qwh * premium // QWH_PER_KWH, 0),
             TRADE: position.traded_micros[bill.site, market],

@@ -13,7 +13,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
-from gridquorum.market.settlement.amounts import share_amount, sum_amounts
+from gridquorum.market.settlement.amounts import compute_values, share_amount, sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.penalties import compute_fee_micros
@@ -67,7 +67,7 @@ def bill_interval(
     balancing_rate, rent_rate = draft.pay_out_accounts()
     draft.hold_money(cases)
 
-    clearing = _record_trades(accounts.clearing, position, reference_prices, metered_w, draft)
+    clearing = _record_trades(accounts.clearing, position, metered_w, draft)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
     clearing, default_micros = clearing_rules.clear_period(parameters, clearing)
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
@@ -140,23 +140,23 @@ def _charge_claims(
     return charges_micros
 
 
-def _record_trades(
-    clearing: Clearing,
-    position: Position,
-    reference_prices: Sequence[int],
-    metered_w: Int64Array,
-    draft: Draft,
-) -> Clearing:
+def _record_trades(clearing: Clearing, position: Position, metered_w: Int64Array, draft: Draft) -> Clearing:
     """Move the interval's undelivered losses from the open positions to the billing period."""
-    prices = position.prices_micros_per_kwh
-    results = assess_trades(position, prices, metered_w, draft.compute_rent_transfers(prices[ELECTRICITY]))
+    prices, is_unverified = position.prices_micros_per_kwh, draft.is_unverified[:, None]
+    delivered_w = metered_w * ~is_unverified
+    results = assess_trades(position, prices, delivered_w, draft.compute_rent_transfers(prices[ELECTRICITY]))
     exposure = record_results(clearing.open_period.exposure, results)
-    # A missed row is such a loss too. The others gain over the reference prices, and share its charge.
-    if (missed_micros := draft.sum_lines(LineKind.MISSED_ROW)).any():
-        transfers_micros = draft.compute_rent_transfers(reference_prices[ELECTRICITY])
-        transfers_micros += share_amount(sum_amounts(missed_micros), draft.weights_qwh)
-        results = assess_trades(position, reference_prices, metered_w, transfers_micros)
-        exposure = record_results(exposure, results._replace(undelivered_losses_micros=missed_micros))
+    # The premium on a missed or unverified row is such a loss too. The others gain over the reference
+    # prices, also on their deviations, and share that premium through the balancing account.
+    premiums_micros = compute_values(metered_w * is_unverified, draft.premiums).clip(0).sum(1)
+    premiums_micros += draft.sum_lines(LineKind.MISSED_ROW)
+    if premiums_micros.any():
+        prices = tuple((np.array(prices) - draft.premiums).tolist())
+        transfers_micros = draft.compute_rent_transfers(prices[ELECTRICITY])
+        transfers_micros += share_amount(sum_amounts(premiums_micros), draft.weights_qwh)
+        transfers_micros -= compute_values(metered_w - position.power_w, draft.premiums).sum(1)
+        results = assess_trades(position, prices, delivered_w, transfers_micros)
+        exposure = record_results(exposure, results._replace(undelivered_losses_micros=premiums_micros))
     return replace(
         clearing,
         open_period=replace(clearing.open_period, exposure=exposure),

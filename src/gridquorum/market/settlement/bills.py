@@ -18,6 +18,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement.amounts import compute_rate, compute_values, share_amount, sum_amounts
 from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.cases import Verdict
@@ -59,26 +60,32 @@ def compute_energy_lines(
 ) -> dict[LineKey, Int64Array]:
     """Return the lines that follow from a site's own trades and meter. `deliveries` begins with the sites.
 
-    Without `has_row` a site has promised nothing, and so pays neither the adder nor for a missed row.
+    Without `has_row` a site has promised nothing, and so pays no adder and forfeits no premium. If unused
+    energy were refunded at any price, a phantom bid could set everyone's price at no cost.
     """
-    lines: dict[LineKey, Int64Array] = {}
-    sites = slice(len(has_row))
-    for market, price in enumerate(position.prices_micros_per_kwh):
-        deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites, market] - position.power_w[:, market]
-        correction_qwh = QWH_PER_WH * deliveries.correction_wh[sites, market]
-        unplanned_qwh = np.abs(deviation_qwh) + np.abs(correction_qwh)
-        lines[LineKind.TRADE, market] = position.traded_micros[:, market]
-        lines[LineKind.DEVIATION, market] = compute_values(deviation_qwh, price)
-        lines[LineKind.DEVIATION_ADDER, market] = compute_values(unplanned_qwh * has_row, adder)
-        lines[LineKind.CORRECTION, market] = _value_corrections(deliveries)[sites, market]
-        # Otherwise a phantom bid would set everyone's price, and get its money back at that price.
-        row_w = position.power_w[:, market]
-        missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0))
-        missed_qwh *= has_row & (2 * np.abs(missed_qwh) > np.abs(row_w))
-        lines[LineKind.MISSED_ROW, market] = compute_values(
-            missed_qwh, price - reference_prices[market]
-        ).clip(0)
-    return lines
+    sites, prices = slice(len(has_row)), np.array(position.prices_micros_per_kwh, np.int64)
+    row_w, is_bound = position.power_w, has_row[:, None]
+    deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites] - row_w
+    missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0))
+    missed_qwh *= is_bound & (2 * np.abs(missed_qwh) > np.abs(row_w))
+    correction_qwh = QWH_PER_WH * deliveries.correction_wh[sites]
+    correction_prices = deliveries.correction_prices_micros_per_kwh[sites]
+    correction_premiums = compute_premiums(correction_prices, reference_prices, adder) * is_bound
+    amounts = {
+        LineKind.TRADE: position.traded_micros,
+        LineKind.DEVIATION: compute_values(deviation_qwh, prices),
+        LineKind.DEVIATION_ADDER: compute_values(
+            (np.abs(deviation_qwh) + np.abs(correction_qwh)) * is_bound, adder
+        ),
+        LineKind.CORRECTION: compute_values(correction_qwh, correction_prices)
+        + compute_values(-correction_qwh, correction_premiums).clip(0),
+        LineKind.MISSED_ROW: compute_values(
+            missed_qwh, compute_premiums(prices, reference_prices, adder)
+        ).clip(0),
+    }
+    return {
+        (kind, market): item[:, market] for market in range(MARKET_COUNT) for kind, item in amounts.items()
+    }
 
 
 def compute_weights(gross_wh: Int64Array, market: int | None) -> Int64Array:
@@ -112,6 +119,9 @@ class Draft:
         has_row = self._is_member & (np.arange(site_count) < position.row_count)
         adder = topology.parameters.deviation_adder_micros_per_kwh
         self._lines = compute_energy_lines(position, deliveries, has_row, adder, reference_prices)
+        self.premiums = compute_premiums(np.array(position.prices_micros_per_kwh), reference_prices, adder)
+        # The sites whose energy no meter confirms. `bill_gaps` adds those that may have invented some.
+        self.is_unverified = deliveries.is_estimated[:site_count] & self._is_member
 
     def add_line(self, kind: LineKind, market: int | None, amounts: Int64Array) -> None:
         self._lines[kind, market] = self._lines.get((kind, market), 0) + amounts
@@ -162,8 +172,21 @@ class Draft:
         is_in_doubt = _create_mask(len(self._unexplained), (item for item in in_doubt if item is not None))
         is_in_doubt |= self._sum_by_feeder(self._is_present.astype(np.int64)) == 0
         prices = np.array(self._position.prices_micros_per_kwh, np.int64)
-        values = compute_values(QWH_PER_WH * deliveries.net_wh, prices) + _value_corrections(deliveries)
-        gaps = values[topology.site_count :] - self._sum_by_feeder(values[: topology.site_count])
+        corrections = compute_values(
+            QWH_PER_WH * deliveries.correction_wh, deliveries.correction_prices_micros_per_kwh
+        )
+        for market in range(MARKET_COUNT):
+            corrections[: topology.site_count, market] = self._lines[LineKind.CORRECTION, market]
+        values = compute_values(self._metered_w, prices) + corrections
+        gaps = self._compute_gaps(values)
+        # Energy that the sites' meters invent may be refunded later, but like a missed row without a premium.
+        premiums = compute_values(-self._compute_gaps(self._metered_w), self.premiums).clip(0)
+        gaps += premiums * is_in_doubt[:, None]
+        has_estimate = self._sum_by_feeder(self.is_unverified.astype(np.int64)) > 0
+        has_invented_energy = is_in_doubt & premiums.any(1) & ~has_estimate
+        self.is_unverified |= (
+            np.append(has_invented_energy, None in in_doubt)[self._feeders] & self._is_member
+        )
         expected_wh = self._sum_by_feeder(self._gross_wh) * topology.parameters.feeder_loss_ppm // PPM
         charges = np.where(is_in_doubt[:, None], compute_values(QWH_PER_WH * expected_wh, prices), gaps)
         unexplained = self._unexplained + (gaps - charges).sum(1)
@@ -251,6 +274,11 @@ class Draft:
         self.add_line(LineKind.FEEDER_LOSS, market, compute_values(weights_qwh, site_rates))
         return rates
 
+    def _compute_gaps(self, values: Int64Array) -> Int64Array:
+        """Return by feeder its check meter's value less its sites'. `values` is by meter."""
+        site_count = self._topology.site_count
+        return values[site_count:] - self._sum_by_feeder(values[:site_count])
+
     def _sum_by_feeder(self, values: Int64Array) -> Int64Array:
         sums = np.zeros((len(self._unexplained) + 1, *values.shape[1:]), np.int64)
         np.add.at(sums, self._feeders, values)
@@ -258,10 +286,6 @@ class Draft:
 
     def _get_unexplained(self, feeder: int | None) -> int:
         return self._district_gap if feeder is None else int(self._unexplained[feeder])
-
-
-def _value_corrections(deliveries: Deliveries) -> Int64Array:
-    return compute_values(QWH_PER_WH * deliveries.correction_wh, deliveries.correction_prices_micros_per_kwh)
 
 
 def _create_mask(length: int, indexes: Iterable[int]) -> Mask:

@@ -94,18 +94,16 @@ def get_reference_prices(
     prices: tuple[int, ...],
     import_prices: Sequence[int],
 ) -> tuple[int, ...]:
-    """Return what the interval's `prices` would presumably have been without a phantom bid.
-
-    That is the usual price, as far as the utility's tariff does not explain the difference. A price that
-    differs from it by less than half, plus the deviation adder, is its own reference.
-    """
+    """Return the usual prices, as far as the utility's tariff does not explain how `prices` differ."""
     usual_prices = list(get_usual_prices(parameters, history, interval))
     if import_prices:
-        usual_prices[ELECTRICITY] = median_low(
-            (usual_prices[ELECTRICITY], prices[ELECTRICITY], max(import_prices))
-        )
-    adder = parameters.metering.deviation_adder_micros_per_kwh
-    return tuple(
-        usual if abs(price - usual) > abs(usual) // 2 + adder else price
-        for price, usual in zip(prices, usual_prices, strict=True)
-    )
+        candidates = (usual_prices[ELECTRICITY], prices[ELECTRICITY], max(import_prices))
+        usual_prices[ELECTRICITY] = median_low(candidates)
+    return tuple(usual_prices)
+
+
+def compute_premiums(prices: Int64Array, reference_prices: Sequence[int], adder: int) -> Int64Array:
+    """Return `prices` less the reference, or 0 within half of it plus `adder`. Both end in the market."""
+    references = np.array(reference_prices, np.int64)
+    premiums = prices - references
+    return np.where(np.abs(premiums) > np.abs(references) // 2 + adder, premiums, 0)

@@ -111,7 +111,8 @@ def _compute_charges(exposure: Exposure, unpaid_micros: Int64Array) -> Int64Arra
     charges_micros = np.zeros_like(unpaid_micros)
     for key, unwind in exposure.unwinds.items():
         charges_micros += scale_amounts(unwind.charges_micros, parts[key], unwind.loss_micros)
-    return charges_micros
+    # A site that does not pay gets no refund.
+    return np.where(unpaid_micros > 0, charges_micros.clip(0), charges_micros)
 
 
 def _select_tracked(losses_micros: Int64Array) -> list[int]:
