@@ -190,11 +190,11 @@ def test_site_that_was_silent_in_the_last_solve_can_return_until_round_8():
     assert district.get_rows()[3].round == solve_end.round_count
 
 
-def create_radial_district(supply_w=330_000):
-    """Site 2 can supply `supply_w`, and site 1 draws 300 kW."""
+def create_radial_district():
+    """Site 2 can supply 330 kW, and site 1 draws 300 kW."""
     district = District()
     district.lower_w[:] = district.upper_w[:] = 0
-    district.lower_w[2, 0] = -supply_w
+    district.lower_w[2, 0] = -330_000
     district.lower_w[1, 0] = district.upper_w[1, 0] = 300_000
     return district
 
@@ -208,26 +208,15 @@ def test_site_that_falls_silent_after_a_harmful_bid_is_held_instead_of_failing_t
     assert district.get_rows()[2].is_held
 
 
-@pytest.mark.parametrize(("site", "power_w", "imbalance_w"), [(2, 0, 300_000), (1, -20_000, -20_000)])
-def test_responsive_site_that_leaves_its_row_is_named_and_never_held(site, power_w, imbalance_w):
+@pytest.mark.parametrize(("power_w", "imbalance_w"), [(0, 300_000), (-330_000, -30_000)])
+def test_responsive_site_that_leaves_its_row_is_named_and_not_held(power_w, imbalance_w):
     district = create_radial_district()
     district.run_solve()
-    district.lower_w[site, 0, 40] = district.upper_w[site, 0, 40] = power_w
-    while (solve_end := district.run_solve()).is_retried:
-        district.lower_w[site, 0, 40] = max(
-            power_w, -district.get_request(site).limits.allowed[0].max_supply_w
-        )
-        assert not district.state.solve.bids.is_contained.any()
-    if solve_end.failure is None:
-        assert not any(row.is_held for row in district.get_rows())
-    else:
-        failure = solve_end.failure
-        assert (failure.market, failure.interval, failure.imbalance_w) == (
-            0,
-            FIRST_INTERVAL + 41,
-            imbalance_w,
-        )
-        assert failure.sites == (site,)
+    district.lower_w[2, 0, 40] = district.upper_w[2, 0, 40] = power_w
+    solve_end = district.run_solve()
+    failure = solve_end.failure
+    assert (failure.market, failure.interval, failure.imbalance_w) == (0, FIRST_INTERVAL + 41, imbalance_w)
+    assert (failure.sites, solve_end.is_retried) == ((2,), False)
 
 
 def test_shortage_within_the_tolerance_is_published_at_the_maximum_price():

@@ -21,6 +21,7 @@ from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, VECTOR_
 from gridquorum.simulation.founding import found_district
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.scenario import load_scenario
+from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
 from tests.oracle.model import PlanInputs
@@ -144,6 +145,7 @@ class Driver:
     def _run_rounds(self):
         outcome, _ = self._commit([], closes_round=False)
         plans, arrivals, execution_ms = {}, defaultdict(list), []
+        histories = [SolveHistory(outcome.open_solve.solve, problem) for problem in self.problems]
         busy_until = np.zeros(len(self.keys), np.int64)
         while outcome.solve_end is None:
             solve, prices = outcome.open_solve, decode_vector64(outcome.prices)
@@ -152,6 +154,10 @@ class Driver:
                 request = decode(market.get_requests(self.state).leaves[site], Request)
                 vectors = decode_vector32(request.reference_w), decode_steps(request.step_bits)
                 plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)
+                # Like an agent, withhold a vector that the local solver's inaccuracy has made non-convex.
+                step = StepInput(*vectors, prices)
+                if not histories[site].try_add(solve.round, request.last_heard_round, step, plan):
+                    continue
                 busy_until[site] = solve.round + delays[site]
                 bid = Bid(site, solve.solve, solve.round, encode_vector32(plan.power_w))
                 arrivals[busy_until[site]].append(self._sign(bid))

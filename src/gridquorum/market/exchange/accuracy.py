@@ -40,7 +40,7 @@ PRICE_UNCERTAINTY_DIVISOR: Final = 50
 # from its first value to its second one with the square of the site count, up to LARGE_SITE_COUNT.
 PRICE_FLOORS: Final = (0, 3 * PRICE_SCALE // 4)
 # The residuals, and the imbalance, may be worth the traded value divided by these.
-RESIDUAL_VALUE_DIVISORS: Final = (160, 50)
+RESIDUAL_VALUE_DIVISORS: Final = (160, 110)
 IMBALANCE_VALUE_DIVISOR: Final = 16_000
 LARGE_SITE_COUNT: Final = 120
 # A scarcity price is mostly a transfer between sites, while the cost target is relative to what they spend.

@@ -15,9 +15,9 @@ Each block that closes a round admits its bids, measures the error of the standi
    shrink the step scale or use up MAX_STEP_COUNT, so delaying bids gains a leader nothing.
 3. SEARCHING uses the full step scale. It becomes CLOSING once the error is within its target.
 4. CLOSING shrinks the step scale in each step until the vectors balance, and then enlarges it while the
-   error exceeds its target. When neither applies the solve is PUBLISHED, unless a signature is
-   invalid: that contains its site, and restarts the search. Small steps cannot move a site far, so an error
-   beyond REOPENING_ERROR_PERCENT restarts the search too.
+   error exceeds its target. When neither applies the solve is PUBLISHED, unless a signature is invalid: that
+   contains its site, and restarts the search. Small steps cannot move a site far, so an error beyond
+   REOPENING_ERROR_PERCENT restarts the search too.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE is CLOSING that ignores the error and admits no further site.
 6. The solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the maximum price, and
