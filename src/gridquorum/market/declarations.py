@@ -33,8 +33,7 @@ def apply_declarations(
             if reason == Reason.OUT_OF_BOUNDS:
                 findings.flag(site, reason)
             elif reason is None and isinstance(payload, SolveRequest):
-                changed = structs.replace(standings[site], changed_solve=state.solve_count + 1)
-                standings[site], reason = limit_request_rate(changed, time_ms)
+                standings[site], reason = limit_request_rate(standings[site], time_ms)
                 state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
             reason = _find_notice_error(state, payload)

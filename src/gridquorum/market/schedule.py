@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.market.columns import BY_SITE
-from gridquorum.market.standing import Standing
+from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.encoding import Record, decode_vector32, encode, encode_vector32, encode_vector64
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary, ScheduleTotals
@@ -66,7 +66,7 @@ def confirm_schedule(schedule: Schedule, time_ms: int) -> Schedule:
 
 
 def compute_held_vectors(
-    schedule: Schedule | None, standings: Sequence[Standing], first_interval: int
+    schedule: Schedule | None, standings: Sequence[SiteDeclarations], first_interval: int
 ) -> Int32Array:
     """Return each site's last row, extended by its fallback or, without one, by that row's daily repeat."""
     power_w = np.zeros((len(standings), *VECTOR_SHAPE), np.int32)

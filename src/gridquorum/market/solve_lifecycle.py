@@ -27,9 +27,7 @@ def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int6
     first_interval = block.time_ms // INTERVAL_MS + 1
     timeout_ms = state.roster.parameters.solve_timeout_ms
     task = Task(trigger, first_interval, shift_w, block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms)
-    state = structs.replace(
-        state, rolled_interval=first_interval, solve_start_ms=block.time_ms, is_solve_requested=False
-    )
+    state = structs.replace(state, rolled_interval=first_interval, is_solve_requested=False)
     return _open_solve(state, block, task)
 
 

@@ -20,7 +20,7 @@ MAX_REQUEST_BURST_COUNT: Final = 6
 REQUEST_PERIOD_MS: Final = 2 * 60 * 60 * 1000
 
 
-class Standing(Record, frozen=True):
+class SiteDeclarations(Record, frozen=True):
     bounds: tuple[Bounds, Bounds]
     fallback: Fallback | None = None
     # The sequence number and digest of the last entry of each of _DECLARATION_TYPES.
@@ -29,18 +29,16 @@ class Standing(Record, frozen=True):
     request_debt_end_ms: int = 0
     # For its requests; from the last entry, whose signature only validators and the site can read.
     salt: bytes = b""
-    # The first solve that began after the site last asked for one.
-    changed_solve: int = 0
 
 
-def is_fresh(standing: Standing, declaration: Declaration) -> bool:
+def is_fresh(standing: SiteDeclarations, declaration: Declaration) -> bool:
     last_sequence, _ = standing.last_entries[_DECLARATION_TYPES.index(type(declaration))]
     return declaration.sequence > last_sequence
 
 
 def apply_declaration(
-    standing: Standing, card: SiteCard, entry: Entry, declaration: Declaration
-) -> tuple[Standing, Reason | None]:
+    standing: SiteDeclarations, card: SiteCard, entry: Entry, declaration: Declaration
+) -> tuple[SiteDeclarations, Reason | None]:
     """A fresh entry uses up its sequence number even if it is rejected, so it counts against a site once."""
     type_index = _DECLARATION_TYPES.index(type(declaration))
     last_entries = list(standing.last_entries)
@@ -58,7 +56,7 @@ def apply_declaration(
     return standing, None
 
 
-def limit_request_rate(standing: Standing, time_ms: int) -> tuple[Standing, Reason | None]:
+def limit_request_rate(standing: SiteDeclarations, time_ms: int) -> tuple[SiteDeclarations, Reason | None]:
     """A refused request counts too, so a site that keeps asking gets no solve at all."""
     end_ms = max(standing.request_debt_end_ms, time_ms) + REQUEST_PERIOD_MS
     max_end_ms = time_ms + MAX_REQUEST_BURST_COUNT * REQUEST_PERIOD_MS

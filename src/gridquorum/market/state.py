@@ -13,7 +13,7 @@ from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Schedule
 from gridquorum.market.settlement.accounts import Accounts, create_accounts
 from gridquorum.market.solve.solve import Solve
-from gridquorum.market.standing import Standing
+from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_bytes, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError
@@ -25,7 +25,7 @@ RecordT = TypeVar("RecordT", bound=Record)
 class State(Record, frozen=True):
     roster: Roster
     root: Digest
-    standings: tuple[Standing, ...]
+    standings: tuple[SiteDeclarations, ...]
     # The sites that the next solve waits for.
     is_site_expected: Annotated[Mask, BY_SITE]
     # The first interval of the latest roll solve's plan.
@@ -35,7 +35,6 @@ class State(Record, frozen=True):
     checkpoint_height: int = 0
     flag_height: int = 0
     solve_count: int = 0
-    solve_start_ms: int = 0
     is_solve_requested: bool = False
     solve: Solve | None = None
     schedule: Schedule | None = None
@@ -53,7 +52,7 @@ def create_state(genesis: Genesis) -> State:
     return State(
         roster,
         genesis.fingerprint,
-        tuple(Standing(card.bounds) for card in genesis.sites),
+        tuple(SiteDeclarations(card.bounds) for card in genesis.sites),
         np.ones(len(genesis.sites), np.bool_),
         rolled_interval=genesis.first_interval - 1,
         accounts=create_accounts(roster.topology),

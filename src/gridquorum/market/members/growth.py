@@ -10,7 +10,7 @@ from gridquorum.market.metering.readings import Meter
 from gridquorum.market.metering.usage import METER, Usage, create_usage
 from gridquorum.market.settlement.accounts import update_clearing
 from gridquorum.market.settlement.clearing import post_opening_collateral
-from gridquorum.market.standing import Standing
+from gridquorum.market.standing import SiteDeclarations
 from gridquorum.market.state import State
 from gridquorum.protocol.genesis import SiteCard
 
@@ -21,7 +21,7 @@ def add_site(state: State, card: SiteCard, metering_start_ms: int) -> State:
     state = _insert_meter(append_rows(state, Axis.SITE, site), site, metering_start_ms)
     clearing = post_opening_collateral(state.roster.topology, state.accounts.clearing, site)
     accounts = update_clearing(state.accounts, clearing)
-    return replace(state, standings=(*state.standings, Standing(card.bounds)), accounts=accounts)
+    return replace(state, standings=(*state.standings, SiteDeclarations(card.bounds)), accounts=accounts)
 
 
 def add_feeder(state: State, metering_start_ms: int) -> State:

@@ -10,7 +10,7 @@ from gridquorum.market.members.proposals import OpenProposal
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.metering.metering import replace_meters
 from gridquorum.market.settlement.accounts import Accounts
-from gridquorum.market.standing import Standing
+from gridquorum.market.standing import SiteDeclarations
 from gridquorum.market.state import State
 from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import (
@@ -159,8 +159,8 @@ def _stop_trading(state: State, site: int) -> State:
 
 def _reset_standing(state: State, site: int, bounds: tuple[Bounds, Bounds]) -> State:
     is_expected = state.is_site_expected & (np.arange(len(state.standings)) != site)
-    return replace(_replace_standing(state, site, Standing(bounds)), is_site_expected=is_expected)
+    return replace(_replace_standing(state, site, SiteDeclarations(bounds)), is_site_expected=is_expected)
 
 
-def _replace_standing(state: State, site: int, standing: Standing) -> State:
+def _replace_standing(state: State, site: int, standing: SiteDeclarations) -> State:
     return replace(state, standings=(*state.standings[:site], standing, *state.standings[site + 1 :]))
