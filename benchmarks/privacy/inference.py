@@ -8,7 +8,7 @@ from collections import defaultdict
 
 import numpy as np
 
-from gridquorum.protocol.encoding import decode_vector32
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.steps import expand_steps
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE
@@ -53,7 +53,7 @@ class Operator:
 
     def _observe_bid(self, solve, bid):
         requests, index = solve.exchange.requests, (bid.site, ELECTRICITY)
-        power_w = decode_vector32(bid.power_w)[ELECTRICITY].astype(float)
+        power_w = decode_power_vector(bid.power_w)[ELECTRICITY].astype(float)
         step_w = np.maximum(expand_steps(requests.step_bits[index]), 1)
         value = requests.prices[ELECTRICITY] / PRICE_SCALE - (requests.reference_w[index] - power_w) / step_w
         error = ROUNDING_W / step_w

@@ -244,7 +244,7 @@ def test_invalid_input_is_refused(setup, kind, fields, expected):
 def test_readings_are_chained_checked_and_queued_once(root, setup):
     lines = [sign_reading(root, "M-cold-store", drawn_wh) for drawn_wh in (5, 2**32 + 6)]
     first, second = (parse_reading("test", line, setup.genesis.fingerprint) for line in lines)
-    assert second.reading.registers_wh == (6, 0, 0, 0)
+    assert second.reading.registers_wh == (2**32 + 6, 0, 0, 0)
     assert (second.reading.sequence, second.reading.previous_digest) == (
         first.reading.sequence + 1,
         first.entry.digest,

@@ -12,15 +12,17 @@ import pytest
 from msgspec import structs
 
 from gridquorum import market
+from gridquorum.market.metering.readings import MAX_RATING_W, MAX_STEP_WH
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
-from gridquorum.protocol.encoding import ZERO_DIGEST, decode, decode_vector32, encode, encode_vector32
+from gridquorum.protocol.encoding import ZERO_DIGEST, decode, decode_power_vector, encode, encode_power_vector
 from gridquorum.protocol.entries import parse_entry, sign_entry
 from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard
 from gridquorum.protocol.outcome import DocumentKind, Outcome, ScheduleSummary
-from gridquorum.protocol.payloads import REGISTER_MODULUS, BoundsChange, Fallback, Reading, SolveRequest
+from gridquorum.protocol.payloads import BoundsChange, Fallback, Reading, SolveRequest
 from gridquorum.protocol.payments import MAX_PAYMENT_MICROS, Payment, PaymentBatch, Tariff
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, VECTOR_SHAPE
+from gridquorum.protocol.registers import REGISTER_MODULUS
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_POWER_W, VECTOR_SHAPE
 from tests.fuzz.strategies import count_examples
 from tests.market.district import VALIDATOR_COUNT, District, create_key
 from tests.simulator.stub_signer import use_stub_signer
@@ -29,7 +31,7 @@ SITE_COUNT = 6
 # The sites' meters, then the feeder's.
 METER_COUNT = SITE_COUNT + 1
 MAX_INT32, MAX_COUNTER = (1 << 31) - 1, (1 << 60) - 1
-LIMITS_W = (3, 10**6, 10**8, MAX_INT32)
+LIMITS_W = (3, 10**6, 10**8, MAX_POWER_W)
 STEP_COUNT = 40
 STEP_DURATIONS_MS = (1, 3000, 60_000, INTERVAL_MS, INTERVAL_MS, INTERVAL_MS, 30 * HOUR_MS)
 MAX_ROUND_COUNT = 40
@@ -102,7 +104,7 @@ class ExtremeDistrict(District):
 
     def _check_schedule(self, summary):
         schedule_w = self.get_schedule_w()
-        imbalance_w = schedule_w.sum(axis=0) - decode_vector32(summary.shift_w)
+        imbalance_w = schedule_w.sum(axis=0) - decode_power_vector(summary.shift_w)
         assert np.abs(imbalance_w).max() <= self.genesis.parameters.balance_tolerance_w
         assert np.abs(schedule_w).max() <= self.limit_w
 
@@ -119,7 +121,7 @@ class ExtremeDistrict(District):
         reading, digest = (
             (previous.payload, previous.digest) if previous else (Reading(0, 0, (1,) * 4, b""), ZERO_DIGEST)
         )
-        max_step_wh = REGISTER_MODULUS // 2 - 1
+        max_step_wh = MAX_STEP_WH
         rated_wh = min(2 * self.limit_w * (self.time_ms - reading.time_ms) // HOUR_MS, max_step_wh)
         steps_wh = self._random.choices(
             [0, rated_wh, max_step_wh], [50, 50, self._service_counts[meter]], k=4
@@ -136,21 +138,21 @@ class ExtremeDistrict(District):
     def _declare(self):
         random, site, interval = self._random, self._random.choice([0, *self.sites]), self.get_interval()
         bounds = Bounds(*random.choices([0, 1, self.limit_w], k=2))
-        vector = encode_vector32(self._draw_vector(random.choice([self.limit_w, MAX_INT32])))
+        vector = encode_power_vector(self._draw_vector(random.choice([self.limit_w, MAX_INT32])))
         interval = random.choice([0, interval, interval, interval + 1, MAX_COUNTER])
         payloads = [
             BoundsChange(site, self.height + 1, (bounds, bounds)),
             Fallback(site, self.height + 1, interval, vector),
             SolveRequest(site, self.height + 1),
             Tariff(
-                site, self.height + 1, interval, vector, *random.choices([0, self.limit_w, MAX_INT32], k=2)
+                site, self.height + 1, interval, vector, *random.choices([0, self.limit_w, MAX_POWER_W], k=2)
             ),
         ]
         return [self.sign(random.choice(payloads), site)]
 
     def _service_meter(self):
         meter = self._random.randrange(METER_COUNT)
-        rating_w = self._random.choice([2 * self.limit_w, 1 << 32, MAX_COUNTER])
+        rating_w = self._random.choice([2 * self.limit_w, MAX_RATING_W, MAX_COUNTER])
         card = MeterCard(f"new {meter}", create_key("meter", meter).public_key, (rating_w, rating_w))
         time_ms = self._random.choice([0, self.time_ms, self.time_ms, self.time_ms])
         service = MeterService(self.height + 1, meter, self._service_counts[meter], card, time_ms)

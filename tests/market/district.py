@@ -5,7 +5,7 @@ import numpy as np
 from gridquorum import market
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.solve_lifecycle import start_solve
-from gridquorum.protocol.encoding import decode, decode_vector32, decode_vector64, encode_vector32
+from gridquorum.protocol.encoding import decode, decode_power_vector, decode_vector64, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
@@ -112,7 +112,9 @@ class District:
         step_w = np.maximum(decode_steps(request.step_bits), 1)
         prices = decode_vector64(self.outcome.prices) / PRICE_SCALE
         pull = (
-            self.demand_w[site] / self.slope_w[site] - prices + decode_vector32(request.reference_w) / step_w
+            self.demand_w[site] / self.slope_w[site]
+            - prices
+            + decode_power_vector(request.reference_w) / step_w
         )
         power_w = pull / (1 / self.slope_w[site] + 1 / step_w)
         power_w = power_w.clip(self.lower_w[site], self.upper_w[site])
@@ -129,7 +131,7 @@ class District:
     def create_bid(self, site, power_w=None):
         solve = self.outcome.open_solve
         power_w = self.compute_answer(site) if power_w is None else np.broadcast_to(power_w, VECTOR_SHAPE)
-        return self.sign(Bid(site, solve.solve, solve.round, encode_vector32(power_w)), site)
+        return self.sign(Bid(site, solve.solve, solve.round, encode_power_vector(power_w)), site)
 
     def create_bids(self, excluded=()):
         return [self.create_bid(site) for site in self.sites if site not in excluded]
@@ -145,7 +147,7 @@ class District:
         return [decode(leaf, ScheduleRow) for leaf in self.transition.documents[0].leaves[1:]]
 
     def get_schedule_w(self):
-        return np.array([decode_vector32(row.power_w) for row in self.get_rows()], np.int64)
+        return np.array([decode_power_vector(row.power_w) for row in self.get_rows()], np.int64)
 
     def get_interval(self):
         return self.time_ms // INTERVAL_MS

@@ -4,7 +4,7 @@ import numpy as np
 
 from gridquorum.protocol.units import PRICE_SCALE
 
-MAX_POWER_W = 2**31 - 1
+MAX_POWER_W = 2**35 - 1
 
 
 def convert_exactly(array):
@@ -53,14 +53,14 @@ def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale,
     imbalance_price = divide(imbalance_w, (step_w * ~is_held).sum(0), prices)
 
     cost_change = abs(gradient - previous.gradient) * has_previous + abs(imbalance_price)
-    movement = step_w * clip(abs(gradient + prices + imbalance_price), 2**29)
+    movement = clip(step_w * clip(abs(gradient + prices + imbalance_price), 2**29), 2**60)
     movement += (abs(power_w - previous.power_w) * has_previous + 8) * PRICE_SCALE
-    resistance = step_w * clip(cost_change, 2**29) + 8 * PRICE_SCALE
+    resistance = clip(step_w * clip(cost_change, 2**29), 2**60) + 8 * PRICE_SCALE
     weights = exchange.weights + 2 * movement // ((movement + resistance) // 32) - 32
     weights = np.where(is_accepted, np.clip(weights, min_weights, 40), exchange.weights)
     logarithms = get_logarithm(width_w) + weights + get_logarithm(step_scale * 2**8)
     logarithms -= get_logarithm(np.maximum(abs(prices), PRICE_SCALE))
-    step_w = 2 ** np.clip((logarithms + 8) // 16, 0, 31) * (width_w > 0)
+    step_w = 2 ** np.clip((logarithms + 8) // 16, 0, 35) * (width_w > 0)
 
     response_w = multiply(step_w, clip(gradient + prices, 2**30))
     response_w = clip(response_w, np.minimum(4 * width_w, MAX_POWER_W)) * (is_accepted & ~is_held)

@@ -98,7 +98,7 @@ class MeteredDistrict:
         if power_w is None:
             intervals = range(first_interval, first_interval + HORIZON)
             power_w = np.stack([self.physics.buildings.compute_fixed_load_w(i) for i in intervals], axis=2)
-        power_w = np.rint(power_w).astype(np.int32)
+        power_w = np.rint(power_w).astype(np.int64)
         grid = self.topology.grid_sites[0]
         power_w[grid, 0] -= power_w[:, 0].sum(axis=0) - shift_w[0]
         prices = np.rint(np.broadcast_to(price, VECTOR_SHAPE) * PRICE_SCALE).astype(np.int64)

@@ -30,7 +30,7 @@ def draw_extremes(random, site_count, lowest, highest):
 
 
 def draw_vectors(random, site_count):
-    return draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W).astype(np.int32)
+    return draw_extremes(random, site_count, -MAX_POWER_W, MAX_POWER_W)
 
 
 def draw_prices(random):
@@ -38,7 +38,7 @@ def draw_prices(random):
 
 
 def draw_answers(random, site_count):
-    step_bits = compute_step_bits(draw_extremes(random, site_count, 1, 2**31))
+    step_bits = compute_step_bits(draw_extremes(random, site_count, 1, 2**35))
     vectors = draw_vectors(random, site_count), draw_vectors(random, site_count)
     return derive_answers(*vectors, step_bits, draw_prices(random))
 
@@ -88,13 +88,13 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scale
 def observe_answers(state, power_w, gradient):
     shape, is_accepted = state.requests.step_bits.shape, np.ones(len(state.width_w), bool)
     power_w, gradient = np.broadcast_to(power_w, shape), np.broadcast_to(gradient, shape)
-    answers = create_answers(power_w.astype(np.int32), gradient.astype(np.int64), state.requests.step_bits)
+    answers = create_answers(power_w.astype(np.int64), gradient.astype(np.int64), state.requests.step_bits)
     return exchange.observe_round(state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted, False)
 
 
-@pytest.mark.parametrize(("difference", "is_accurate"), [(0, True), (2**56, False), (-(2**56), False)])
+@pytest.mark.parametrize(("difference", "is_accurate"), [(0, True), (2**60, False), (-(2**60), False)])
 def test_error_does_not_overflow_at_the_largest_step(difference, is_accurate):
-    state = exchange.start_exchange(MarketParameters(cold_level=2**28), np.full((60, 2, 1), 2**32), None, 0)
+    state = exchange.start_exchange(MarketParameters(cold_level=2**28), np.full((60, 2, 1), 2**36), None, 0)
     observation = observe_answers(state, 0, difference - state.requests.prices)
     assert (measure_accuracy(state, observation, np.ones(60, bool)).error_percent == 0) == is_accurate
 

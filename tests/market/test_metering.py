@@ -11,7 +11,8 @@ from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Clearance, Reason
-from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS
 from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
 from gridquorum.simulation.physics.meters import SimulatedMeter
 from tests.market.metered_district import MeteredDistrict, create_scenario
@@ -60,10 +61,10 @@ class Bench(MeteredDistrict):
         return [self.keys.sites[0].owner, self.keys.feeders[0].owner]
 
 
-@pytest.mark.parametrize("offset_wh", [0, REGISTER_MODULUS - 5_200_000], ids=["clean", "wrap"])
+@pytest.mark.parametrize("offset_wh", [0, NARROW_REGISTER_MODULUS - 5_200_000], ids=["clean", "wrap"])
 def test_plausible_registers_are_billed_exactly(offset_wh):
     bench = Bench()
-    assert not any(bench.read_all([(value + offset_wh) % REGISTER_MODULUS for value in CLEAN_WH]))
+    assert not any(bench.read_all([(value + offset_wh) % NARROW_REGISTER_MODULUS for value in CLEAN_WH]))
     assert [bills[0].metered_wh[0] for bills in bench.bills] == [60_000] * 8
     assert (bench.list_estimated(), bench.list_site_flags()) == ([], [])
 
@@ -226,7 +227,7 @@ def create_bench_with_absurd_rating():
 def test_highest_believed_energy_at_the_highest_price_is_billed_exactly():
     bench = create_bench_with_absurd_rating()
     bench.publish(price=1024)
-    assert not any(bench.read_all([(index << 30) % REGISTER_MODULUS for index in (0, 1)]))
+    assert not any(bench.read_all([(index << 30) % NARROW_REGISTER_MODULUS for index in (0, 1)]))
     assert bench.read(20, (3 << 30) - 1) == []
     for _ in range(20):
         bench.commit(time_ms=bench.time_ms + 120_000)
@@ -240,7 +241,7 @@ def test_highest_believed_energy_at_the_highest_price_is_billed_exactly():
 
 def test_absurd_rating_cannot_overflow_a_bill():
     bench = create_bench_with_absurd_rating()
-    values_wh = [index * ((1 << 31) - 1) % REGISTER_MODULUS for index in range(2000)]
+    values_wh = [index * ((1 << 31) - 1) % NARROW_REGISTER_MODULUS for index in range(2000)]
     entries = [
         bench.meter.sign_reading(bench.start_ms + i, (0, 0, 0, value)) for i, value in enumerate(values_wh)
     ]

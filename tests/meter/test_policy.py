@@ -4,17 +4,17 @@ import numpy as np
 import pytest
 
 from gridquorum.meter.policy import Sample, SigningPolicy
-from gridquorum.protocol.payloads import REGISTER_MODULUS
+from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS
 from gridquorum.protocol.units import INTERVAL_MS
 
 START_MS = 2_000_000 * INTERVAL_MS
 
 
-def sign_load(power_w, phase_ms=0, resolution_wh=1, first_wh=REGISTER_MODULUS - 5_000):
+def sign_load(power_w, phase_ms=0, resolution_wh=1, first_wh=NARROW_REGISTER_MODULUS - 5_000):
     """Sample a load with one power per second. Return the signed samples, and when each was selected."""
     policy, signed = SigningPolicy(30_000, resolution_wh=resolution_wh), []
     for second, energy_wh in enumerate(np.cumsum([0, *power_w]) / 3600):
-        register_wh = (first_wh + int(energy_wh) // resolution_wh * resolution_wh) % REGISTER_MODULUS
+        register_wh = (first_wh + int(energy_wh) // resolution_wh * resolution_wh) % NARROW_REGISTER_MODULUS
         time_ms = START_MS + phase_ms + 1000 * second
         signed += [(sample, second) for sample in policy.add_sample(Sample(time_ms, (register_wh, 0, 0, 0)))]
     return signed
@@ -22,7 +22,7 @@ def sign_load(power_w, phase_ms=0, resolution_wh=1, first_wh=REGISTER_MODULUS - 
 
 def get_reported_power_w(signed, second):
     earlier, later = [sample for sample, selected in signed if selected <= second][-2:]
-    step_wh = (later.registers_wh[0] - earlier.registers_wh[0]) % REGISTER_MODULUS
+    step_wh = (later.registers_wh[0] - earlier.registers_wh[0]) % NARROW_REGISTER_MODULUS
     return step_wh * 3_600_000 / (later.time_ms - earlier.time_ms)
 
 

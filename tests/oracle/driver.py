@@ -11,7 +11,7 @@ from msgspec import structs
 
 from gridquorum import market
 from gridquorum.market.solve_lifecycle import start_solve
-from gridquorum.protocol.encoding import decode, decode_vector32, decode_vector64, encode_vector32
+from gridquorum.protocol.encoding import decode, decode_power_vector, decode_vector64, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.outcome import Reason, Request, Trigger
 from gridquorum.protocol.parameters import MarketParameters
@@ -152,14 +152,14 @@ class Driver:
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
                 request = decode(market.get_requests(self.state).leaves[site], Request)
-                vectors = decode_vector32(request.reference_w), decode_steps(request.step_bits)
+                vectors = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
                 plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)
                 # Like an agent, withhold a vector that the local solver's inaccuracy has made non-convex.
                 step = StepInput(*vectors, prices)
                 if not histories[site].try_add(solve.round, request.last_heard_round, step, plan):
                     continue
                 busy_until[site] = solve.round + delays[site]
-                bid = Bid(site, solve.solve, solve.round, encode_vector32(plan.power_w))
+                bid = Bid(site, solve.solve, solve.round, encode_power_vector(plan.power_w))
                 arrivals[busy_until[site]].append(self._sign(bid))
             outcome, elapsed_ms = self._commit(arrivals.pop(solve.round, []), closes_round=True)
             execution_ms.append(elapsed_ms)
@@ -184,7 +184,7 @@ class Driver:
 
     def _sign_fallback(self, site):
         power_w = self.planners[site].compute_fallback(self.interval)
-        return self._sign(Fallback(site, self.height, self.interval, encode_vector32(power_w)))
+        return self._sign(Fallback(site, self.height, self.interval, encode_power_vector(power_w)))
 
     def _sign(self, payload):
         return sign_entry(payload, self.keys[payload.site], self.genesis.fingerprint)

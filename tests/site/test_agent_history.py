@@ -22,8 +22,8 @@ def test_floating_point_shortcut_agrees_with_the_validators_check(scale_w):
             gradient = power_w / scale_w * random.normal(0, 2 ** random.uniform(0, 26))
             prices = -np.rint(gradient).astype(np.int64) + random.integers(-PRICE_SCALE, 0) * ~has_choice
             reference_w = power_w + random.integers(-1, 2, VECTOR_SHAPE)
-            step = StepInput(reference_w.astype(np.int32), step_w, prices)
-            plan = LocalPlan(power_w.astype(np.int32), prices, None, None)
+            step = StepInput(reference_w.astype(np.int64), step_w, prices)
+            plan = LocalPlan(power_w.astype(np.int64), prices, None, None)
             is_added = history.try_add(round_number, 0, step, plan)
             step_bits = compute_step_bits(step_w[None])
             answers.append(derive_answers(plan.power_w[None], step.reference_w[None], step_bits, prices))

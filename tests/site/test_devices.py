@@ -51,7 +51,7 @@ def test_stateless_device_answers_constant_prices(device, prices, expected_w):
 def test_step_is_the_proximal_point():
     problem = create_planner(spec.Generator("electricity", 500, 0.25)).create_problem(START)
     plan = problem.solve_step(create_vector(-100_000), create_vector(80_000), create_vector(2**23))
-    assert plan.power_w.dtype == np.int32
+    assert plan.power_w.dtype == np.int64
     assert_array_equal(plan.power_w, create_vector(-100_000 - 80_000 * (0.5 - 0.25)))
 
 

@@ -14,7 +14,7 @@ from gridquorum.audit.tasks import Monitor
 from gridquorum.config.installation import Installation
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import FinalizedBlock
-from gridquorum.protocol.encoding import decode, decode_vector32
+from gridquorum.protocol.encoding import decode, decode_power_vector
 from gridquorum.protocol.errors import DecodeError, InputError, SafetyError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
@@ -104,9 +104,9 @@ def _is_balanced(
 ) -> bool:
     reference = stored.block.header.outcome.roster
     members = Members.decode(genesis, copy.read_block(reference.height).documents[-1] if reference else ())
-    imbalance_w = -decode_vector32(decode(leaves[0], ScheduleSummary).shift_w).astype(np.int64)
+    imbalance_w = -decode_power_vector(decode(leaves[0], ScheduleSummary).shift_w)
     for leaf in leaves[1:]:
-        imbalance_w += decode_vector32(decode(leaf, ScheduleRow).power_w)
+        imbalance_w += decode_power_vector(decode(leaf, ScheduleRow).power_w)
     return bool(np.abs(imbalance_w).max() <= members.parameters.balance_tolerance_w)
 
 

@@ -9,7 +9,7 @@ from typing import Any, Final
 from msgspec import Struct, structs
 
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.units import PRICE_SCALE
 
@@ -55,7 +55,7 @@ def _convert(value: Any, name: str = "") -> Any:
         case bytes() if name == "prices":
             return (decode_vector64(value) / PRICE_SCALE).tolist()
         case bytes():
-            return decode_vector32(value).tolist() if name in ("power_w", "shift_w") else value.hex()
+            return decode_power_vector(value).tolist() if name in ("power_w", "shift_w") else value.hex()
         case Enum():
             return value.name.lower()
     return value

@@ -8,6 +8,7 @@ import typer
 from gridquorum.cli.district import DistrictPath, Fingerprint, KeyPath, find_site, load_members
 from gridquorum.cli.times import get_time_ms, parse_time_ms
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import MAX_POWER_W
 
 if TYPE_CHECKING:
     from gridquorum.protocol.changes import ProposedChange
@@ -16,7 +17,7 @@ if TYPE_CHECKING:
 
 # Within the market's limit, also if the author's clock is ahead.
 PROPOSAL_DAYS: Final = 14
-MAX_POWER_KW: Final = (2**31 - 1) // 1000
+MAX_POWER_KW: Final = MAX_POWER_W // 1000
 
 app = typer.Typer(help="Write a proposal file for the validators' owners.", no_args_is_help=True)
 

@@ -14,7 +14,8 @@ from gridquorum.network import SystemClock
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.registers import REGISTER_MODULUS
 
 _KIND: Final = "meter chain"
 

@@ -9,7 +9,7 @@ from gridquorum.config.text_files import quote_cell, read_text
 from gridquorum.config.validation import StructT, convert_document
 from gridquorum.protocol.errors import InputError
 
-MAX_TOML_FILE_MIB = 32
+MAX_TOML_FILE_MIB = 64
 
 _SYNTAX_ERROR_LINE = re.compile(r"\(at line (\d+),")
 

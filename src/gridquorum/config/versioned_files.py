@@ -10,7 +10,7 @@ from gridquorum.protocol.errors import InputError
 
 FORMAT_VERSION: Final = 1
 # The genesis of 4,000 sites has 1.3 MiB.
-MAX_FILE_MIB: Final = 32
+MAX_FILE_MIB: Final = 64
 _FORMAT_PREFIX: Final = "gridquorum "
 
 T = TypeVar("T")

@@ -10,7 +10,7 @@ from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.schedule import compute_totals
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import decode_vector32
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary, ScheduleTotals
 from gridquorum.protocol.units import HORIZON
@@ -121,7 +121,7 @@ class DocumentLoader:
         schedule = (await self._reader.read_schedule(height)).value
         rows = schedule.rows if schedule else ()
         return compute_totals(
-            np.array([decode_vector32(row.power_w) for row in rows]),
+            np.array([decode_power_vector(row.power_w) for row in rows]),
             np.array([row.round for row in rows]),
             [site for site, card in enumerate(self._genesis.sites) if card.is_grid_connection],
         )

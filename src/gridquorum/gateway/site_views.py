@@ -8,7 +8,7 @@ from gridquorum.gateway import models
 from gridquorum.gateway.documents import Documents
 from gridquorum.gateway.views import convert_interval, convert_time, convert_to_mean_kw, group_by_market
 from gridquorum.protocol.bills import Bill, BillsSummary
-from gridquorum.protocol.encoding import decode_vector32
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
@@ -42,7 +42,7 @@ def _describe_planned_interval(
     interval: int, summary: ScheduleSummary, row: ScheduleRow, unit: AccountUnit
 ) -> models.SiteInterval:
     column = interval - row.first_interval
-    power_kw = (decode_vector32(row.power_w)[:, column] / 1000).tolist()
+    power_kw = (decode_power_vector(row.power_w)[:, column] / 1000).tolist()
     prices = unit.convert_prices(summary.prices)[:, column].round(unit.digit_count).tolist()
     return models.SiteInterval(
         convert_interval(interval), group_by_market(power_kw), None, None, group_by_market(prices)

@@ -11,7 +11,7 @@ from gridquorum.gateway.documents import Documents, LoadedSchedule
 from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.replay import Recording
 from gridquorum.health.problems import Problem
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
@@ -63,7 +63,7 @@ def describe_plan(documents: Documents, unit: AccountUnit) -> models.PlanAnswer:
         column = interval - plan.first_interval
         vectors = (
             decode_vector64(loaded.totals.draw_w),
-            decode_vector32(plan.shift_w),
+            decode_power_vector(plan.shift_w),
             unit.convert_prices(plan.prices),
         )
         planned = group_by_market(
@@ -144,7 +144,7 @@ def convert_to_mean_kw(interval_energy_wh: int) -> float:
 
 
 def convert_power(power_w: bytes) -> models.ByMarket[Any]:
-    return group_by_market((decode_vector32(power_w) / 1000).tolist())
+    return group_by_market((decode_power_vector(power_w) / 1000).tolist())
 
 
 def convert_prices(prices: bytes, unit: AccountUnit) -> models.ByMarket[Any]:

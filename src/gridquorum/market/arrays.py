@@ -1,13 +1,14 @@
 """Array types, and conversions between a site's vector and arrays of all sites."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector, encode_power_vector
 from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 Mask = NDArray[np.bool_]
 
@@ -24,8 +25,24 @@ def split_sites(site_count: int) -> list[slice]:
     return [slice(start, start + BLOCK_SITE_COUNT) for start in range(0, site_count, BLOCK_SITE_COUNT)]
 
 
-def stack_vectors(vectors: Iterable[bytes]) -> Int32Array:
-    return np.frombuffer(b"".join(vectors), "<i4").reshape(-1, *VECTOR_SHAPE)
+def stack_vectors(vectors: Sequence[bytes]) -> Int64Array:
+    """Decode power vectors. Only the few whose values exceed int32 are decoded one by one."""
+    low_words = b"".join([vector[:VECTOR32_SIZE] for vector in vectors])
+    power_w = np.frombuffer(low_words, "<i4").astype(np.int64).reshape(-1, *VECTOR_SHAPE)
+    if sum(map(len, vectors)) > len(low_words):
+        for index, vector in enumerate(vectors):
+            if len(vector) > VECTOR32_SIZE:
+                power_w[index] = decode_power_vector(vector)
+    return power_w
+
+
+def split_vectors(power_w: Int64Array) -> list[bytes]:
+    """The inverse of `stack_vectors`."""
+    low_words = power_w.astype("<i4")
+    vectors = split_rows(low_words)
+    for index in np.flatnonzero((low_words != power_w).any((1, 2))).tolist():
+        vectors[index] = encode_power_vector(power_w[index])
+    return vectors
 
 
 def split_rows(array: NDArray[Any]) -> list[bytes]:
@@ -52,13 +69,13 @@ def _reduce_groups(operation: np.ufunc, values: NDArray[Any], group_size: int) -
     return operation.reduceat(values.ravel(), np.arange(0, values.size, group_size))
 
 
-def find_extremes(power_w: Int32Array) -> Int32Array:
+def find_extremes(power_w: Int64Array) -> Int64Array:
     """Return each market's minimum and maximum, which meet any limit exactly if the whole vector does."""
     extremes_w = [_reduce_groups(operation, power_w, HORIZON) for operation in (np.minimum, np.maximum)]
     return np.stack(extremes_w, -1).reshape(len(power_w), -1, 2)
 
 
-def find_out_of_bounds(power_w: Int32Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:
+def find_out_of_bounds(power_w: Int64Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:
     return np.asarray(((power_w < lower_w) | (power_w > upper_w)).any((1, 2)))
 
 

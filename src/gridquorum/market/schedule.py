@@ -6,12 +6,19 @@ from typing import Annotated
 import numpy as np
 from msgspec import structs
 
+from gridquorum.market.arrays import split_vectors
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.standing import SiteDeclarations
-from gridquorum.protocol.encoding import Record, decode_vector32, encode, encode_vector32, encode_vector64
+from gridquorum.protocol.encoding import (
+    Record,
+    decode_power_vector,
+    encode,
+    encode_power_vector,
+    encode_vector64,
+)
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary, ScheduleTotals
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
 
 
 class Plan(Record, frozen=True):
@@ -21,7 +28,7 @@ class Plan(Record, frozen=True):
     first_interval: int
     prices: Int64Array
     shift_w: Int64Array
-    power_w: Annotated[Int32Array, BY_SITE]
+    power_w: Annotated[Int64Array, BY_SITE]
     # The round of each site's bid; 0 if the site is held.
     rounds: Annotated[Int64Array, BY_SITE]
 
@@ -35,24 +42,29 @@ class Schedule(Record, frozen=True):
         return self.reference.binding_interval is not None
 
 
-def compute_draw_w(power_w: Int32Array, grid_sites: Sequence[int]) -> Int64Array:
+def compute_draw_w(power_w: Int64Array, grid_sites: Sequence[int]) -> Int64Array:
     """Sum `power_w`, which begins with the site, over the sites that draw, without the grid connection."""
     draw_w = np.maximum(power_w, 0)
-    total_w: Int64Array = draw_w.sum(0, np.int64) - draw_w[list(grid_sites)].sum(0, np.int64)
+    total_w: Int64Array = draw_w.sum(0) - draw_w[list(grid_sites)].sum(0)
     return total_w
 
 
-def compute_totals(power_w: Int32Array, rounds: Int64Array, grid_sites: Sequence[int]) -> ScheduleTotals:
+def compute_totals(power_w: Int64Array, rounds: Int64Array, grid_sites: Sequence[int]) -> ScheduleTotals:
     return ScheduleTotals(encode_vector64(compute_draw_w(power_w, grid_sites)), int((rounds == 0).sum()))
 
 
 def publish_plan(plan: Plan, height: int, grid_sites: Sequence[int]) -> tuple[Schedule, Document]:
     totals = compute_totals(plan.power_w, plan.rounds, grid_sites)
     summary = ScheduleSummary(
-        plan.solve, plan.first_interval, encode_vector64(plan.prices), encode_vector32(plan.shift_w), totals
+        plan.solve,
+        plan.first_interval,
+        encode_vector64(plan.prices),
+        encode_power_vector(plan.shift_w),
+        totals,
     )
+    vectors = split_vectors(plan.power_w)
     rows = (
-        ScheduleRow(site, plan.first_interval, round_number, encode_vector32(plan.power_w[site]))
+        ScheduleRow(site, plan.first_interval, round_number, vectors[site])
         for site, round_number in enumerate(plan.rounds.tolist())
     )
     document = Document(map(encode, (summary, *rows)))
@@ -67,9 +79,9 @@ def confirm_schedule(schedule: Schedule, time_ms: int) -> Schedule:
 
 def compute_held_vectors(
     schedule: Schedule | None, standings: Sequence[SiteDeclarations], first_interval: int
-) -> Int32Array:
+) -> Int64Array:
     """Return each site's last row, extended by its fallback or, without one, by that row's daily repeat."""
-    power_w = np.zeros((len(standings), *VECTOR_SHAPE), np.int32)
+    power_w = np.zeros((len(standings), *VECTOR_SHAPE), np.int64)
     covered_count = 0
     if schedule is not None:
         elapsed_count = first_interval - schedule.plan.first_interval
@@ -79,5 +91,5 @@ def compute_held_vectors(
     for site, standing in enumerate(standings):
         if fallback := standing.fallback:
             columns = (intervals - fallback.first_interval) % HORIZON
-            power_w[site, :, covered_count:] = decode_vector32(fallback.power_w)[:, columns]
+            power_w[site, :, covered_count:] = decode_power_vector(fallback.power_w)[:, columns]
     return power_w

@@ -14,7 +14,7 @@ from bisect import bisect_right
 from typing import Final, NamedTuple
 
 from gridquorum.common.token_bucket import TokenBucket
-from gridquorum.protocol.payloads import REGISTER_MODULUS
+from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS, compute_steps_wh
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS
 
 READING_PERIOD_MS: Final = 60_000
@@ -32,7 +32,7 @@ MIN_SAMPLE_SPACING_MS: Final = 100
 
 class Sample(NamedTuple):
     time_ms: int
-    # In the order of a reading's registers, modulo REGISTER_MODULUS.
+    # In the order of a reading's registers.
     registers_wh: tuple[int, ...]
 
 
@@ -116,10 +116,7 @@ class SigningPolicy:
 
 
 def _compute_steps_wh(earlier: Sample, later: Sample) -> list[int]:
-    """A register that wraps has a positive step, and one that falls a negative step."""
-    half = REGISTER_MODULUS // 2
-    pairs = zip(earlier.registers_wh, later.registers_wh, strict=True)
-    return [(new_wh - old_wh + half) % REGISTER_MODULUS - half for old_wh, new_wh in pairs]
+    return compute_steps_wh(earlier.registers_wh, later.registers_wh)
 
 
 def _compute_net_wh(earlier: Sample, later: Sample) -> tuple[int, int]:
@@ -129,8 +126,10 @@ def _compute_net_wh(earlier: Sample, later: Sample) -> tuple[int, int]:
 
 def _interpolate_sample(earlier: Sample, later: Sample, time_ms: int) -> Sample:
     elapsed_ms, span_ms = time_ms - earlier.time_ms, later.time_ms - earlier.time_ms
-    pairs = zip(earlier.registers_wh, _compute_steps_wh(earlier, later), strict=True)
-    return Sample(
-        time_ms,
-        tuple([(old_wh + step_wh * elapsed_ms // span_ms) % REGISTER_MODULUS for old_wh, step_wh in pairs]),
-    )
+    registers_wh = []
+    for old_wh, step_wh in zip(earlier.registers_wh, _compute_steps_wh(earlier, later), strict=True):
+        value_wh = old_wh + step_wh * elapsed_ms // span_ms
+        registers_wh.append(
+            value_wh % NARROW_REGISTER_MODULUS if old_wh < NARROW_REGISTER_MODULUS else value_wh
+        )
+    return Sample(time_ms, tuple(registers_wh))

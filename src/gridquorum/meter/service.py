@@ -17,7 +17,8 @@ from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.registers import REGISTER_MODULUS
 
 # With samples further apart, a step can take over 60 s to reach a schedule.
 MAX_SAMPLE_SPACING_MS: Final = 20_000

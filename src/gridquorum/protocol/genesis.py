@@ -9,8 +9,8 @@ from gridquorum.protocol.encoding import (
     ZERO_DIGEST,
     Counter,
     Digest,
-    Index,
     Name,
+    PowerLimit,
     PublicKey,
     Record,
     Signature,
@@ -27,8 +27,8 @@ _UNSIGNED = bytes(SIGNATURE_SIZE)
 class Bounds(Record, frozen=True):
     """A connection's limits in one market."""
 
-    max_draw_w: Index
-    max_supply_w: Index
+    max_draw_w: PowerLimit
+    max_supply_w: PowerLimit
 
 
 class ValidatorCard(Record, frozen=True):

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
 from gridquorum.protocol.changes import Handover, RosterReference
-from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record, Vector32, Vector64
+from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PowerVector, Record, Vector64
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.merkle import Salt
 from gridquorum.protocol.rules import FIRST_RULES_VERSION
@@ -113,7 +113,7 @@ class OpenSolve(Record, frozen=True):
     round: Counter
     is_closing: bool
     max_imbalance_w: Counter
-    shift_w: Vector32
+    shift_w: PowerVector
     # The root of a document with one encoded Request per site.
     requests_root: Digest
 
@@ -188,7 +188,7 @@ class Request(Record, frozen=True):
     site: Index
     # The latest round of this solve for which a bid of the site is on the ledger; 0 if none.
     last_heard_round: Counter
-    reference_w: Vector32
+    reference_w: PowerVector
     step_bits: StepVector
     # None if only the connection limits apply.
     limits: SiteLimits | None = None
@@ -208,7 +208,7 @@ class ScheduleSummary(Record, frozen=True):
     first_interval: Counter
     prices: Vector64
     # The sites' rows sum to this target within the tolerance.
-    shift_w: Vector32
+    shift_w: PowerVector
     # Totals of the rows, so that a reader need not fetch them; None in a schedule of release 0.1.0.
     totals: ScheduleTotals | None = None
 
@@ -218,7 +218,7 @@ class ScheduleRow(Record, frozen=True):
     first_interval: Counter
     # The round whose bid this is; 0 if the site is held.
     round: Counter
-    power_w: Vector32
+    power_w: PowerVector
 
     @property
     def is_held(self) -> bool:

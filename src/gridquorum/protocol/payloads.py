@@ -1,20 +1,14 @@
 """What sites, meters and validators write to the ledger."""
 
-from typing import Annotated
-
-from msgspec import Meta
-
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
-from gridquorum.protocol.encoding import Counter, Digest, Index, Record, Vector32
+from gridquorum.protocol.encoding import Counter, Digest, Index, PowerVector, Record
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payments import PaymentBatch, Tariff
 from gridquorum.protocol.votes import Vote
 
-REGISTER_MODULUS = 1 << 32
 # How far a reading may be ahead of its block. Block time is within 2 s of the validators' clocks.
 MAX_CLOCK_SKEW_MS = 10_000
-Register = Annotated[int, Meta(ge=0, lt=REGISTER_MODULUS)]
 # Solve and round.
 RoundId = tuple[int, int]
 
@@ -25,7 +19,7 @@ class Bid(Record, frozen=True, tag=1):
     site: Index
     solve: Counter
     round: Counter
-    power_w: Vector32
+    power_w: PowerVector
     # The site declares that the vector exceeds its metered range, and so draws on its credit.
     has_notice: bool = False
 
@@ -36,7 +30,7 @@ class Fallback(Record, frozen=True, tag=2):
     site: Index
     sequence: Counter
     first_interval: Counter
-    power_w: Vector32
+    power_w: PowerVector
 
 
 class BoundsChange(Record, frozen=True, tag=3):
@@ -60,7 +54,7 @@ class Reading(Record, frozen=True, tag=5):
     sequence: Counter
     time_ms: Counter
     # Electricity drawn, electricity supplied, heat drawn, heat supplied.
-    registers_wh: tuple[Register, Register, Register, Register]
+    registers_wh: tuple[Counter, Counter, Counter, Counter]
     # The digest of this meter's previous entry.
     previous_digest: Digest
 

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
-MAX_STEP_BITS: Final = 32
+MAX_STEP_BITS: Final = 36
 _POWERS_OF_TWO: Final = 1 << np.arange(MAX_STEP_BITS, dtype=np.int64)
 
 StepBits = NDArray[np.uint8]

@@ -24,6 +24,9 @@ MAX_CLOCK_STEP_MS: Final = INTERVAL_MS + MINUTE_MS
 HORIZON: Final = 96
 VECTOR_SHAPE: Final = (MARKET_COUNT, HORIZON)
 
+# The largest magnitude of a site's power, 34 GW. A difference of two, times 2 * PRICE_SCALE, fits int64.
+MAX_POWER_W: Final = (1 << 35) - 1
+
 # A quarter Wh is the energy of 1 W in one interval, so a schedule's W are also its qwh.
 QWH_PER_WH: Final = 4
 QWH_PER_KWH: Final = 1000 * QWH_PER_WH
@@ -35,6 +38,5 @@ IDLE_BLOCK_INTERVAL_MS: Final = 2000
 PRICE_BITS: Final = 24
 PRICE_SCALE: Final = 1 << PRICE_BITS
 
-Int32Array = NDArray[np.int32]
 Int64Array = NDArray[np.int64]
 FloatArray = NDArray[np.float64]

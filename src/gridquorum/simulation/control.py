@@ -299,7 +299,7 @@ class RowsHeld(Message, frozen=True):
 
 
 class SetPointsChanged(Message, frozen=True):
-    """By site, a first interval, and its draw from then on: little-endian int32 W by market and interval."""
+    """By site, a first interval, and its draw from then on: little-endian int64 W by market and interval."""
 
     by_site: dict[int, tuple[int, bytes]]
 

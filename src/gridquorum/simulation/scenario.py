@@ -22,7 +22,7 @@ from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.specification import MAX_POWER_KW, Fraction, Grid, Name, SiteSpecification
 
 SCENARIO_FILE_NAME = "scenario.toml"
-MAX_SITE_COUNT = 20_000
+MAX_SITE_COUNT = 50_000
 MAX_EVENT_COUNT = 100_000
 MAX_PROFILE_FILE_COUNT = 20_000
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode_vector32
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64, encode_power_vector
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
@@ -17,7 +17,7 @@ from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int32Array, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int64Array
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
@@ -106,7 +106,7 @@ class AgentCore:
             self.controller.freeze_inputs()
             self._is_change_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
-            reference_w, step_w = decode_vector32(request.reference_w), decode_steps(request.step_bits)
+            reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
             step = StepInput(reference_w, step_w, decode_vector64(header.outcome.prices))
             self._unsigned_plan = (round_id, step, self._history.problem.solve_step(*step))
         return self._unsigned_plan[1:]
@@ -116,12 +116,14 @@ class AgentCore:
         stored_solve = self.store.read_solve()
         return stored_solve is not None and solve <= stored_solve
 
-    def sign_bid(self, solve: OpenSolve, power_w: Int32Array) -> list[Entry]:
+    def sign_bid(self, solve: OpenSolve, power_w: Int64Array) -> list[Entry]:
         """The notice is part of the bid, so it cannot come too late."""
         limits_w = self._unannounced_w
         has_notice = limits_w is not None and bool(((power_w < limits_w[0]) | (power_w > limits_w[1])).any())
         return [
-            self.sign_payload(Bid(self.site, solve.solve, solve.round, encode_vector32(power_w), has_notice))
+            self.sign_payload(
+                Bid(self.site, solve.solve, solve.round, encode_power_vector(power_w), has_notice)
+            )
         ]
 
     def sign_payload(self, payload: Payload) -> Entry:
@@ -153,7 +155,7 @@ class AgentCore:
             self.controller.adopt_commitment(Commitment(*commitment, row.power_w), plan)
         if outcome.open_solve is None:
             prices = decode_vector64(outcome.prices)
-            self.planner.record_prices(row.first_interval, decode_vector32(row.power_w), prices)
+            self.planner.record_prices(row.first_interval, decode_power_vector(row.power_w), prices)
         return True
 
     def advance_time(self) -> None:
@@ -176,12 +178,14 @@ class AgentCore:
         self._fallback_review_interval = first_interval + FALLBACK_REVIEW_INTERVAL_COUNT
         if self._fallback is not None:
             offset = first_interval - self._fallback.first_interval
-            standing_w = rotate_profile(decode_vector32(self._fallback.power_w), offset)
+            standing_w = rotate_profile(decode_power_vector(self._fallback.power_w), offset)
             change_w = np.abs(power_w.astype(np.int64) - standing_w).mean(axis=1)
             widths_w = [limits.upper_w - limits.lower_w for limits in self.planner.specification.limits]
             if (change_w <= FALLBACK_CHANGE_PER_WIDTH * np.array(widths_w)).all():
                 return None
-        self._fallback = Fallback(self.site, self.take_sequence(), first_interval, encode_vector32(power_w))
+        self._fallback = Fallback(
+            self.site, self.take_sequence(), first_interval, encode_power_vector(power_w)
+        )
         return self.sign_payload(self._fallback)
 
     def update_tariff(self) -> Entry | None:
@@ -230,8 +234,8 @@ class AgentCore:
             return self.planner.create_problem(solve.first_interval, trading_limits_w=limits_w)
         offset = solve.first_interval - self.row.first_interval
         is_scheduled = np.arange(HORIZON) + offset < HORIZON
-        shifted_mask = (decode_vector32(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
-        scheduled_w = rotate_profile(decode_vector32(self.row.power_w), offset)
+        shifted_mask = (decode_power_vector(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
+        scheduled_w = rotate_profile(decode_power_vector(self.row.power_w), offset)
         return self.planner.create_problem(solve.first_interval, shifted_mask, scheduled_w, limits_w)
 
     def take_sequence(self) -> int:

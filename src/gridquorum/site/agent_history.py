@@ -7,7 +7,7 @@ import numpy as np
 
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
 from gridquorum.protocol.steps import compute_step_bits
-from gridquorum.protocol.units import PRICE_SCALE, FloatArray, Int32Array, Int64Array
+from gridquorum.protocol.units import PRICE_SCALE, FloatArray, Int64Array
 from gridquorum.site.planner import LocalPlan, LocalProblem
 
 # Reached only while bids go unheard.
@@ -17,7 +17,7 @@ MAX_RECORD_COUNT: Final = 16
 class StepInput(NamedTuple):
     """The arguments of `LocalProblem.solve_step`."""
 
-    reference_w: Int32Array
+    reference_w: Int64Array
     step_w: Int64Array
     prices: Int64Array
 

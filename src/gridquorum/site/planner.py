@@ -6,11 +6,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray, Int32Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray, Int64Array
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
-from gridquorum.site.problem import W_PER_KW, DeviceInput, IntegerArray, LocalPlan, LocalProblem, Rescheduling
+from gridquorum.site.problem import W_PER_KW, DeviceInput, LocalPlan, LocalProblem, Rescheduling
 from gridquorum.site.specification import Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
@@ -22,8 +22,8 @@ FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repe
 
 class _PricedRow(NamedTuple):
     first_interval: int
-    power_w: IntegerArray
-    prices: IntegerArray
+    power_w: Int64Array
+    prices: Int64Array
 
 
 class _ProblemInputs(NamedTuple):
@@ -48,7 +48,7 @@ class SitePlanner:
         self.demand_cost_factor = 1.0
         self.account_unit_value = 1.0
         self._has_grid = any(isinstance(device, Grid) for device in specification.devices)
-        self._trading_limits_w: IntegerArray | None = None
+        self._trading_limits_w: Int64Array | None = None
         self.reset(start_interval, start_interval)
 
     def reset(self, start_interval: int, origin_interval: int) -> None:
@@ -68,8 +68,8 @@ class SitePlanner:
         self,
         first_interval: int,
         shifted_mask: NDArray[np.bool_] | None = None,
-        scheduled_w: IntegerArray | None = None,
-        trading_limits_w: IntegerArray | None = None,
+        scheduled_w: Int64Array | None = None,
+        trading_limits_w: Int64Array | None = None,
     ) -> LocalProblem:
         """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
 
@@ -100,13 +100,13 @@ class SitePlanner:
         if plan.prices is not None:
             self.record_prices(first_interval, plan.power_w, plan.prices)
 
-    def adopt_row(self, first_interval: int, power_w: IntegerArray) -> LocalPlan:
+    def adopt_row(self, first_interval: int, power_w: Int64Array) -> LocalPlan:
         """Adopt and return the feasible plan nearest to a published row."""
         plan = self._build_problem(first_interval).find_nearest_plan(power_w)
         self.adopt_plan(first_interval, plan)
         return plan
 
-    def record_prices(self, first_interval: int, power_w: IntegerArray, prices: IntegerArray) -> None:
+    def record_prices(self, first_interval: int, power_w: Int64Array, prices: Int64Array) -> None:
         """Base later fallbacks on a published row and its prices."""
         self._last_priced_row = _PricedRow(first_interval, power_w, prices.copy())
 
@@ -120,7 +120,7 @@ class SitePlanner:
             timeline.set_plan(self.first_interval, controls_kw, is_consistent=False)
             self.end_interval = self.first_interval + controls_kw.shape[1]
 
-    def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
+    def compute_fallback(self, first_interval: int) -> Int64Array:
         """Return the standing vector at which the site is held while it is silent."""
         return self._plan_fallback(first_interval).power_w
 
@@ -130,14 +130,14 @@ class SitePlanner:
         self._cover_intervals(intervals.stop)
         return [item.list_controls(self.forecast, intervals.start, intervals.stop) for item in self.timelines]
 
-    def compute_draw_w(self, first_interval: int) -> Int32Array:
+    def compute_draw_w(self, first_interval: int) -> Int64Array:
         """Return what the set-points draw, by market and by interval until the end of the plan in force."""
         self._cover_intervals(first_interval + 1)
         intervals = range(first_interval, self.end_interval)
         draw_kw = np.zeros((MARKET_COUNT, len(intervals)))
         for timeline, controls_kw in zip(self.timelines, self.list_controls(intervals), strict=True):
             draw_kw += timeline.model.compute_draw_kw(self.forecast, first_interval, controls_kw)
-        return np.rint(W_PER_KW * draw_kw).astype(np.int32)
+        return np.rint(W_PER_KW * draw_kw).astype(np.int64)
 
     def project_states(self, interval: int) -> list[State]:
         """Return each device's state at the start of `interval`, along the set-points in force."""
@@ -173,7 +173,7 @@ class SitePlanner:
         self,
         first_interval: int,
         rescheduling: Rescheduling | None = None,
-        trading_limits_w: IntegerArray | None = None,
+        trading_limits_w: Int64Array | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
         devices = self._list_devices(first_interval)
@@ -226,6 +226,6 @@ class SitePlanner:
             raise ValueError(f"`interval` = {interval} precedes the planner's first, {self.first_interval}")
 
 
-def rotate_profile(power_w: Int32Array, interval_count: int) -> Int32Array:
+def rotate_profile(power_w: Int64Array, interval_count: int) -> Int64Array:
     """Return the daily profile that begins `interval_count` intervals later."""
     return np.roll(power_w, -interval_count, axis=1)

@@ -17,6 +17,7 @@ from gridquorum.protocol.units import (
     MARKETS,
     PRICE_SCALE,
     FloatArray,
+    Int64Array,
 )
 from gridquorum.site.devices.model import DeviceModel, PlanContext, State
 from gridquorum.site.solver.active_set import Iterate
@@ -32,8 +33,6 @@ TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less t
 SELF_SCHEDULE_STEP_PER_WIDTH = 1024.0  # Costs above 0.001 per kWh outweigh the smoothing.
 _ALL_INTERVALS_MASK = np.ones(HORIZON, dtype=bool)
 
-IntegerArray = NDArray[np.int64] | NDArray[np.int32]
-
 
 class DeviceInput(NamedTuple):
     model: DeviceModel[Device]
@@ -45,15 +44,15 @@ class Rescheduling(NamedTuple):
     """The intervals whose target is shifted, and the site's row in force, aligned with the plan."""
 
     mask: NDArray[np.bool_]
-    scheduled_w: IntegerArray
+    scheduled_w: Int64Array
 
 
 @dataclass(frozen=True, eq=False)
 class LocalPlan:
     """`power_w` is the site's vector. `prices` are those that it answers, if any. The rest is private."""
 
-    power_w: NDArray[np.int32]
-    prices: IntegerArray | None
+    power_w: Int64Array
+    prices: Int64Array | None
     problem: "LocalProblem"
     optimum: Iterate | None
 
@@ -77,7 +76,7 @@ class LocalProblem:
         context: PlanContext,
         devices: Sequence[DeviceInput],
         rescheduling: Rescheduling | None = None,
-        trading_limits_w: IntegerArray | None = None,
+        trading_limits_w: Int64Array | None = None,
     ) -> None:
         """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
         self.first_interval = context.first_interval
@@ -92,7 +91,7 @@ class LocalProblem:
 
         fixed_kw, terms = self._add_devices(context, devices)
         self._fixed_power_w = (
-            np.rint(fixed_kw * W_PER_KW).clip(limits_w[:, :1], limits_w[:, 1:]).astype(np.int32)
+            np.rint(fixed_kw * W_PER_KW).clip(limits_w[:, :1], limits_w[:, 1:]).astype(np.int64)
         )
         markets = [market for market in range(MARKET_COUNT) if terms[market]]
         exchanges = {}
@@ -130,7 +129,7 @@ class LocalProblem:
         if self._solver is not None and plan.optimum is not None:
             self._solver.start_from(plan.optimum, self.first_interval - plan.problem.first_interval)
 
-    def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
+    def solve_step(self, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array) -> LocalPlan:
         """Return the argmin over x of cost(x) / dt + prices . x + sum((x - reference_w)^2 / (2 step_w)).
 
         The arrays have the shape (MARKET_COUNT, HORIZON). `step_w` is in W per unit/kWh, and is 0 only where
@@ -138,7 +137,7 @@ class LocalProblem:
         """
         return self._solve_proximal(reference_w, np.maximum(step_w, 1), prices)
 
-    def find_nearest_plan(self, power_w: IntegerArray) -> LocalPlan:
+    def find_nearest_plan(self, power_w: Int64Array) -> LocalPlan:
         """Return the feasible plan nearest to `power_w`, with the cheapest set-points that deliver it."""
         return self._solve_proximal(power_w, np.full(power_w.shape, TRACKING_STEP_W), None)
 
@@ -154,9 +153,9 @@ class LocalProblem:
 
     def _solve_proximal(
         self,
-        reference_w: IntegerArray,
-        step_w: IntegerArray | FloatArray,
-        prices: IntegerArray | None,
+        reference_w: Int64Array,
+        step_w: Int64Array | FloatArray,
+        prices: Int64Array | None,
         may_earn: bool = True,
     ) -> LocalPlan:
         power_w = self._fixed_power_w.copy()

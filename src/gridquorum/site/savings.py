@@ -12,7 +12,7 @@ from msgspec import structs
 
 from gridquorum.client import VerifiedRow
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.encoding import Vector32, Vector64, decode_vector32
+from gridquorum.protocol.encoding import PowerVector, Vector64, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_HOURS, FloatArray
 from gridquorum.site.devices import create_model
@@ -34,7 +34,7 @@ class DayPlan(msgspec.Struct, frozen=True):
     """A row with its prices, and by device what it was planned from."""
 
     first_interval: int
-    power_w: Vector32
+    power_w: PowerVector
     prices: Vector64
     origin_interval: int
     states: list[State]
@@ -79,7 +79,7 @@ def create_day_plan(
 def compare_costs(
     genesis: Genesis, site: SiteSpecification, forecast: Forecast, tariff: Tariff, day: DayPlan
 ) -> DayCosts:
-    unit, power_w = genesis.parameters.account_unit, decode_vector32(day.power_w)
+    unit, power_w = genesis.parameters.account_unit, decode_power_vector(day.power_w)
     cap = unit.value * genesis.parameters.billing.price_cap_micros_per_kwh / MICROS_PER_CURRENCY
     prices = unit.convert_prices(day.prices).clip(-cap, cap)
     devices = [

@@ -13,7 +13,7 @@ from msgspec import Meta
 
 from gridquorum.config.times import Timestamp
 
-MAX_POWER_KW = 2_000_000.0  # Power travels as int32 W.
+MAX_POWER_KW = 30_000_000.0  # Below the ledger's MAX_POWER_W.
 MAX_MAGNITUDE = 1e9
 MAX_DEVICE_COUNT = 64
 MAX_SESSION_COUNT = 4096

@@ -10,11 +10,11 @@ import numpy as np
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.units import HORIZON, MAX_POWER_W
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import Grid
 
-_MAX_VALUE: Final = (1 << 31) - 1
+_MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 
 
 def create_tariff(planner: SitePlanner, site: int, first_interval: int) -> Tariff | None:
@@ -40,7 +40,9 @@ def create_tariff(planner: SitePlanner, site: int, first_interval: int) -> Tarif
         site,
         0,
         first_interval,
-        encode_vector32(np.rint(micros).clip(-_MAX_VALUE, _MAX_VALUE).astype(np.int64)),
-        min(round(1000 * sum(grid.max_import_kw for grid in grids)), _MAX_VALUE),
-        min(round(1000 * sum(grid.max_export_kw for grid in grids)), _MAX_VALUE),
+        encode_vector32(
+            np.rint(micros).clip(-_MAX_PRICE_MICROS_PER_KWH, _MAX_PRICE_MICROS_PER_KWH).astype(np.int64)
+        ),
+        min(round(1000 * sum(grid.max_import_kw for grid in grids)), MAX_POWER_W),
+        min(round(1000 * sum(grid.max_export_kw for grid in grids)), MAX_POWER_W),
     )

@@ -21,9 +21,10 @@ from gridquorum.market.settlement.bills import (
 )
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.registers import compute_steps_wh
 from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
@@ -140,12 +141,12 @@ def _create_plan(trade: Trade) -> Plan:
         summary.solve,
         summary.first_interval,
         decode_vector64(summary.prices),
-        decode_vector32(summary.shift_w).astype(np.int64),
-        decode_vector32(trade.row.power_w)[None],
+        decode_power_vector(summary.shift_w),
+        decode_power_vector(trade.row.power_w)[None],
         np.array([trade.row.round], np.int64),
     )
 
 
 def _create_span(base: Reading, reading: Reading) -> Int64Array:
-    steps_wh = np.subtract(reading.registers_wh, base.registers_wh) % REGISTER_MODULUS
+    steps_wh = compute_steps_wh(base.registers_wh, reading.registers_wh)
     return np.array([[0, base.time_ms, reading.time_ms, *steps_wh]], np.int64)

@@ -19,7 +19,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import SiteLimits
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
 SUPPLY, DRAW = range(2)
 
@@ -67,9 +67,9 @@ class BidRanges(Struct, frozen=True, dict=True):
         undeclared_w = np.where(self.is_new[:, None, None], self.allowed_w, self.metered_w)
         return list(map(SiteLimits, _list_bounds(self.allowed_w), _list_bounds(undeclared_w)))
 
-    def find_violations(self, power_w: Int32Array, has_notice: Mask) -> tuple[Mask, Mask]:
+    def find_violations(self, power_w: Int64Array, has_notice: Mask) -> tuple[Mask, Mask]:
         """Return the vectors that exceed their allowed range, and those with an undeclared excess."""
-        range_w = measure_range(power_w.astype(np.int64))
+        range_w = measure_range(power_w)
         is_undeclared = ~(has_notice | self.is_new) & (range_w > self.metered_w).any((1, 2))
         return np.asarray((range_w > self.allowed_w).any((1, 2))), is_undeclared
 

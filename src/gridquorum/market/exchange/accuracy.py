@@ -83,12 +83,12 @@ def measure_accuracy(exchange: Exchange, observation: Observation, is_counted: M
     step_bits = compute_steps(exchange.width_w, observation.weights, exchange.step_scale, prices)
     response_w, total_step_w = compute_price_responses(exchange, answers, prices, step_bits, is_counted)
     total_step_w -= sum_steps(step_bits, ~is_counted)
-    change = divide_by_steps(-response_w.sum(0, np.int64), total_step_w, prices)
+    change = divide_by_steps(-response_w.sum(0), total_step_w, prices)
     mean_prices = np.where(observation.is_exhausted, prices, prices + change)
     response_w, _ = compute_price_responses(exchange, answers, mean_prices, step_bits, is_counted)
     imbalance_w = observation.accepted_imbalance_w
     rounding_w = MIN_PERSISTENT_IMBALANCE_W + len(step_bits) // 2
-    residual_w = (np.abs(response_w).sum(0, np.int64) + np.abs(imbalance_w) - rounding_w).clip(0)
+    residual_w = (np.abs(response_w).sum(0) + np.abs(imbalance_w) - rounding_w).clip(0)
     uncertainties = divide_by_steps(residual_w, total_step_w, prices)
 
     magnitudes = np.abs(prices)
@@ -97,7 +97,7 @@ def measure_accuracy(exchange: Exchange, observation: Observation, is_counted: M
     ordinary_prices = np.minimum(magnitudes, SCARCITY_PRICE)
     traded_value = 1 + _multiply_exactly(
         ordinary_prices + (magnitudes - ordinary_prices) // SCARCITY_VALUE_DIVISOR,
-        np.abs(answers.power_w).sum(0, np.int64),
+        np.abs(answers.power_w).sum(0),
     )
     residual_value = _multiply_exactly(np.maximum(magnitudes, SCARCITY_PRICE), residual_w)
     residual_value = (residual_value << STEP_SCALE_BITS) // exchange.step_scale

@@ -14,8 +14,8 @@ from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from gridquorum.market.arrays import Mask, reduce_by_site, split_sites, sum_products
-from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits, expand_steps
-from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int32Array, Int64Array
+from gridquorum.protocol.steps import StepBits, expand_steps
+from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
 
 # A vector is compared with this many of the site's last accepted ones.
 HISTORY_LENGTH: Final = 4
@@ -26,7 +26,7 @@ _MAX_TERM: Final = 1 << 54
 class Answers(Struct, frozen=True, dict=True):
     """Vectors and their gradients, stacked by site. Where the bounds leave no choice, the step is 0."""
 
-    power_w: Int32Array
+    power_w: Int64Array
     gradient: Int64Array
     step_bits: StepBits
     # By site: the largest magnitude in `gradient`.
@@ -34,7 +34,7 @@ class Answers(Struct, frozen=True, dict=True):
 
     @cached_property
     def total_w(self) -> Int64Array:
-        total_w: Int64Array = self.power_w.sum(0, np.int64)
+        total_w: Int64Array = self.power_w.sum(0)
         return total_w
 
     def select(self, sites: Mask) -> "Answers":
@@ -57,25 +57,22 @@ class Answers(Struct, frozen=True, dict=True):
 
 
 def derive_answers(
-    power_w: Int32Array, reference_w: Int32Array, step_bits: StepBits, prices: Int64Array
+    power_w: Int64Array, reference_w: Int64Array, step_bits: StepBits, prices: Int64Array
 ) -> Answers:
     """Return the marginal costs that vectors reveal, given the request that they answer."""
     gradient, max_gradient = np.empty(power_w.shape, np.int64), np.empty(len(power_w), np.int64)
-    is_fixed, shifts = step_bits[:, :, 0] == 0, MAX_STEP_BITS - step_bits
-    shifts[is_fixed] = 0
+    is_fixed = step_bits[:, :, 0] == 0
     for sites in split_sites(len(power_w)):
-        # A 33-bit offset, shifted by up to 31 bits, still fits.
-        block = reference_w[sites].astype(np.int64)
-        block -= power_w[sites].astype(np.int64)
-        block <<= shifts[sites].astype(np.int64)
-        block >>= MAX_STEP_BITS - 1 - PRICE_BITS
+        block = reference_w[sites] - power_w[sites]
+        block <<= PRICE_BITS + 1
+        block >>= step_bits[sites].astype(np.int64)
         np.subtract(block, prices, out=gradient[sites])[is_fixed[sites]] = 0
         max_gradient[sites] = reduce_by_site(np.maximum, np.abs(gradient[sites], out=block))
     return Answers(power_w, gradient, step_bits, max_gradient)
 
 
 def find_non_convex(answers: Answers, earlier: Answers) -> Mask:
-    power_change_w = answers.power_w.astype(np.int64) - earlier.power_w
+    power_change_w = answers.power_w - earlier.power_w
     gradient_change = answers.gradient - earlier.gradient
     rounding = (_get_rounding(answers) + _get_rounding(earlier)) * (answers.step_bits > 0)
     is_non_convex = _is_sum_negative(gradient_change, power_change_w, rounding)
@@ -102,11 +99,10 @@ def _compute_lenient_products(answers: Answers, slots: Sequence[Answers]) -> Int
     """Most answers pass without allowances, and nearly all without the expensive one for rounding."""
     products = np.empty((len(slots), len(answers.power_w)), np.int64)
     for sites in split_sites(len(answers.power_w)):
-        power_w, gradient = answers.power_w[sites].astype(np.int64), answers.gradient[sites]
+        power_w, gradient = answers.power_w[sites], answers.gradient[sites]
         for age, slot in enumerate(slots):
             gradient_change = slot.gradient[sites] - gradient
-            power_change_w = slot.power_w[sites].astype(np.int64)
-            power_change_w -= power_w
+            power_change_w = slot.power_w[sites] - power_w
             block = sum_products(gradient_change, power_change_w)
             if block.min() < 0:
                 block += 4 * reduce_by_site(np.add, np.abs(gradient_change, out=gradient_change))
@@ -124,7 +120,7 @@ class AnswerHistory(Struct, frozen=True):
     def create(cls, held_w: Int64Array) -> "AnswerHistory":
         """The newest slot has a site's held vector until it has an answer."""
         shape, counts = held_w.shape, np.zeros(len(held_w), np.int64)
-        held = Answers(held_w.astype(np.int32), np.zeros(shape, np.int64), np.zeros(shape, np.uint8), counts)
+        held = Answers(held_w, np.zeros(shape, np.int64), np.zeros(shape, np.uint8), counts)
         return cls((held,) * HISTORY_LENGTH, counts)
 
     def find_violations(self, answers: Answers, is_checked: Mask, width_w: Int64Array) -> Mask:

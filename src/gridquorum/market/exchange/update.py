@@ -1,8 +1,7 @@
 """The exchange update in integers: relaxed ADMM with a step for each site, market and interval.
 
 docs/exchange.md gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
-Arrays by site are stored in the smallest type that fits, and widened block by block. The limits below keep
-every intermediate value within int64.
+The limits below keep every intermediate value within int64.
 """
 
 from typing import Annotated, Final
@@ -19,9 +18,8 @@ from gridquorum.market.exchange.weights import Logarithms
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import StepBits, expand_steps
-from gridquorum.protocol.units import HORIZON, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, MAX_POWER_W, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
-MAX_POWER_W: Final = (1 << 31) - 1
 MAX_IMBALANCE_W: Final = 1 << 37
 MAX_PRICE: Final = 1 << 34
 MAX_PRICE_DIFFERENCE: Final = 1 << 30
@@ -34,7 +32,7 @@ MAX_RESPONSE_PER_WIDTH: Final = 4
 class WarmStart(Record, frozen=True):
     first_interval: int
     prices: Int64Array
-    reference_w: Annotated[Int32Array, BY_SITE]
+    reference_w: Annotated[Int64Array, BY_SITE]
     weights: Annotated[Logarithms, BY_SITE]
 
 
@@ -42,7 +40,7 @@ class Requests(Struct, frozen=True):
     """What one round asks of the sites."""
 
     prices: Int64Array
-    reference_w: Int32Array
+    reference_w: Int64Array
     step_bits: StepBits
 
 
@@ -67,7 +65,7 @@ class Observation(Struct, frozen=True):
     answers: Answers
     is_accepted: Mask
     is_held: Mask
-    assumed_w: Int32Array
+    assumed_w: Int64Array
     # By market and interval: the sum of the steps of the sites that are not held.
     free_step_w: Int64Array
     # Where the price cannot move further against the imbalance. The imbalances below are 0 there, as if a
@@ -95,7 +93,7 @@ def start_exchange(
     width_w = weight_rules.limit_widths(width_w)
     if warm_start is None:
         prices, step_scale = get_starting_prices(parameters), parameters.cold_level
-        reference_w = np.zeros((len(width_w), *VECTOR_SHAPE), np.int32)
+        reference_w = np.zeros((len(width_w), *VECTOR_SHAPE), np.int64)
         weights = np.zeros(reference_w.shape, np.int16)
     else:
         columns = np.arange(HORIZON) + first_interval - warm_start.first_interval
@@ -136,7 +134,7 @@ def observe_round(
     if (is_missing := ~(is_accepted | is_held)).any():
         assumed_w = assumed_w.copy()
         assumed_w[is_missing] = requests.reference_w[is_missing]
-        total_w = assumed_w.sum(0, np.int64)
+        total_w = assumed_w.sum(0)
     prices, accepted_imbalance_w = requests.prices, answers.total_w - target_w
     free_step_w = exchange.total_step_w - sum_steps(requests.step_bits, is_held)
     is_exhausted = (prices * np.sign(accepted_imbalance_w) >= exchange.max_price) | (free_step_w == 0)
@@ -185,7 +183,7 @@ def update_exchange(
         exchange, observation.answers, prices, step_bits, is_moving
     )
     free_step_w = total_step_w - sum_steps(step_bits, observation.is_held)
-    price_change = divide_by_steps(-response_w.sum(0, np.int64), free_step_w, prices)
+    price_change = divide_by_steps(-response_w.sum(0), free_step_w, prices)
     price_change[observation.is_exhausted] = 0
     # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
     correction = divide_by_steps(observation.imbalance_w, free_step_w, prices) * 5 // 4
@@ -205,9 +203,9 @@ def update_exchange(
 
 def compute_price_responses(
     exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
-) -> tuple[Int32Array, Int64Array]:
+) -> tuple[Int64Array, Int64Array]:
     """Return how much less each counted site would draw at `prices`, and the sum of all sites' steps."""
-    response_w, total_step_w = np.empty(step_bits.shape, np.int32), np.zeros(VECTOR_SHAPE, np.int64)
+    response_w, total_step_w = np.empty(step_bits.shape, np.int64), np.zeros(VECTOR_SHAPE, np.int64)
     max_response_w = np.minimum(MAX_RESPONSE_PER_WIDTH * exchange.width_w, MAX_POWER_W)
     max_response_w[~is_counted] = 0
     min_response_w = -max_response_w
@@ -224,14 +222,14 @@ def compute_price_responses(
 
 
 def _compute_references(
-    observation: Observation, step_bits: StepBits, correction: Int64Array, response_w: Int32Array | None
-) -> Int32Array:
-    reference_w = np.empty(step_bits.shape, np.int32)
+    observation: Observation, step_bits: StepBits, correction: Int64Array, response_w: Int64Array | None
+) -> Int64Array:
+    reference_w = np.empty(step_bits.shape, np.int64)
     for sites in split_sites(len(reference_w)):
         share_w = _multiply_by_steps(correction, step_bits[sites].astype(np.int64))
         if response_w is not None:
-            share_w += (response_w[sites] >> 1).astype(np.int64)
-        np.subtract(observation.assumed_w[sites].astype(np.int64), share_w, out=share_w)
+            share_w += response_w[sites] >> 1
+        np.subtract(observation.assumed_w[sites], share_w, out=share_w)
         reference_w[sites] = clip_values(share_w, MAX_POWER_W)
     is_fixed = observation.is_held[:, None] | (step_bits[:, :, 0] == 0)
     reference_w[is_fixed] = observation.assumed_w[is_fixed]
@@ -251,7 +249,13 @@ def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64
 
 
 def _multiply_by_steps(prices: Int64Array, shifts: Int64Array) -> Int64Array:
-    """Return the power in W, rounded to nearest so that a sum over sites has no bias."""
+    """Return the power in W, rounded to nearest so that a sum over sites has no bias.
+
+    It saturates at 4 * MAX_POWER_W, beyond the limits that the callers apply to their results.
+    """
+    if shifts.max() > weight_rules.MAX_UNSATURATED_SHIFT:
+        limit = (1 << 62) >> shifts
+        prices = prices.clip(-limit, limit)
     power_w = prices << shifts
     power_w += PRICE_SCALE
     power_w >>= PRICE_BITS + 1

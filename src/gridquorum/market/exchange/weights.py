@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from gridquorum.market.arrays import Mask, divide_magnitudes, split_sites
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits
-from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import MAX_POWER_W, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 Logarithms = NDArray[np.int16]
 
@@ -36,11 +36,12 @@ WEIGHT_DAMPING_W: Final = 8
 SCARCITY_PRICE: Final = PRICE_SCALE
 # A round changes a weight by at most this much, which is a factor of 4.
 _MAX_WEIGHT_CHANGE: Final = 2 * OCTAVE
-# Two of these times the largest doubled step fit int64.
 _MAX_COST_CHANGE: Final = 1 << 29
+# Products of prices and longer steps, which only connections of several GW have, saturate within int64.
+MAX_UNSATURATED_SHIFT: Final = 32
 # Of a site's width to the sum of all other sites' in its market.
 _MAX_WIDTH_RATIO: Final = 4
-_MAX_WIDTH_W: Final = 1 << 31
+_MAX_WIDTH_W: Final = MAX_POWER_W + 1
 # The least integer with each logarithm. Each integer square root halves the exponent.
 _THRESHOLDS: Final = np.array(
     [isqrt(isqrt(isqrt(isqrt((1 << exponent) - 1)))) + 1 for exponent in range(37 * OCTAVE)], np.int64
@@ -112,8 +113,7 @@ def compute_weight_changes(
     damping, is_first = WEIGHT_DAMPING_W << (PRICE_BITS + 1), ~has_previous
     for sites in split_sites(len(changes)):
         shifts, gradient = step_bits[sites].astype(np.int64), answers.gradient[sites]
-        power_change = answers.power_w[sites].astype(np.int64)
-        power_change -= previous.power_w[sites].astype(np.int64)
+        power_change = answers.power_w[sites] - previous.power_w[sites]
         resistance = gradient - previous.gradient[sites]
         if is_first[sites].any():
             power_change[is_first[sites]] = resistance[is_first[sites]] = 0
@@ -137,4 +137,6 @@ def compute_weight_changes(
 def _scale_by_steps(magnitudes: Int64Array, shifts: Int64Array) -> None:
     if magnitudes.max() > _MAX_COST_CHANGE:
         np.minimum(magnitudes, _MAX_COST_CHANGE, out=magnitudes)
+    if shifts.max() > MAX_UNSATURATED_SHIFT:
+        np.minimum(magnitudes, _MAX_COST_CHANGE << MAX_UNSATURATED_SHIFT >> shifts, out=magnitudes)
     magnitudes <<= shifts

@@ -25,6 +25,7 @@ from gridquorum.protocol.units import (
     ELECTRICITY,
     INTERVAL_MS,
     MARKET_COUNT,
+    MAX_POWER_W,
     QWH_PER_WH,
     VECTOR_SHAPE,
     Int64Array,
@@ -33,7 +34,6 @@ from gridquorum.protocol.units import (
 REPAYMENT_INTERVAL_COUNT: Final = 8
 # Drift beyond what this many intervals can repay at the cap is written off.
 MAX_CARRY_INTERVAL_COUNT: Final = 32
-MAX_SHIFT_W: Final = (1 << 31) - 1
 # Registers count whole Wh, so a shorter span does not show a power.
 MIN_POWER_SPAN_MS: Final = 1000
 
@@ -222,7 +222,7 @@ def record_repayment(
 
 
 def _get_shift_cap_w(topology: Topology, draw_w: int) -> int:
-    return min(draw_w * topology.parameters.shift_cap_ppm // PPM, MAX_SHIFT_W)
+    return min(draw_w * topology.parameters.shift_cap_ppm // PPM, MAX_POWER_W)
 
 
 def _write_off(account: DriftAccount, energy_qwh: int) -> DriftAccount:

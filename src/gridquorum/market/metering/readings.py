@@ -1,7 +1,7 @@
 """Which readings are believed.
 
-A reading is compared with the meter's base, its last believed reading. Every register must have advanced,
-modulo 2^32, by no more than the meter's rating allows. Otherwise the reading is refused and the base kept:
+A reading is compared with the meter's base, its last believed reading. Every register must have advanced
+by no more than the meter's rating allows. Otherwise the reading is refused and the base kept:
 
 - A register that reads 0 is a known fault of meters, and has no further consequence. Nor has an advance
   that a clock which was set back explains.
@@ -25,13 +25,16 @@ from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import Digest, Record
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.registers import compute_steps_wh
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_CLOCK_STEP_MS, MINUTE_MS
 
 ROUNDING_ALLOWANCE_WH: Final = 2
 RECENT_READING_COUNT: Final = 4
-# Whatever its card says. An interval's energy times any price then fits int64.
-MAX_RATING_W: Final = 1 << 32
+# Whatever its card says. An interval's energy at any price then fits int64.
+MAX_RATING_W: Final = 1 << 36
+# Between two believed readings: 27 hours at 20 GW. Times HOUR_MS, it fits int64.
+MAX_STEP_WH: Final = 1 << 39
 MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 # A sum of three phases can fall twice before it reads 0.
 MAX_GLITCH_FALL_COUNT: Final = 2
@@ -145,7 +148,7 @@ def _judge_registers(meter: Meter, sample: Sample) -> ReadingResult:
         if is_early or not any(sample.registers_wh[register] for register in implausible):
             return ReadingResult(meter, Reason.IMPLAUSIBLE_REGISTER)
         start_ms, last, fall_count = astuple(glitch or Glitch(sample.time_ms, base, 0))
-        fall_count = (fall_count + 1) * (max(_compute_steps_wh(last, sample)) >= REGISTER_MODULUS // 2)
+        fall_count = (fall_count + 1) * (min(_compute_steps_wh(last, sample)) < 0)
         if glitch and (fall_count > MAX_GLITCH_FALL_COUNT or sample.time_ms - start_ms > MAX_GLITCH_MS):
             return _suspend_meter(meter, base, last, sample)
         meter = replace(meter, glitch=Glitch(start_ms, sample, fall_count))
@@ -184,9 +187,8 @@ def _suspend_meter(meter: Meter, base: Sample, refused: Sample, sample: Sample) 
     return ReadingResult(replace(meter, is_suspended=True), Reason.IMPLAUSIBLE_REGISTER, violation=violation)
 
 
-def _compute_steps_wh(earlier: Sample, later: Sample) -> tuple[int, ...]:
-    pairs = zip(earlier.registers_wh, later.registers_wh, strict=True)
-    return tuple([(new_wh - old_wh) % REGISTER_MODULUS for old_wh, new_wh in pairs])
+def _compute_steps_wh(earlier: Sample, later: Sample) -> list[int]:
+    return compute_steps_wh(earlier.registers_wh, later.registers_wh)
 
 
 def _list_implausible_registers(
@@ -196,8 +198,7 @@ def _list_implausible_registers(
     return [
         register
         for register, step_wh in enumerate(_compute_steps_wh(earlier, later))
-        # However long the silence, a step of over half the modulus is a fall and not a wrap.
-        if step_wh >= REGISTER_MODULUS // 2
+        if not 0 <= step_wh <= MAX_STEP_WH
         or step_wh - ROUNDING_ALLOWANCE_WH
         > min(card.rating_w[register // 2], MAX_RATING_W) * elapsed_ms // HOUR_MS
     ]

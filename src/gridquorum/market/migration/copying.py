@@ -3,6 +3,7 @@
 from types import NoneType, UnionType
 from typing import Annotated, Any, TypeVar, Union, get_args, get_origin
 
+import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
@@ -41,4 +42,6 @@ def _copy_value(value: Any, new_type: Any) -> Any:
         return {key: _copy_value(item, arguments[1]) for key, item in value.items()}
     if origin is tuple and arguments[-1] is ...:
         return tuple(_copy_value(item, arguments[0]) for item in value)
+    if isinstance(value, np.ndarray) and value.dtype == np.int32:  # Powers were int32 under rules 1.
+        return value.astype(np.int64)
     return value

@@ -36,7 +36,7 @@ from gridquorum.market.settlement.rent import Tariffs, get_import_prices
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Flag, SolveFailure
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int32Array, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 
 class Accounts(Record, frozen=True):
@@ -138,7 +138,7 @@ def record_bid_flags(
 
 
 def record_failure(
-    accounts: Accounts, failure: SolveFailure, first_interval: int, power_w: Int32Array
+    accounts: Accounts, failure: SolveFailure, first_interval: int, power_w: Int64Array
 ) -> Accounts:
     """`power_w` has the last vectors of a solve that was infeasible, and is not retried."""
     bids_w = power_w[:, failure.market, failure.interval - first_interval].astype(np.int64)

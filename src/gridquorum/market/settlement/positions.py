@@ -9,6 +9,7 @@ from gridquorum.market.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpa
 from gridquorum.market.columns import PackedBySite
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan, compute_draw_w
+from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
 from gridquorum.market.settlement.rent import Rent, Tariffs, compute_rent_micros, get_terms
 from gridquorum.protocol.encoding import Record
@@ -87,7 +88,7 @@ def trade_plan(
     columns_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1))
     traded = dict(positions)
     for column in range(max(first_open_interval - plan.first_interval, 0), HORIZON):
-        interval, power_w = plan.first_interval + column, columns_w[column].astype(np.int64)
+        interval, power_w = plan.first_interval + column, columns_w[column]
         prices, shift_w = tuple(billed_prices[:, column].tolist()), tuple(plan.shift_w[:, column].tolist())
         old = positions.get(interval) or create_empty_position(len(power_w), prices)
         old_w, rents = old.power_w, {}
@@ -103,7 +104,7 @@ def trade_plan(
             rents[site] = Rent(earlier_micros + new_micros - old_micros, terms)
         traded[interval] = Position(
             pack_array(power_w),
-            pack_array(old.traded_micros + (power_w - old_w) * billed_prices[:, column] // QWH_PER_KWH),
+            pack_array(old.traded_micros + compute_values(power_w - old_w, billed_prices[:, column])),
             prices,
             tuple(shadow_prices[column]),
             tuple(map(min, old.lowest_prices, prices)),
@@ -149,7 +150,7 @@ def _assess_positions(
     rises = (prices - np.array([position.lowest_prices for position in positions])).clip(0)
 
     def compute_value(energy_qwh: Int64Array, interval_prices: Int64Array) -> Int64Array:
-        values = energy_qwh * interval_prices[:, None] // QWH_PER_KWH
+        values = compute_values(energy_qwh, interval_prices[:, None])
         return np.asarray(values[..., ELECTRICITY] + values[..., HEAT])
 
     cost_micros = traded_micros[..., ELECTRICITY] + traded_micros[..., HEAT]

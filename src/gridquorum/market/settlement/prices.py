@@ -14,7 +14,7 @@ from gridquorum.protocol.parameters import BillingParameters, MarketParameters
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, PRICE_BITS, Int64Array
 
 HISTORY_DAY_COUNT: Final = 7
-# No shadow price exceeds this, and a product with a change of 2^32 W fits in 64 bits.
+# No shadow price exceeds this.
 MAX_PRICE_MICROS_PER_KWH: Final = 1 << 30
 
 

@@ -15,14 +15,14 @@ from gridquorum.market.credit.ranges import BidRanges
 from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
 from gridquorum.market.exchange.update import Requests
 from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
-from gridquorum.protocol.encoding import Digest, encode_vector32
+from gridquorum.protocol.encoding import Digest, encode_power_vector
 from gridquorum.protocol.entries import Entry, parse_entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
-from gridquorum.protocol.units import VECTOR_SHAPE, Int32Array, Int64Array
+from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
 
 MAX_VIOLATION_COUNT: Final = 3
-_ZERO_VECTOR: Final = encode_vector32(np.zeros(VECTOR_SHAPE, np.int32))
+_ZERO_VECTOR: Final = encode_power_vector(np.zeros(VECTOR_SHAPE, np.int64))
 
 
 class Submission(Struct, frozen=True, gc=False):
@@ -212,7 +212,7 @@ class Admission:
             else:
                 self._reject(candidates[site], Reason.CLOSING)
 
-    def _derive_answers(self, power_w: Int32Array, rounds: Int64Array) -> Answers:
+    def _derive_answers(self, power_w: Int64Array, rounds: Int64Array) -> Answers:
         """A late vector is read against the requests of the round that it answers."""
         requests = self._rounds[self._round].requests
         answers = derive_answers(power_w, requests.reference_w, requests.step_bits, requests.prices)

@@ -56,7 +56,7 @@ def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple
 
 def _compute_excess(solve: Solve, signs: Int64Array) -> Int64Array:
     """Return what each site adds to the imbalance beyond its metered range."""
-    power_w = solve.bids.answers.power_w.astype(np.int64)
+    power_w = solve.bids.answers.power_w
     return ((power_w - clip_to_range(power_w, solve.bids.limits.metered_w)) * signs).clip(0)
 
 

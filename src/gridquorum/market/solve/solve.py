@@ -6,13 +6,13 @@ from functools import cached_property
 import numpy as np
 from msgspec import Struct
 
-from gridquorum.market.arrays import Mask, split_rows
+from gridquorum.market.arrays import Mask, split_rows, split_vectors
 from gridquorum.market.exchange.accuracy import PriceMean
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.schedule import Plan
 from gridquorum.market.solve.admission import BidTable, is_round_answerable
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
-from gridquorum.protocol.encoding import encode, encode_vector32
+from gridquorum.protocol.encoding import encode, encode_power_vector
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, Trigger
 from gridquorum.protocol.payloads import Bid
@@ -112,7 +112,7 @@ class Solve(Struct, frozen=True, dict=True):
     @cached_property
     def request_document(self) -> Document:
         requests = self.exchange.requests
-        references = split_rows(requests.reference_w.astype("<i4", copy=False))
+        references = split_vectors(requests.reference_w)
         steps = split_rows(requests.step_bits)
         heard_rounds = self.participation.heard_rounds.tolist()
         limits = self.bids.limits.by_site
@@ -143,7 +143,7 @@ class Solve(Struct, frozen=True, dict=True):
             self.round,
             self.is_closing,
             self.max_imbalance_w,
-            encode_vector32(task.shift_w),
+            encode_power_vector(task.shift_w),
             self.request_document.root,
         )
 

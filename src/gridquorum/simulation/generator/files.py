@@ -15,12 +15,11 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
 from gridquorum.simulation.generator.district import generate_sites
 from gridquorum.simulation.generator.profiles import generate_profiles
-from gridquorum.simulation.scenario import SCENARIO_FILE_NAME, ScenarioFile
+from gridquorum.simulation.scenario import MAX_SITE_COUNT, SCENARIO_FILE_NAME, ScenarioFile
 from gridquorum.site.inputs.input_checks import list_column_names
 
 PROFILE_FILE_NAME = "profiles.csv"
 MIN_SITE_COUNT = 4
-MAX_SITE_COUNT = 8000  # Beyond it, the energy centre's power would not fit int32 W.
 MAX_DAY_COUNT = 366
 TIMEZONE = ZoneInfo("Europe/London")
 SIGNIFICANT_DIGIT_COUNT = 5

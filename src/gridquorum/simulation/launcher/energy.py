@@ -7,9 +7,10 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.client import Schedule
-from gridquorum.protocol.encoding import decode_vector32
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.registers import compute_steps_wh
 from gridquorum.protocol.units import (
     ELECTRICITY,
     HEAT,
@@ -43,9 +44,9 @@ class EnergyLog:
         self._registers_wh: defaultdict[int, dict[int, Sequence[int]]] = defaultdict(dict)
 
     def add_schedule(self, schedule: Schedule, binding_interval: int) -> None:
-        power_w = np.array([decode_vector32(row.power_w) for row in schedule.rows], np.int64)
+        power_w = np.array([decode_power_vector(row.power_w) for row in schedule.rows], np.int64)
         members_w, grid_w = power_w[~self._is_grid].sum(axis=0).T, power_w[self._is_grid].sum(axis=0).T
-        shift_w = decode_vector32(schedule.summary.shift_w).astype(np.int64).T
+        shift_w = decode_power_vector(schedule.summary.shift_w).T
         first_interval = schedule.summary.first_interval
         for column in range(max(binding_interval - first_interval, 0), HORIZON):
             unshifted_w = members_w[column]
@@ -90,8 +91,8 @@ class EnergyLog:
         sites = np.flatnonzero(mask).tolist()
         if not all(site in start_wh and site in end_wh for site in sites):
             return None
-        advance_wh = np.subtract([end_wh[site] for site in sites], [start_wh[site] for site in sites])
-        drawn_wh, supplied_wh = (advance_wh % REGISTER_MODULUS).reshape(-1, MARKET_COUNT, 2).sum(axis=0).T
+        advance_wh = np.array([compute_steps_wh(start_wh[site], end_wh[site]) for site in sites], np.int64)
+        drawn_wh, supplied_wh = advance_wh.reshape(-1, MARKET_COUNT, 2).sum(axis=0).T
         net_wh: Int64Array = drawn_wh - supplied_wh
         return net_wh
 

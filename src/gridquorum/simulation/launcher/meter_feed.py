@@ -75,7 +75,7 @@ class MeterFeed:
 
     def adopt_set_points(self, changes: control.SetPointsChanged) -> None:
         for site, (first_interval, data) in changes.by_site.items():
-            draw_w = np.frombuffer(data, "<i4").reshape(MARKET_COUNT, -1)
+            draw_w = np.frombuffer(data, "<i8").reshape(MARKET_COUNT, -1)
             self.physics.buildings.adopt_set_points(site, first_interval, draw_w)
 
     def close(self) -> None:

@@ -14,7 +14,7 @@ from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
 from gridquorum.config.identifiers import DEMAND_RESPONSE_SITE_ID
 from gridquorum.config.key_files import KeyRole, encode_key_file
 from gridquorum.config.times import format_offset_time
-from gridquorum.protocol.encoding import decode_vector32
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.money import AccountUnit
@@ -61,8 +61,8 @@ def create_schedule_tables(
     schedule: Schedule, site_ids: Sequence[str], starts: Sequence[str], unit: AccountUnit
 ) -> dict[str, list[list[str]]]:
     """Return the rows of the schedule's and the prices' CSV file. `starts` has each interval's start."""
-    vectors_w = {site_ids[row.site]: decode_vector32(row.power_w) for row in schedule.rows}
-    if (shift_w := decode_vector32(schedule.summary.shift_w)).any():
+    vectors_w = {site_ids[row.site]: decode_power_vector(row.power_w) for row in schedule.rows}
+    if (shift_w := decode_power_vector(schedule.summary.shift_w)).any():
         vectors_w[DEMAND_RESPONSE_SITE_ID] = -shift_w
     power_rows = [
         [site_id, start, f"{electricity_kw:.3f}", f"{heat_kw:.3f}"]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, MARKETS, FloatArray, Int32Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, MARKETS, FloatArray, Int64Array
 from gridquorum.simulation.physics.meters import NoiseSource, create_generator
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.specification import FixedLoad
@@ -36,8 +36,8 @@ class Buildings:
         self._load_scales_w = np.array([1000 * load.scale_kw for _, load in loads])
         # The set-points' draw by site and market: in the interval in progress, and by time of day after it.
         self._interval = scenario.start_interval - 1
-        self._current_w = np.zeros((len(scenario.sites), MARKET_COUNT), np.int32)
-        self._daily_w = np.zeros((HORIZON, *self._current_w.shape), np.int32)
+        self._current_w = np.zeros((len(scenario.sites), MARKET_COUNT), np.int64)
+        self._daily_w = np.zeros((HORIZON, *self._current_w.shape), np.int64)
         for interval in range(scenario.start_interval, scenario.start_interval + HORIZON):
             self._daily_w[interval % HORIZON] = np.rint(self.compute_fixed_load_w(interval))
 
@@ -45,7 +45,7 @@ class Buildings:
         if interval > self._interval:
             self._interval, self._current_w = interval, self._daily_w[interval % HORIZON].copy()
 
-    def adopt_set_points(self, site: int, first_interval: int, draw_w: Int32Array) -> None:
+    def adopt_set_points(self, site: int, first_interval: int, draw_w: Int64Array) -> None:
         """`draw_w` is by market, and by interval from `first_interval` on. The past does not change."""
         offset, count = self._interval - first_interval, draw_w.shape[1]
         if 0 <= offset < count:
@@ -56,10 +56,10 @@ class Buildings:
     def encode_set_points(self) -> bytes:
         """Return the draw in the interval in progress, and in the day after it."""
         later_w = np.roll(self._daily_w, -self._interval - 1, axis=0)
-        return np.concatenate((self._current_w[None], later_w)).astype("<i4").tobytes()
+        return np.concatenate((self._current_w[None], later_w)).astype("<i8").tobytes()
 
     def restore_set_points(self, interval: int, data: bytes) -> None:
-        draw_w = np.frombuffer(data, "<i4").reshape(-1, *self._current_w.shape)
+        draw_w = np.frombuffer(data, "<i8").reshape(-1, *self._current_w.shape)
         self._interval, self._current_w = interval, draw_w[0].copy()
         self._daily_w = np.roll(draw_w[1:], interval + 1, axis=0)
 

@@ -12,7 +12,8 @@ from gridquorum.meter.policy import POWER_SPAN_MS, Sample, SigningPolicy
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payloads import REGISTER_MODULUS, Reading
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS, REGISTER_MODULUS
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, FloatArray
 from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
 from gridquorum.simulation.scenario import Scenario
@@ -86,8 +87,8 @@ class MeterFleet:
         count = len(meters)
         generator = create_generator(scenario.seed, NoiseSource.METER_CONSTANTS)
         self._gains = 1 + scenario.meter_error_fraction * generator.uniform(-1, 1, (count, 1))
-        # Meters that have been in service, so that some registers wrap during a run.
-        self._registers_wh = generator.uniform(0, REGISTER_MODULUS, (count, 2 * MARKET_COUNT))
+        # Meters that have been in service, so that some registers pass 2^32 during a run.
+        self._registers_wh = generator.uniform(0, NARROW_REGISTER_MODULUS, (count, 2 * MARKET_COUNT))
         self._policies = [
             SigningPolicy(meter * (period_ms % INTERVAL_MS) // count, period_ms) for meter in range(count)
         ]

@@ -27,8 +27,8 @@ class Adaptive(SiteAdversary):
         candidates = list(self._list_candidates(current))
         self._last_prices = prices
         for candidate_w in candidates:
-            power_w = np.rint(candidate_w).clip(*self.get_allowed_limits(current)).astype(np.int32)
-            answer = derive_answers(power_w[None], reference_w[None].astype(np.int32), step_bits, prices)
+            power_w = np.rint(candidate_w).clip(*self.get_allowed_limits(current)).astype(np.int64)
+            answer = derive_answers(power_w[None], reference_w[None].astype(np.int64), step_bits, prices)
             if not any(find_non_convex(answer, earlier)[0] for earlier in self._answers):
                 self._answers = [*self._answers, answer][-HISTORY_LENGTH:]
                 return self.sign_vector(current, power_w)

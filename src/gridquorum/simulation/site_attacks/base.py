@@ -8,16 +8,14 @@ from numpy.typing import NDArray
 
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import decode_vector32, decode_vector64, encode_vector32
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64, encode_power_vector
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import OpenSolve, Request
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.steps import decode_steps
-from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import MAX_POWER_W, VECTOR_SHAPE, Int64Array
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.site.agent_core import AgentCore
-
-_INT32: np.iinfo[np.int32] = np.iinfo(np.int32)
 
 
 class Outgoing(NamedTuple):
@@ -37,11 +35,11 @@ class Round:
 
     @property
     def honest_w(self) -> Int64Array:
-        return decode_vector32(self.honest_bid.power_w).astype(np.int64)
+        return decode_power_vector(self.honest_bid.power_w)
 
     def decode_inputs(self) -> tuple[Int64Array, Int64Array, Int64Array]:
         """Return the reference, the step and the prices."""
-        reference_w = decode_vector32(self.request.reference_w).astype(np.int64)
+        reference_w = decode_power_vector(self.request.reference_w)
         return reference_w, decode_steps(self.request.step_bits), decode_vector64(self.header.outcome.prices)
 
 
@@ -82,8 +80,14 @@ class SiteAdversary:
         return lower_w[0], upper_w[0]
 
     def sign_vector(self, current: Round, power_w: NDArray[Any], has_notice: bool = True) -> list[Outgoing]:
-        vector_w = np.broadcast_to(power_w, VECTOR_SHAPE).clip(_INT32.min, _INT32.max).astype(np.int64)
+        vector_w = (
+            np.broadcast_to(power_w, VECTOR_SHAPE).clip(-MAX_POWER_W - 1, MAX_POWER_W + 1).astype(np.int64)
+        )
         bid = Bid(
-            self.core.site, current.solve.solve, current.solve.round, encode_vector32(vector_w), has_notice
+            self.core.site,
+            current.solve.solve,
+            current.solve.round,
+            encode_power_vector(vector_w),
+            has_notice,
         )
         return [Outgoing(self.core.sign_payload(bid))]

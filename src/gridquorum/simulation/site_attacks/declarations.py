@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from gridquorum.protocol.encoding import encode_vector32
+from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
@@ -14,7 +14,7 @@ class FalseFallback(SiteAdversary):
     """Signs its maximum draw as its fallback and never bids, so that it is held at that."""
 
     def begin_solve(self, current: Round) -> list[Outgoing]:
-        power_w = encode_vector32(np.broadcast_to(self.upper_w, VECTOR_SHAPE))
+        power_w = encode_power_vector(np.broadcast_to(self.upper_w, VECTOR_SHAPE))
         fallback = Fallback(self.core.site, self.core.take_sequence(), current.solve.first_interval, power_w)
         return [Outgoing(self.core.sign_payload(fallback))]
 

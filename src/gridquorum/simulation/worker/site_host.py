@@ -217,4 +217,4 @@ class SiteHost(ControlledProcess):
 
 def _encode_draw(core: SimulatedCore) -> tuple[int, tuple[int, bytes]]:
     interval = core.controller.interval
-    return core.site, (interval, core.planner.compute_draw_w(interval).astype("<i4").tobytes())
+    return core.site, (interval, core.planner.compute_draw_w(interval).astype("<i8").tobytes())

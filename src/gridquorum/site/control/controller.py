@@ -12,7 +12,7 @@ import numpy as np
 
 from gridquorum.config.times import convert_to_ms, format_time
 from gridquorum.config.validation import suggest_name
-from gridquorum.protocol.encoding import decode_vector32, hash_record
+from gridquorum.protocol.encoding import decode_power_vector, hash_record
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.site.control import device_inputs
@@ -155,7 +155,7 @@ class Controller:
         schedule = []
         for interval, commitment, *period in zip(intervals, commitments, times, times[1:], strict=False):
             if commitment is not None:
-                power_w = decode_vector32(commitment.power_w)[:, interval - commitment.first_interval]
+                power_w = decode_power_vector(commitment.power_w)[:, interval - commitment.first_interval]
                 schedule.append(
                     NetPower(period[0], period[1], commitment.height, *(power_w / W_PER_KW).tolist())
                 )
@@ -235,7 +235,7 @@ class Controller:
         # A row that arrives late does not change the past.
         first_interval = max(commitment.binding_interval, self.interval)
         power_w = rotate_profile(
-            decode_vector32(commitment.power_w), first_interval - commitment.first_interval
+            decode_power_vector(commitment.power_w), first_interval - commitment.first_interval
         )
         if plan and plan.problem.first_interval == first_interval and np.array_equal(plan.power_w, power_w):
             self.planner.adopt_plan(first_interval, plan)

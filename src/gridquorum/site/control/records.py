@@ -7,7 +7,7 @@ import msgspec
 
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.protocol.encoding import Vector32
+from gridquorum.protocol.encoding import PowerVector
 from gridquorum.protocol.units import HORIZON
 from gridquorum.site.specification import Sessions
 
@@ -22,7 +22,7 @@ class Commitment(msgspec.Struct, frozen=True):
     solve: int
     first_interval: int
     binding_interval: int
-    power_w: Vector32
+    power_w: PowerVector
 
     @property
     def end_interval(self) -> int:

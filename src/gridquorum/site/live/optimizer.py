@@ -13,12 +13,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.protocol.errors import InputError, ServiceError
-from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray
+from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray, Int64Array
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
-from gridquorum.site.problem import W_PER_KW, IntegerArray
+from gridquorum.site.problem import W_PER_KW
 from gridquorum.site.specification import SiteSpecification
 
 StepFunction = Callable[[FloatArray, FloatArray, FloatArray], FloatArray]
@@ -69,14 +69,14 @@ class OptimizerPlanner(SitePlanner):
     ) -> None:
         super().__init__(site, forecast, start_interval)
         self._optimizer = optimizer
-        self._limits_w: IntegerArray = np.array([(limits.lower_w, limits.upper_w) for limits in site.limits])
+        self._limits_w: Int64Array = np.array([(limits.lower_w, limits.upper_w) for limits in site.limits])
 
     def create_problem(
         self,
         first_interval: int,
         shifted_mask: NDArray[np.bool_] | None = None,
-        scheduled_w: IntegerArray | None = None,
-        trading_limits_w: IntegerArray | None = None,
+        scheduled_w: Int64Array | None = None,
+        trading_limits_w: Int64Array | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, account_unit_value=self.account_unit_value)
         limits_w = self._limits_w
@@ -89,12 +89,12 @@ class OptimizerPlanner(SitePlanner):
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
         self._optimizer.adopt_schedule(first_interval, plan.power_w / W_PER_KW)
 
-    def adopt_row(self, first_interval: int, power_w: IntegerArray) -> LocalPlan:
-        plan = LocalPlan(power_w.astype(np.int32), None, super().create_problem(first_interval), None)
+    def adopt_row(self, first_interval: int, power_w: Int64Array) -> LocalPlan:
+        plan = LocalPlan(power_w.astype(np.int64), None, super().create_problem(first_interval), None)
         self.adopt_plan(first_interval, plan)
         return plan
 
-    def compute_fallback(self, first_interval: int) -> NDArray[np.int32]:
+    def compute_fallback(self, first_interval: int) -> Int64Array:
         return _convert_to_w(self._limits_w, self._optimizer.compute_fallback(first_interval))
 
     def _cover_intervals(self, end_interval: int) -> None:
@@ -103,18 +103,18 @@ class OptimizerPlanner(SitePlanner):
 
 class _OptimizerProblem(LocalProblem):
     def __init__(
-        self, site: SiteSpecification, context: PlanContext, step: StepFunction, limits_w: IntegerArray
+        self, site: SiteSpecification, context: PlanContext, step: StepFunction, limits_w: Int64Array
     ) -> None:
         super().__init__(site, context, ())
         self._step, self._limits_w, self._unit_value = step, limits_w, context.account_unit_value
 
-    def solve_step(self, reference_w: IntegerArray, step_w: IntegerArray, prices: IntegerArray) -> LocalPlan:
+    def solve_step(self, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array) -> LocalPlan:
         step_kw = np.maximum(step_w, 1) / (W_PER_KW * self._unit_value)
         power_kw = self._step(reference_w / W_PER_KW, step_kw, prices / (PRICE_SCALE / self._unit_value))
         return LocalPlan(_convert_to_w(self._limits_w, power_kw), prices, self, None)
 
 
-def _convert_to_w(limits_w: IntegerArray, power_kw: FloatArray) -> NDArray[np.int32]:
+def _convert_to_w(limits_w: Int64Array, power_kw: FloatArray) -> Int64Array:
     """Raises ServiceError rather than sign a vector that validators would count against the site."""
     power_w = np.rint(np.asarray(power_kw, np.float64) * W_PER_KW)
     if power_w.shape != VECTOR_SHAPE:
@@ -127,4 +127,4 @@ def _convert_to_w(limits_w: IntegerArray, power_kw: FloatArray) -> NDArray[np.in
             f"the optimizer returned {power_w[market, column] / W_PER_KW:g} kW of {MARKETS[market]} in "
             f"column {column}, outside the site's limits of {lower_kw:g} to {upper_kw:g} kW"
         )
-    return bounded_w.astype(np.int32)
+    return bounded_w.astype(np.int64)
