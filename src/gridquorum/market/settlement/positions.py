@@ -13,7 +13,7 @@ from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
 from gridquorum.market.settlement.rent import Rent, Tariffs, compute_rent_micros, get_terms
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, QWH_PER_KWH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, Int64Array
 
 # Intervals times sites in one evaluation, so that its temporaries fit a core's own cache.
 BATCH_ROW_COUNT: Final = 10_000
