@@ -45,11 +45,6 @@ class Client(NamedTuple):
     remote_key: bytes
 
 
-class NullTransport:
-    def __getattr__(self, name):
-        return lambda *arguments: None
-
-
 @pytest.mark.parametrize("name", TYPES)
 @create_settings(40)
 @given(data=st.data())
@@ -126,8 +121,8 @@ def test_mutated_snapshot_is_refused_and_even_a_certified_one_only_fails_to_deco
 def test_node_survives_any_message_that_decodes(messages):
     district = get_ledger().district
     store = Store.create(SimulatedDisk(random.Random(1)), district.genesis.fingerprint)
-    key, transport = district.keys.validators[3].signing, NullTransport()
-    node = Node(district.genesis, 3, key, store, SystemClock(), transport, transport.send, NONCE)
+    key = district.keys.validators[3].signing
+    node = Node(district.genesis, 3, key, store, SystemClock(), NONCE)
     for peer in range(3):
         node.connect_peer(peer)
     for sender, peer_message, client_message in messages:
@@ -136,4 +131,7 @@ def test_node_survives_any_message_that_decodes(messages):
         with suppress(DecodeError):
             node.receive_from_client(Client(district.keys.sites[sender].bidding.public_key), client_message)
         node.step()
+        while effects := node.take_effects():
+            for job in effects.jobs:
+                node.finish_job(job, job.run())
     assert node.get_status().height == 0

@@ -34,21 +34,21 @@ class Validator:
         )
         self.blocks = ledger.blocks[: self.height]
         write_copy(directory, ledger._replace(blocks=self.blocks))
-        self.disk, keys, self._sent = FileDisk(directory), ledger.district.keys, []
+        self.disk, keys = FileDisk(directory), ledger.district.keys
         store = Store.open(self.disk, ledger.genesis.fingerprint)
-        signing_key, send = keys.validators[0].signing, lambda _, message: self._sent.append(message)
-        self.node = Node(ledger.genesis, 0, signing_key, store, SystemClock(), None, send, bytes(32))
+        self.node = Node(ledger.genesis, 0, keys.validators[0].signing, store, SystemClock(), bytes(32))
         self.keys = {"auditor": keys.auditor, "feeder owner": keys.feeders[0].owner}
         self.keys["check meter"] = keys.feeders[0].check_meter
         for prefix, site in (("own", PLANT), ("other", OFFICE)):
             self.keys |= {f"{prefix} {role}": key for role, key in vars(keys.sites[site]).items()}
 
     def ask(self, role, messages):
-        client, self._sent = Client(self.keys[role].public_key), []
+        client = Client(self.keys[role].public_key)
         for message in messages:
             self.node.receive_from_client(client, message)
         self.node.clients.disconnect(client)
-        return self._sent
+        effects = self.node.take_effects()
+        return [message for _, message in effects.client_messages] if effects else []
 
     def find_secrets(self, answers):
         """Return the kinds of the plant's private data that appear in `answers`."""

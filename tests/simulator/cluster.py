@@ -33,6 +33,8 @@ class Settings:
     redial_interval_ms: float = 50.0
     # From an input until the node steps.
     step_delay_ms: float = 0.5
+    # The mean time that a job takes on a worker. With 0, jobs run inline.
+    worker_delay_ms: float = 0.0
     # By validator index, the Host class of each machine that runs its key.
     adversaries: dict = field(default_factory=dict)
     min_round_count: int = 0

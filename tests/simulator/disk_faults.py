@@ -24,7 +24,7 @@ def _has_recovered(host):
     return (
         node
         and node.simplex.is_voting
-        and node.durable_term == node.simplex.term
+        and node.vote_log.durable_term == node.simplex.term
         and host.index not in host.cluster.votes.suspected_indexes
         and not node.store.get_gap()
         and host.cluster.ledger.check_history(host)

@@ -4,6 +4,7 @@ from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
+from gridquorum.validator.effects import JobKind
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.node import Node
 from tests.simulator.checkers import CheckError
@@ -74,7 +75,40 @@ class Host:
             restart_delay_ms = MAX_RESTART_DELAY_MS * cluster.random.random() ** 3
         self._scheduler.call_later(restart_delay_ms, self.boot)
 
-    # The node's transport.
+    # The node's effects.
+
+    def perform_effects(self):
+        """Return the kinds of the jobs that have finished."""
+        kinds = []
+        while self.node and (effects := self.node.take_effects()):
+            for peer, messages in effects.peer_messages:
+                self.broadcast(*messages) if peer is None else self.send(peer, *messages)
+            for session, message in effects.client_messages:
+                self.send_to_client(session, message)
+            # Sending may have crashed the host.
+            for job in effects.jobs if self.node else ():
+                if delay_ms := self.cluster.settings.worker_delay_ms:
+                    delay_ms *= self.cluster.random.expovariate(1)
+                    self._scheduler.call_later(delay_ms, self._finish_job, self.node, job)
+                else:
+                    self.node.finish_job(job, self.run_job(job))
+                    kinds.append(job.kind)
+        return kinds
+
+    def run_job(self, job):
+        return job.run()
+
+    def step_node(self):
+        wake_ms = self.node.step()
+        while (kinds := self.perform_effects()) and self.node:
+            wake_ms = self.node.step() if JobKind.EXECUTION in kinds else 0.0
+        return wake_ms
+
+    def _finish_job(self, node, job):
+        if node is self.node and self._scheduler.now_ms < self.paused_until_ms:
+            self._scheduler.call_at(self.paused_until_ms, self._finish_job, node, job)
+        elif node is self.node:
+            self._handle_input(lambda: node.finish_job(job, self.run_job(job)))
 
     def send(self, peer, message):
         self._check_output(message)
@@ -156,7 +190,7 @@ class Host:
             self._close_sessions()
         elif self.index in self.cluster.votes.suspected_indexes:
             self.cluster.votes.judge_rollback(self)
-        wake_ms = self._call_node(self.node.step)
+        wake_ms = self._call_node(self.step_node)
         if self.node is None:
             return
         if self.node.committee.epoch > self.committee.epoch:
@@ -193,16 +227,16 @@ class Host:
         cluster = self.cluster
         store = self.disk.open_store()
         cluster.ledger.watch_store(self, store)
+        cluster.votes.watch_store(self, store)
         nonce = cluster.random.randbytes(DIGEST_SIZE)
-        self.node = Node(
-            cluster.genesis, self.index, self.key, store, self.clock, self, self.send_to_client, nonce
-        )
+        self.node = Node(cluster.genesis, self.index, self.key, store, self.clock, nonce)
         for record in store.recovered_records:
             self._check_output(record)
 
     def _handle_input(self, handler, *arguments):
         self.queue_step()
         self._call_node(handler, *arguments)
+        self._call_node(self.perform_effects)
 
     def _call_node(self, function, *arguments):
         try:

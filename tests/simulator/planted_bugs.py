@@ -92,7 +92,7 @@ def nullify_after_finalize():
 
 @register
 def send_vote_before_sync():
-    return patch.object(Store, "sync", lambda _: None)
+    return patch.object(Store, "start_sync", lambda _: lambda: None)
 
 
 @register

@@ -73,7 +73,7 @@ def test_mutated_peer_messages_raise_only_the_declared_errors(create_cluster):
                 outcomes["accepted"] += 1
             except (DecodeError, VerificationError):
                 outcomes["refused"] += 1
-            node.step()
+            cluster.hosts[1].step_node()
     assert min(outcomes["accepted"], outcomes["refused"]) > MUTATION_COUNT_PER_TYPE
     check_progress(cluster)
 

@@ -129,11 +129,10 @@ def test_fetched_batches_are_checked_in_steps_and_not_requested_again(create_clu
     for message in messages:
         node.receive_from_peer(0, message)
     assert not node.dissemination.pool.batches
-    assert node.step() == timer.now_ms
+    assert cluster.hosts[1].step_node() == timer.now_ms
     assert list(node.dissemination.pool.batches) == digests[:-1]
-    transmissions = record_messages(cluster)
     node.dissemination.request(digests[-1:], 0, 0.0, timer)
-    assert not transmissions
+    assert node.take_effects() is None
     node.step()
     assert list(node.dissemination.pool.batches) == digests
 

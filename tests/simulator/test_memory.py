@@ -9,13 +9,13 @@ from tests.simulator.scripting import drop_messages, get_kind, heal_network, wai
 
 
 def test_block_of_a_replaced_leader_is_freed(create_cluster, monkeypatch):
-    references, execute_proposal = [], Chain.execute_proposal
+    references, execute = [], Chain.execute
 
     def record_execution(*arguments):
-        references.append(weakref.ref(executed := execute_proposal(*arguments)))
+        references.append(weakref.ref(executed := execute(*arguments)))
         return executed
 
-    monkeypatch.setattr(Chain, "execute_proposal", record_execution)
+    monkeypatch.setattr(Chain, "execute", record_execution)
     cluster = create_cluster()
     drop_messages(cluster, lambda _, __, message: get_kind(message) == VoteKind.NOTARIZE)
     wait_for_votes(cluster, cluster.hosts, VoteKind.NULLIFY, view=1)

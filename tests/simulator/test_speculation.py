@@ -45,7 +45,7 @@ def count_executions(cluster, monkeypatch):
         monkeypatch.setattr(owner, name, call)
 
     count_calls(chain, "execute_batches", lambda state, *_: state is follower.tip.state and bool(state.solve))
-    count_calls(follower, "execute_ahead", lambda *_: True)
+    count_calls(cluster.hosts[1].node.executor, "execute_ahead", lambda *_: True)
     wait_until(cluster, "the first schedule", 10_000, lambda: cluster.ledger.schedules)
     round_count = sum(header.context.closes_round for header in cluster.ledger.headers.values())
     assert round_count > 2 * MISS_COST

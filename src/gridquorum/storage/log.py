@@ -1,6 +1,9 @@
 """Appends frames to the write-ahead log, and starts and recycles its segments."""
 
 import os
+import threading
+from collections.abc import Callable
+from functools import partial
 from typing import Final
 
 from gridquorum.protocol.encoding import Digest
@@ -24,12 +27,15 @@ class Log:
         # Shared with the readers, and therefore changed in place.
         self.segments = segments
         self.position = self.synced_position = position
+        # Up to where the sync that runs on another thread makes the log durable.
+        self.syncing_position: int | None = None
+        self._sync_lock = threading.Lock()
         self._is_dirty = False
         self._start_segment()
 
     def append(self, kind: FrameKind, payload: bytes) -> Location:
         if self.position - self.segments[-1].start >= self._segment_bytes:
-            self._disk.sync(self.segments[-1].name)
+            self._sync_segment(self.segments[-1].name)
             self._start_segment()
         self._is_dirty = True
         return self._write_frame(kind, payload)
@@ -40,10 +46,19 @@ class Log:
         self._disk.start_writeback(segment.name, location.position - segment.start, location.size)
 
     def sync(self) -> None:
-        if self._is_dirty:
-            self._disk.sync(self.segments[-1].name)
-            self.synced_position, self._is_dirty = self.position, False
-            self._write_frame(FrameKind.SYNCED, b"")
+        if self._is_dirty or self.syncing_position is not None:
+            self._sync_segment(self.segments[-1].name)
+            self._is_dirty = False
+            self._record_sync(self.position)
+
+    def start_sync(self) -> Callable[[], None]:
+        self.syncing_position, self._is_dirty = self.position, False
+        return partial(self._sync_segment, self.segments[-1].name)
+
+    def finish_sync(self) -> None:
+        position, self.syncing_position = self.syncing_position, None
+        if position is not None and position > self.synced_position:
+            self._record_sync(position)
 
     def find_segment_start(self, position: int) -> int:
         starts = [segment.start for segment in self.segments]
@@ -59,6 +74,15 @@ class Log:
                 self._disk.rename(segment.name, free_names.pop())
             elif segment.start < log_start:
                 self._disk.remove(segment.name)
+
+    def _sync_segment(self, name: str) -> None:
+        # Of two concurrent syncs of one file, Linux reports a write error to only one.
+        with self._sync_lock:
+            self._disk.sync(name)
+
+    def _record_sync(self, position: int) -> None:
+        self.synced_position = position
+        self._write_frame(FrameKind.SYNCED, b"")
 
     def _write_frame(self, kind: FrameKind, payload: bytes) -> Location:
         segment = self.segments[-1]

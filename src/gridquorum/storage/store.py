@@ -5,7 +5,7 @@ the manifest, and only then drops log segments. After a StorageError the store m
 """
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Final
@@ -107,6 +107,13 @@ class Store:
     def sync(self) -> None:
         self._disk.check_usable()
         self._log.sync()
+
+    def start_sync(self) -> Callable[[], None]:
+        """Return a sync of all records so far, which may run on any thread. Then call `finish_sync`."""
+        return self._log.start_sync()
+
+    def finish_sync(self) -> None:
+        self._log.finish_sync()
 
     # Finalized blocks.
 
@@ -256,6 +263,8 @@ class Store:
         self._staged = None
         positions = [logged.batches.position for logged in self._history.logged.values()]
         positions += self._voting.list_pinned_positions()
+        # A running sync still uses its segment's file.
+        positions += [self._log.syncing_position - 1] if self._log.syncing_position else []
         log_start = self._log.find_segment_start(min(positions, default=self._log.position))
         self._save_manifest(self._summarize_log(log_start, self._log.synced_position))
         self._log.drop_segments(log_start)

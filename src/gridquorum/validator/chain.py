@@ -38,7 +38,6 @@ class Chain:
         }
         self._logged_digests = set(self._blocks)
         self._executed: dict[Digest, ExecutedBlock] = {}
-        self._predicted: ExecutedBlock | None = None
         self._replay_store()
 
     @property
@@ -81,24 +80,13 @@ class Chain:
         if block.header.context.height > self.height:
             self._blocks.setdefault(block.header.digest, block)
 
-    def execute_ahead(self, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
-        """Execute a predicted child of the tip. It joins the tree only if it is proposed."""
-        self._store.stage_batches(batches)
-        self._predicted = self.execute(self.tip, context, batches)
-        return self._predicted
-
-    def execute_proposal(
-        self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]
-    ) -> ExecutedBlock:
-        predicted, self._predicted = self._predicted, None
-        # The context has the parent's digest.
-        if predicted and predicted.context == context and predicted.block.batches == batches:
-            return self._add_executed(predicted)
-        # The disk writes the batches during the execution.
-        self._store.stage_batches(batches)
-        return self._add_executed(self.execute(parent, context, batches))
+    def add_executed(self, executed: ExecutedBlock) -> ExecutedBlock:
+        self._blocks[executed.header.digest] = executed.block
+        self._executed[executed.header.digest] = executed
+        return executed
 
     def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
+        """Safe on any thread."""
         return execute_batches(parent.state, context, batches)
 
     def find_missing_digest(self, digest: Digest) -> Digest | None:
@@ -165,11 +153,6 @@ class Chain:
         for digest in sorted(abandoned, key=views.__getitem__)[:-MAX_ABANDONED_BLOCK_COUNT]:
             self._discard(digest)
 
-    def _add_executed(self, executed: ExecutedBlock) -> ExecutedBlock:
-        self._blocks[executed.header.digest] = executed.block
-        self._executed[executed.header.digest] = executed
-        return executed
-
     def _get_path(self, digest: Digest) -> list[Block] | None:
         path = []
         while digest != self.tip.header.digest:
@@ -185,8 +168,8 @@ class Chain:
             if not (self._earlier and self._earlier.can_execute(block.header)):
                 return None
             self._earlier.execute_block(block, self.height)
-            return self._add_executed(self._earlier.migrate_result(block))
-        executed = self._add_executed(self.execute(parent, block.header.context, block.batches))
+            return self.add_executed(self._earlier.migrate_result(block))
+        executed = self.add_executed(self.execute(parent, block.header.context, block.batches))
         if executed.header != block.header:
             raise SafetyError(f"the result at height {executed.context.height} differs from the signed one")
         return executed

@@ -1,8 +1,8 @@
 """Serves clients: takes their entries, pushes finalized results, and answers reads."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
-from typing import Final, Protocol
+from collections.abc import Sequence
+from typing import Final
 
 from gridquorum import market
 from gridquorum.protocol.access import find_own_site
@@ -11,11 +11,9 @@ from gridquorum.protocol.client_messages import (
     Read,
     Receipt,
     Refusal,
-    ServerMessage,
     Submit,
     Subscribe,
 )
-from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.proofs import Proof
@@ -23,6 +21,7 @@ from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.effects import Client, Outbox
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.reads import answer_read
 from gridquorum.validator.timer import Timer
@@ -33,11 +32,6 @@ STANDBY_DELAY_MS: Final = 150.0
 # A site that has missed more rounds than it takes to change relay is silent, and gets fewer updates.
 FAILOVER_ROUND_COUNT: Final = 16
 SILENT_SITE_UPDATE_SPACING: Final = 4
-
-
-class Client(Protocol):
-    @property
-    def remote_key(self) -> PublicKey: ...
 
 
 def _find_unserved_sites(executed: ExecutedBlock) -> set[int]:
@@ -61,17 +55,11 @@ def _has_schedule_news(executed: ExecutedBlock) -> bool:
 
 
 class ClientService:
-    def __init__(
-        self,
-        chain: Chain,
-        store: Store,
-        relay: Relay,
-        send: Callable[[Client, ServerMessage], None],
-    ) -> None:
+    def __init__(self, chain: Chain, store: Store, relay: Relay, outbox: Outbox) -> None:
         self._chain = chain
         self._store = store
         self._relay = relay
-        self._send = send
+        self._outbox = outbox
         self._sessions: defaultdict[Client, Session] = defaultdict(Session)
         # By site, its sessions that use this validator as their relay.
         self._relay_session_counts: Counter[int] = Counter()
@@ -86,7 +74,7 @@ class ClientService:
                 entry = parse_entry(message.entry)
                 key, authenticator = client.remote_key, message.authenticator
                 if not self._relay.submit(entry, key, state, now_ms, tick, authenticator):
-                    self._send(
+                    self._outbox.send_to_client(
                         client, Refusal(entry.digest, "this key has submitted too many entries; retry")
                     )
                 elif message.needs_receipt:
@@ -98,7 +86,9 @@ class ClientService:
                 self._set_subscription(session, message)
                 self._push_tip([client])
             case Read():
-                self._send(client, answer_read(message, client.remote_key, self._store, state.roster))
+                self._outbox.send_to_client(
+                    client, answer_read(message, client.remote_key, self._store, state.roster)
+                )
 
     def disconnect(self, client: Client) -> None:
         if session := self._sessions.pop(client, None):
@@ -152,7 +142,7 @@ class ClientService:
         self, client: Client, executed: ExecutedBlock, proof: Proof, receipts: tuple[Receipt, ...]
     ) -> None:
         if update := self._updates.build_update(self._sessions[client], executed, proof, receipts):
-            self._send(client, update)
+            self._outbox.send_to_client(client, update)
 
     def _set_subscription(self, session: Session, subscription: Subscribe | None) -> None:
         for item, change in ((session.subscription, -1), (subscription, 1)):

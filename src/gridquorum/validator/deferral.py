@@ -40,6 +40,9 @@ class StepDeferral:
         self._has_input = True
         self._wake_ms = min(self._wake_ms, now_ms + MAX_DEFERRAL_MS if _is_routine(message) else now_ms)
 
+    def cancel_deferral(self) -> None:
+        self._progress = None
+
     def record_step(self, timer: Timer) -> None:
         self._progress, self._wake_ms = self._get_progress(timer.now_ms), timer.wake_ms
 

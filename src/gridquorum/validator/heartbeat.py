@@ -10,7 +10,8 @@ from gridquorum.protocol.votes import Vote
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import DistrictClock
-from gridquorum.validator.messages import Greeting, PeerTransport, Status
+from gridquorum.validator.effects import Outbox
+from gridquorum.validator.messages import Greeting, Status
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
 
@@ -29,7 +30,7 @@ class Heartbeat:
         peers: Peers,
         pacemaker: Pacemaker,
         clock: DistrictClock,
-        transport: PeerTransport,
+        outbox: Outbox,
     ) -> None:
         self._index = index
         self._instance = int.from_bytes(hash_record(b"instance", nonce)[:6])
@@ -39,7 +40,7 @@ class Heartbeat:
         self._peers = peers
         self._pacemaker = pacemaker
         self._clock = clock
-        self._transport = transport
+        self._outbox = outbox
         self._complaint_term: int | None = None
         self._deadline_ms = 0.0
         self._clock_offset_ms = clock.local.get_time_ms() - clock.get_monotonic_ms()
@@ -47,10 +48,10 @@ class Heartbeat:
         self._previous_votes: list[Vote] = []
 
     def greet(self, peer: int, now_ms: float) -> None:
-        self._transport.send(peer, Greeting(self._simplex.tally.get_latest_votes(peer)))
+        self._outbox.send(peer, Greeting(self._simplex.tally.get_latest_votes(peer)))
         self._send_status(peer, now_ms)
         for vote in self._list_unsettled_votes():
-            self._transport.send(peer, vote)
+            self._outbox.send(peer, vote)
 
     def step(self, complaint_term: int | None, timer: Timer) -> None:
         is_periodic = timer.has_passed(self._deadline_ms)
@@ -73,7 +74,7 @@ class Heartbeat:
             votes = self._list_unsettled_votes()
             for vote in votes:
                 if vote in self._previous_votes:
-                    self._transport.broadcast(vote)
+                    self._outbox.broadcast(vote)
             self._previous_votes = votes
 
     def _select_receivers(self, peers: list[int]) -> list[int]:
@@ -115,4 +116,4 @@ class Heartbeat:
             receiver.is_port_unreachable,
             len(self._chain.tip.state.roster.sites),
         )
-        self._transport.send(peer, status)
+        self._outbox.send(peer, status)

@@ -1,6 +1,6 @@
 """Messages between validators. The connection authenticates the sender."""
 
-from typing import Annotated, Final, Protocol
+from typing import Annotated, Final
 
 import msgspec
 from msgspec import Meta, Raw
@@ -142,11 +142,3 @@ PeerMessage = (
     | HistoryRequest
     | HistoryResponse
 )
-
-
-class PeerTransport(Protocol):
-    """Best-effort delivery to other validators."""
-
-    def send(self, peer: int, message: PeerMessage) -> None: ...
-
-    def broadcast(self, *messages: PeerMessage) -> None: ...

@@ -1,23 +1,23 @@
-"""A validator without sockets or threads: messages and time go in, and messages go out.
+"""A validator without sockets or threads: messages, time and results of jobs go in, and Effects come out.
 
 Handlers only record what arrived. All decisions are taken in step, which the caller runs after any input and
-again at the time that it returns. The process and the deterministic simulator drive the same class.
+again at the time that it returns. After each call the caller takes the effects and performs them. The process
+and the deterministic simulator drive the same class.
 """
 
-from collections.abc import Callable
 from typing import NamedTuple
 
 from gridquorum import market
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
-from gridquorum.protocol.client_messages import ClientMessage, ServerMessage
+from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import VoteEvidence
-from gridquorum.protocol.votes import Certificate, Vote, VoteKind
+from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.batches.authentication import BatchAuthenticator
@@ -27,16 +27,19 @@ from gridquorum.validator.catch_up.backfill import Backfill
 from gridquorum.validator.catch_up.serving import PeerService
 from gridquorum.validator.catch_up.sync import CatchUp
 from gridquorum.validator.chain import Chain
-from gridquorum.validator.clients import Client, ClientService
+from gridquorum.validator.clients import ClientService
 from gridquorum.validator.deferral import StepDeferral
 from gridquorum.validator.district_clock import DistrictClock
+from gridquorum.validator.effects import Client, Effects, Job, Outbox
+from gridquorum.validator.executor import Executor
 from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.limits import TICK_MS, Limits, compute_max_peer_frame_bytes
-from gridquorum.validator.messages import PeerMessage, PeerTransport
+from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
+from gridquorum.validator.vote_log import VoteLog
 from gridquorum.validator.vote_queue import VoteQueue
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
 from gridquorum.validator.voting.proposals import Proposer
@@ -62,8 +65,6 @@ class Node:
         key: SigningKey,
         store: Store,
         clock: Clock,
-        transport: PeerTransport,
-        send_to_client: Callable[[Client, ServerMessage], None],
         nonce: Digest,
         earlier: EarlierRelease | None = None,
     ) -> None:
@@ -71,6 +72,8 @@ class Node:
         self.genesis = genesis
         self.index = index
         self.store = store
+        self._outbox = outbox = Outbox()
+        self.stage_times = StageTimes(clock)
         self.chain = chain = Chain(genesis, store, earlier)
         self.limits = limits = Limits(len(chain.tip.state.roster.sites), len(genesis.validators))
         self.committee = committee = chain.epochs.committee
@@ -84,29 +87,28 @@ class Node:
         self.relay = Relay(index, committee.district, limits)
         self.roster = chain.tip.state.roster
         self._authenticator = authenticator = BatchAuthenticator(key, committee.district, self.roster.sites)
-        self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, transport)
+        self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, outbox)
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
-        self.voter = Voter(simplex, chain, dissemination, pacemaker, limits)
+        self.executor = executor = Executor(chain, store, limits, self.stage_times, clock, outbox)
+        self.voter = Voter(simplex, chain, executor, dissemination, pacemaker, limits)
         self.leader_monitor = LeaderMonitor(
             index, simplex, chain, dissemination, peers, pacemaker, self.proposer
         )
-        self.clients = ClientService(chain, store, self.relay, send_to_client)
-        self.stage_times = StageTimes(clock)
-        self._heartbeat = Heartbeat(
-            index, nonce, simplex, chain, store, peers, pacemaker, self.clock, transport
-        )
+        self.clients = ClientService(chain, store, self.relay, outbox)
+        self.vote_log = VoteLog(simplex, store, self.stage_times, outbox)
+        self._heartbeat = Heartbeat(index, nonce, simplex, chain, store, peers, pacemaker, self.clock, outbox)
         self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._time_announcer = TimeAnnouncer()
-        self._speculator = Speculator(simplex, chain, dissemination)
-        self._peer_service = PeerService(simplex, chain, store, dissemination, limits, transport)
-        self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, transport, self._commit)
-        self._backfill = Backfill(nonce, committee, chain, store, peers, limits, transport)
+        self._speculator = Speculator(simplex, chain, executor, dissemination)
+        self._peer_service = PeerService(simplex, chain, store, dissemination, limits, outbox)
+        self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, outbox, self._commit)
+        self._backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
         self._key = key
         self._clock = clock
-        self._transport = transport
         self._commit_count = 0
-        self._term = self.durable_term = simplex.term
+        self._complaint_term: int | None = None
+        self._term = simplex.term
         self._accused_validators: set[int] = set()
         dissemination.open_round(market.get_open_round(chain.tip.state), clock.get_monotonic_ms())
 
@@ -190,6 +192,10 @@ class Node:
         self._deferral.record_input(message, now_ms)
         self.clients.receive(client, message, now_ms, self._get_tick(now_ms))
 
+    def finish_job(self, job: Job, result: object) -> None:
+        self._deferral.cancel_deferral()
+        job.finish(result)
+
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         self._vote_queue.count_votes()
@@ -200,11 +206,16 @@ class Node:
             self._deferral.record_step(timer)
         return timer.wake_ms
 
+    def take_effects(self) -> Effects | None:
+        return self._outbox.take_effects()
+
     def _take_decisions(self, timer: Timer) -> None:
         self._follow_roster()
         if self.dissemination.has_fetched_batches:
             self.dissemination.add_fetched(self.chain.tip.state, timer.now_ms)
             self.stage_times.record_work(Work.FETCH, timer.now_ms)
+        # Before the block is certified, which ends its view.
+        self.voter.vote(timer)
         self._follow_certificates()
         if self.simplex.term != self._term:
             self._start_term(timer)
@@ -217,14 +228,21 @@ class Node:
             self._lead(timer)
         has_executed = self._execute(timer)
         self.voter.vote(timer)
-        self._report_status(timer)
+        # The leader is not to blame for the time that this validator takes to execute.
+        if not self.executor.is_busy:
+            self._update_complaint(timer)
+        self._heartbeat.step(self._complaint_term, timer)
         if has_executed:
             # If a quorum was faster, both votes share one sync, and one write to each peer.
             self._follow_certificates()
-        if self._send_votes() or has_executed or self.dissemination.has_fetched_batches:
+            timer.request_wake(timer.now_ms)
+        self._log_output(timer)
+        if self.dissemination.has_fetched_batches:
             timer.request_wake(timer.now_ms)
             return
-        self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
+        # What seems to be lacking may be the result of a running job.
+        if not (self.executor.is_busy or self.vote_log.is_syncing):
+            self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
             self._backfill.step(timer)
         self.clients.step(timer)
@@ -241,8 +259,7 @@ class Node:
                 simplex.certify(block)
 
     def _commit(self, finalization: Certificate) -> None:
-        # Freeing the previous block and its state takes a millisecond, which can wait for the announcement.
-        _previous_tip = self.chain.tip
+        self._outbox.free_later(self.chain.tip)
         blocks = self.chain.commit(finalization)
         self.clock.record_block(self.chain.tip.context.time_ms)
         now_ms = self._clock.get_monotonic_ms()
@@ -299,48 +316,30 @@ class Node:
         self.dissemination.fetch_omitted(self.pacemaker.timeout_ms / 2, timer)
         if proposal := self.proposer.create_proposal(timer):
             proposal = self._time_announcer.set_times(proposal, timer.time_ms, self.chain.tip.context.time_ms)
-            self._transport.broadcast(proposal)
+            self._outbox.broadcast(proposal)
             self.stage_times.mark(Stage.PROPOSAL)
             self.voter.receive(self.index, proposal, timer.now_ms)
 
     def _execute(self, timer: Timer) -> bool:
-        stage_times, start_ms = self.stage_times, self._clock.get_monotonic_ms()
+        """Return whether a proposal's result has become available without a job."""
         if (collection := self.dissemination.collection) and not collection.missing_sites:
-            stage_times.mark(Stage.COLLECTION)
-        if executed := self.voter.execute_next(timer):
-            stage_times.mark(Stage.EXECUTION)
-        elif executed := self._speculator.execute_prediction(timer.time_ms):
-            stage_times.mark(Stage.PREDICTION)
-        else:
+            self.stage_times.mark(Stage.COLLECTION)
+        if self.executor.is_busy:
             return False
-        stage_times.record_work(Work.EXECUTION, start_ms, self.limits.get_usual_share(executed.block.entries))
-        return True
+        if self.voter.execute_next(timer):
+            return not self.executor.is_busy
+        self._speculator.execute_prediction(timer.time_ms)
+        return False
 
-    def _send_votes(self) -> bool:
-        """The one place where new votes leave: append, sync, and only then send and count them."""
+    def _log_output(self, timer: Timer) -> None:
         output = self.simplex.take_output()
-        records: list[Certificate | Vote] = [*output.certificates, *output.votes]
-        for record in records:
-            self.store.append(record)
-        if output.certificates:
-            for peer in self.peers.list_fetching(self._clock.get_monotonic_ms()):
-                for certificate in output.certificates:
-                    self._transport.send(peer, certificate)
-        # A power loss must not put a rejoined validator back into a term in which it cannot vote.
-        if output.votes or self.durable_term != self.simplex.term:
-            start_ms = self._clock.get_monotonic_ms()
-            self.store.sync()
-            self.stage_times.record_work(Work.SYNC, start_ms)
-            self.durable_term = self.simplex.term
-        if output.votes:
-            self._transport.broadcast(*output.votes)
-        for vote in output.votes:
-            self.simplex.add_vote(vote)
-            is_notarize = vote.statement.kind == VoteKind.NOTARIZE
-            self.stage_times.mark(Stage.NOTARIZE_VOTE if is_notarize else Stage.FINALIZE_VOTE)
+        self.vote_log.append_output(output, self._clock.get_monotonic_ms())
+        for peer in self.peers.list_fetching(timer.now_ms) if output.certificates else ():
+            for certificate in output.certificates:
+                self._outbox.send(peer, certificate)
         for first, second in output.conflicts:
             self._accuse(first, second)
-        return bool(output.votes or output.conflicts)
+            timer.request_wake(timer.now_ms)
 
     def _accuse(self, first: Vote, second: Vote) -> None:
         if first.signer == self.simplex.leader:
@@ -355,13 +354,12 @@ class Node:
         now_ms = self._clock.get_monotonic_ms()
         self.relay.submit(entry, self._key.public_key, self.chain.tip.state, now_ms, self._get_tick(now_ms))
 
-    def _report_status(self, timer: Timer) -> None:
+    def _update_complaint(self, timer: Timer) -> None:
         has_complaint = self.leader_monitor.has_complaint(
             self.voter.faulty_term, self.store.voting_floor, timer
         )
-        complaint_term = self.simplex.term if has_complaint else None
-        self.simplex.set_complaint(self.index, complaint_term)
-        self._heartbeat.step(complaint_term, timer)
+        self._complaint_term = self.simplex.term if has_complaint else None
+        self.simplex.set_complaint(self.index, self._complaint_term)
 
     def _get_tick(self, now_ms: float) -> float:
         return self._commit_count + now_ms / TICK_MS

@@ -51,6 +51,7 @@ def _create_limits(host):
         "Attestations._validators": digest_count,
         "Attestations._digests[]": MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
         "_Candidate.batches": MAX_BLOCK_BATCH_COUNT,
+        "Limits._buckets": 3 * size + 2,
         "Relay._window": node.limits.window_batch_count,
         "FairQueue._items": queued_count,
         "FairQueue._heap": queued_count,

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from gridquorum.protocol.encoding import encode
-from gridquorum.protocol.votes import VoteKind
+from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from tests.simulator.checkers import CheckError
 
@@ -25,6 +25,21 @@ class VoteChecker:
         self._highest_finalize_views = {}
         self._nullify_views_by_term = defaultdict(set)
         self._forgotten_terms = {}
+        # By signature, the header and the block's violation at the time at which a vote was cast.
+        self._casts = {}
+
+    def watch_store(self, host, store):
+        """The block may be finalized, and the clock may move, while a vote is being synced."""
+        append = store.append
+
+        def append_record(record):
+            if type(record) is Vote and host.is_honest and record.statement.kind != VoteKind.NULLIFY:
+                block = host.node.chain.get_unfinalized_block(record.statement.block_digest)
+                violation = block and self._find_block_violation(host, record.statement, block)
+                self._casts[record.signature] = (block and block.header, violation)
+            append(record)
+
+        store.append = append_record
 
     def could_be_certified(self, kind, view, digest):
         """Whether the honest votes so far, and a vote of every Byzantine validator, make a quorum."""
@@ -91,12 +106,12 @@ class VoteChecker:
             if not self.could_be_certified(VoteKind.NOTARIZE, view, digest):
                 return "without a notarization"
         # The clock, and after damage the block, are no longer those with which a recovered vote was cast.
-        return None if is_recovered else self._find_block_violation(host, statement)
+        if is_recovered:
+            return None
+        header, violation = self._casts.pop(vote.signature)
+        return violation if header and host.disk.is_durable(encode(header)) else "without a durable block"
 
-    def _find_block_violation(self, host, statement):
-        block = host.node.chain.get_unfinalized_block(statement.block_digest)
-        if block is None or not host.disk.is_durable(encode(block.header)):
-            return "without a durable block"
+    def _find_block_violation(self, host, statement, block):
         context = block.header.context
         if context.parent_view and not self.could_be_certified(
             VoteKind.NOTARIZE, context.parent_view, context.parent_digest

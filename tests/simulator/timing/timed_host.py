@@ -7,6 +7,7 @@ from gridquorum.protocol.encoding import decode_union, encode
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.simulation import control
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
+from gridquorum.validator.effects import JobKind
 from gridquorum.validator.messages import BatchMessage, BlockProposal, PeerMessage, SyncResponse
 from tests.simulator.host import Host
 from tests.simulator.timing.faults import FAULTS
@@ -45,6 +46,11 @@ class TimedHost(Host):
         self._fault = MessageFault(SimpleNamespace(validator=self))
         self._add_cost(self.node.chain, "execute", EXECUTION_MS)
         self._add_cost(self.node.store, "sync", SYNC_MS)
+
+    def run_job(self, job):
+        if job.kind == JobKind.SYNC:
+            self._spend(SYNC_MS)
+        return job.run()
 
     def transmit(self, peer, message, frame):
         self._spend(SEND_MS)

@@ -30,8 +30,9 @@ from gridquorum.validator.batches.pool import (
 )
 from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.batches.selection import fill_block
+from gridquorum.validator.effects import Outbox
 from gridquorum.validator.limits import Limits
-from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission, PeerTransport
+from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.timer import Timer
 
@@ -60,7 +61,7 @@ class Dissemination:
         index: int,
         limits: Limits,
         authenticator: BatchAuthenticator,
-        transport: PeerTransport,
+        outbox: Outbox,
     ) -> None:
         self.pool = BatchPool(committee, limits)
         self.collection: Collection | None = None
@@ -68,7 +69,7 @@ class Dissemination:
         self._index = index
         self._limits = limits
         self._authenticator = authenticator
-        self._transport = transport
+        self._outbox = outbox
         # Twice a relay's own burst, since its clock of ticks differs from this validator's.
         self._budgets = [limits.create_relay_budget(burst_factor=2) for _ in range(committee.size)]
         # A relay can evict its own batches from the pool at will, but must not undo what they were used for:
@@ -103,7 +104,7 @@ class Dissemination:
     def publish(self, relayed: RelayedBatch, state: market.State, now_ms: float) -> None:
         for peer in list_peers(self._index, self._committee.size):
             tags = b"".join([get_tag(authenticator, peer) for authenticator in relayed.authenticators])
-            self._transport.send(peer, BatchMessage(relayed.batch, tags))
+            self._outbox.send(peer, BatchMessage(relayed.batch, tags))
         self._add(relayed.batch, self._index, True, state, now_ms)
 
     def receive(
@@ -149,12 +150,12 @@ class Dissemination:
         if self._vouched_view < view:
             self._vouched_view = view
             digests = tuple(pooled.batch.digest for pooled in batches if pooled.is_authentic)
-            self._transport.broadcast(Acknowledgement(digests))
+            self._outbox.broadcast(Acknowledgement(digests))
         return False
 
     def request(self, digests: Iterable[Digest], peer: int, retry_ms: float, timer: Timer) -> None:
         if due_digests := self._start_requests(digests, retry_ms, timer):
-            self._transport.send(peer, BatchRequest(tuple(due_digests)))
+            self._outbox.send(peer, BatchRequest(tuple(due_digests)))
 
     def retain_proposed(self, batches: Iterable[PooledBatch]) -> None:
         self._proposed_batches = {pooled.batch.digest: pooled for pooled in batches}
@@ -167,17 +168,17 @@ class Dissemination:
         )
         held = [pooled for pooled in found if pooled]
         for pooled in held:
-            self._transport.send(peer, BatchMessage(pooled.batch))
+            self._outbox.send(peer, BatchMessage(pooled.batch))
         return sum(pooled.size for pooled in held)
 
     def resend(self, peer: int, leader: int) -> None:
         """Repeat what a peer missed while it was disconnected."""
         for pooled in self.pool.batches.values():
             if pooled.source == self._index:
-                self._transport.send(peer, BatchMessage(pooled.batch))
+                self._outbox.send(peer, BatchMessage(pooled.batch))
         reported_digests = self.pool.omissions.get_digests(self._index)
         for digests in _split_digests([digest for digest in self.pool.batches if digest in reported_digests]):
-            self._transport.send(peer, Omission(digests))
+            self._outbox.send(peer, Omission(digests))
         if peer == leader:
             self._repeat_acknowledgements()
 
@@ -230,7 +231,7 @@ class Dissemination:
                 if leader == self._index:
                     self.pool.acknowledgements.add(leader, digests)
                 else:
-                    self._transport.send(leader, Acknowledgement(digests))
+                    self._outbox.send(leader, Acknowledgement(digests))
 
     def record_omissions(self, reporter: int, digests: Sequence[Digest]) -> None:
         omissions = self.pool.omissions
@@ -261,7 +262,7 @@ class Dissemination:
                 pooled.has_valid_signatures = self._check_signatures(pooled)
         for digests in _split_digests([item.batch.digest for item in overdue if item.has_valid_signatures]):
             self.record_omissions(self._index, digests)
-            self._transport.broadcast(Omission(digests))
+            self._outbox.broadcast(Omission(digests))
             timer.request_wake(timer.now_ms)
 
     def fetch_omitted(self, retry_ms: float, timer: Timer) -> None:
@@ -286,7 +287,7 @@ class Dissemination:
             if reported := tuple(
                 digest for digest in due_digests if peer in omissions.get_validators(digest)
             ):
-                self._transport.send(peer, BatchRequest(reported))
+                self._outbox.send(peer, BatchRequest(reported))
 
     def select_batches(self) -> list[PooledBatch]:
         """What the leader can name now; reported batches have priority."""

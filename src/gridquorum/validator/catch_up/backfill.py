@@ -19,8 +19,9 @@ from gridquorum.validator.catch_up.sync_server import (
     estimate_size,
 )
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.effects import Outbox
 from gridquorum.validator.limits import Limits
-from gridquorum.validator.messages import HistoryRequest, HistoryResponse, PeerTransport, SyncResponse
+from gridquorum.validator.messages import HistoryRequest, HistoryResponse, SyncResponse
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
 
@@ -37,12 +38,12 @@ class Backfill:
         store: Store,
         peers: Peers,
         limits: Limits,
-        transport: PeerTransport,
+        outbox: Outbox,
     ) -> None:
         self._chain = chain
         self._store = store
         self._peers = peers
-        self._transport = transport
+        self._outbox = outbox
         self._rotation = PeerRotation(nonce, committee)
         self._deadline_ms = 0.0
         self._limits = limits
@@ -63,7 +64,7 @@ class Backfill:
                 return
             self._next_peer, self._request_times_ms[peer] = None, timer.now_ms
             self._deadline_ms = timer.now_ms + HISTORY_TIMEOUT_MS
-            self._transport.send(peer, self._create_request(gap))
+            self._outbox.send(peer, self._create_request(gap))
 
     def receive(self, peer: int, response: HistoryResponse) -> None:
         if peer not in self._request_times_ms:

@@ -12,6 +12,7 @@ from gridquorum.validator.catch_up.sync_server import (
     estimate_size,
 )
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.effects import Outbox
 from gridquorum.validator.limits import TICK_MS, Limits
 
 # What one peer may fetch. Catching up needs more than a block per tick.
@@ -36,13 +37,13 @@ class PeerService:
         store: Store,
         dissemination: Dissemination,
         limits: Limits,
-        transport: messages.PeerTransport,
+        outbox: Outbox,
     ) -> None:
         self._simplex = simplex
         self._chain = chain
         self._store = store
         self._dissemination = dissemination
-        self._transport = transport
+        self._outbox = outbox
 
         def get_limits() -> tuple[float, float]:
             return (
@@ -68,5 +69,5 @@ class PeerService:
         else:
             response = answer_history_request(request, self._store)
         budget.charge(estimate_size(finalized.block for finalized in response.finalized_blocks))
-        self._transport.send(peer, response)
+        self._outbox.send(peer, response)
         return True

@@ -12,10 +12,10 @@ from gridquorum.protocol.votes import Certificate
 from gridquorum.validator.catch_up import verification
 from gridquorum.validator.catch_up.peer_rotation import PeerRotation
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.effects import Outbox
 from gridquorum.validator.messages import (
     MAX_SYNC_CERTIFICATE_COUNT,
     MAX_SYNC_DIGEST_COUNT,
-    PeerTransport,
     SyncRequest,
     SyncResponse,
 )
@@ -35,14 +35,14 @@ class CatchUp:
         chain: Chain,
         peers: Peers,
         pacemaker: Pacemaker,
-        transport: PeerTransport,
+        outbox: Outbox,
         commit: Callable[[Certificate], None],
     ) -> None:
         self._simplex = simplex
         self._chain = chain
         self._peers = peers
         self._pacemaker = pacemaker
-        self._transport = transport
+        self._outbox = outbox
         self._commit = commit
         self._rotation = PeerRotation(nonce, simplex.committee)
         self._position = (0, 0)
@@ -102,7 +102,7 @@ class CatchUp:
             self._asked_peers.add(peer)
             self._forwarding_peers.add(peer)
             first_view = max(self._first_views.pop(peer, 0), simplex.finalized.view + 1)
-            self._transport.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
+            self._outbox.send(peer, SyncRequest(self._chain.height, first_view, missing_digests))
 
     def receive(self, peer: int, response: SyncResponse) -> None:
         if peer not in self._asked_peers:

@@ -18,7 +18,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store
-from gridquorum.validator.clients import Client
+from gridquorum.validator.effects import Effects, JobKind
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
 from gridquorum.validator.hosting.client_links import ClientLinks
 from gridquorum.validator.hosting.health import HealthTracker
@@ -26,7 +26,7 @@ from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
 from gridquorum.validator.hosting.runtime import tune_runtime
 from gridquorum.validator.hosting.stepper import Stepper
-from gridquorum.validator.messages import HistoryRequest, PeerMessage, SyncRequest
+from gridquorum.validator.messages import HistoryRequest, SyncRequest
 from gridquorum.validator.node import Node, NodeStatus
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
@@ -70,9 +70,7 @@ class ValidatorProcess:
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
         store, nonce = Store.open(self._disk, genesis.fingerprint), os.urandom(DIGEST_SIZE)
-        self.node = node = Node(
-            genesis, index, signing_key, store, clock, self, self._send_to_client, nonce, earlier
-        )
+        self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier)
         self._roster = node.chain.tip.state.roster
         self._address = (listen_host, committee.cards[index].port)
         self._signing_key = signing_key
@@ -121,26 +119,6 @@ class ValidatorProcess:
     def notify_clock_change(self) -> None:
         self._stepper.queue_step()
 
-    # The node's transport.
-
-    def send(self, peer: int, message: PeerMessage) -> None:
-        if isinstance(message, (SyncRequest, HistoryRequest)):
-            self.peer_links.expect_response(peer)
-        self.send_to_peer(peer, encode(message))
-
-    def broadcast(self, *messages: PeerMessage) -> None:
-        frames = [encode(message) for message in messages]
-        for peer in list_peers(self.node.index, self.node.committee.size):
-            if connection := self.peer_links.connections.get(peer):
-                connection.cork()
-            for frame in frames:
-                self.send_to_peer(peer, frame)
-            if connection:
-                connection.uncork()
-
-    def _send_to_client(self, client: Client, message: ServerMessage) -> None:
-        self.send_to_client(cast(Connection, client), message)
-
     # All traffic passes through these four methods, so that a subclass can observe or alter it.
 
     def send_to_peer(self, peer: int, frame: bytes) -> None:
@@ -151,6 +129,7 @@ class ValidatorProcess:
 
     def receive_from_peer(self, peer: int, frame: bytes) -> None:
         self.peer_links.deliver_frame(peer, frame)
+        self._perform_effects()
 
     def receive_from_client(self, connection: Connection, frame: bytes) -> None:
         message = _decode_client_message(frame)
@@ -158,6 +137,7 @@ class ValidatorProcess:
             self.send_to_client(connection, self._create_status_report(message.request_id))
         else:
             self.node.receive_from_client(connection, message)
+            self._perform_effects()
 
     def _create_status_report(self, request_id: int) -> StatusReport:
         status, disk_usage = self.get_status(), shutil.disk_usage(self._data_directory)
@@ -192,11 +172,44 @@ class ValidatorProcess:
         if not self.node.recovery.is_ready:
             self.client_links.close_connections()
         wake_ms = self.node.step()
+        while kinds := self._perform_effects():
+            # Input is read between a vote and the next decision, but not between an execution and its vote.
+            wake_ms = self.node.step() if JobKind.EXECUTION in kinds else 0.0
         if self._roster is not self.node.chain.tip.state.roster:
             self._roster = self.node.chain.tip.state.roster
             self.client_links.close_revoked_connections()
             self.peer_links.connect_committee()
         return wake_ms
+
+    def _perform_effects(self) -> list[JobKind]:
+        """Return the kinds of the jobs that have finished."""
+        kinds = []
+        while effects := self.node.take_effects():
+            self._send_messages(effects)
+            for job in effects.jobs:
+                self.node.finish_job(job, job.run())
+                kinds.append(job.kind)
+        return kinds
+
+    def _send_messages(self, effects: Effects) -> None:
+        for peer, messages in effects.peer_messages:
+            if peer is None:
+                self._broadcast([encode(message) for message in messages])
+                continue
+            if isinstance(messages[0], (SyncRequest, HistoryRequest)):
+                self.peer_links.expect_response(peer)
+            self.send_to_peer(peer, encode(messages[0]))
+        for client, message in effects.client_messages:
+            self.send_to_client(cast(Connection, client), message)
+
+    def _broadcast(self, frames: list[bytes]) -> None:
+        for peer in list_peers(self.node.index, self.node.committee.size):
+            if connection := self.peer_links.connections.get(peer):
+                connection.cork()
+            for frame in frames:
+                self.send_to_peer(peer, frame)
+            if connection:
+                connection.uncork()
 
     async def _maintain_store(self) -> None:
         # Between solves only: compression would compete with a round for the disk and the interpreter.

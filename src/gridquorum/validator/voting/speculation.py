@@ -15,7 +15,7 @@ from gridquorum.protocol.encoding import Digest
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
-from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.executor import Executor
 from gridquorum.validator.messages import BlockProposal
 
 # The leader keeps an announced time only if its clock is this close to it.
@@ -44,9 +44,12 @@ class TimeAnnouncer:
 
 
 class Speculator:
-    def __init__(self, simplex: Simplex, chain: Chain, dissemination: Dissemination) -> None:
+    def __init__(
+        self, simplex: Simplex, chain: Chain, executor: Executor, dissemination: Dissemination
+    ) -> None:
         self._simplex = simplex
         self._chain = chain
+        self._executor = executor
         self._dissemination = dissemination
         self._latest_proposal: BlockProposal | None = None
         self._prediction: tuple[Context, tuple[Digest, ...]] | None = None
@@ -64,19 +67,18 @@ class Speculator:
             self._credit = min(self._credit + 1, MAX_CREDIT) if is_hit else max(self._credit - MISS_COST, 0)
         self._latest_proposal, self._prediction = proposal, None
 
-    def execute_prediction(self, time_ms: int) -> ExecutedBlock | None:
+    def execute_prediction(self, time_ms: int) -> None:
         collection, latest, tip = self._dissemination.collection, self._latest_proposal, self._chain.tip
         if collection is None or collection.missing_sites or self._prediction or latest is None:
-            return None
+            return
         parent, view = tip.context, self._simplex.view
         is_time_plausible = parent.time_ms < latest.next_time_ms <= time_ms + MAX_CLOCK_SKEW_MS
         if latest.context != parent or view != parent.view + 1 or not is_time_plausible:
-            return None
+            return
         context = Context(
             parent.epoch, view, parent.height + 1, parent.view, tip.header.digest, latest.next_time_ms, True
         )
         batches = tuple(pooled.batch for pooled in self._dissemination.predict_batches())
         self._prediction = (context, tuple(batch.digest for batch in batches))
-        if self._credit < MISS_COST:
-            return None
-        return self._chain.execute_ahead(context, batches)
+        if self._credit >= MISS_COST:
+            self._executor.execute_ahead(context, batches)

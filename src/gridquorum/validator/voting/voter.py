@@ -15,6 +15,7 @@ from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.executor import Executor
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import BlockProposal
 from gridquorum.validator.timer import Timer
@@ -31,6 +32,9 @@ class _Candidate:
     batches: list[PooledBatch] | None = None
     executed: ExecutedBlock | None = None
 
+    def set_executed(self, executed: ExecutedBlock) -> None:
+        self.executed = executed
+
 
 class Voter:
     """Executes proposals, and votes notarize for a valid one of the current view."""
@@ -39,6 +43,7 @@ class Voter:
         self,
         simplex: Simplex,
         chain: Chain,
+        executor: Executor,
         dissemination: Dissemination,
         pacemaker: Pacemaker,
         limits: Limits,
@@ -47,6 +52,7 @@ class Voter:
         self.faulty_term = -1
         self._simplex = simplex
         self._chain = chain
+        self._executor = executor
         self._dissemination = dissemination
         self._pacemaker = pacemaker
         self._limits = limits
@@ -112,8 +118,8 @@ class Voter:
         elif candidates[context.view].proposal != proposal:
             self._reject(context.view)
 
-    def execute_next(self, timer: Timer) -> ExecutedBlock | None:
-        """Execute one proposal. One of a past view saves fetching its block."""
+    def execute_next(self, timer: Timer) -> bool:
+        """Start executing one proposal, and return whether there was one. A past view's saves a fetch."""
         candidates = self._candidates[self._simplex.leader]
         for view, candidate in list(candidates.items()):
             if (
@@ -123,8 +129,8 @@ class Voter:
                 del candidates[view]
             elif self._executed_view < view <= self._simplex.view and self._execute(candidate, timer):
                 self._executed_view = view
-                return candidate.executed
-        return None
+                return True
+        return False
 
     def vote(self, timer: Timer) -> None:
         simplex = self._simplex
@@ -170,7 +176,7 @@ class Voter:
             self._reject(proposal.context.view)
             return False
         batches = tuple(pooled.batch for pooled in candidate.batches)
-        candidate.executed = self._chain.execute_proposal(parent, proposal.context, batches)
+        self._executor.execute_proposal(parent, proposal.context, batches, candidate.set_executed)
         return True
 
     def _find_parent(self, proposal: BlockProposal) -> ExecutedBlock | None:

@@ -1,0 +1,78 @@
+"""What a Node asks its runtime to do. The parts of a Node add to one Effects value, and do nothing else.
+
+A message in it may leave at once. One that must follow a sync, which is any new vote, is added only when
+that sync's job finishes, so no runtime can send it early.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Any, NamedTuple, Protocol, TypeVar
+
+from gridquorum.protocol.client_messages import ServerMessage
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.validator.messages import PeerMessage
+
+T = TypeVar("T")
+
+
+class Client(Protocol):
+    @property
+    def remote_key(self) -> PublicKey: ...
+
+
+class JobKind(Enum):
+    SYNC = auto()
+    EXECUTION = auto()
+
+
+class Job(NamedTuple):
+    """Work that may leave the event loop. An error in `run` is fatal for the node."""
+
+    kind: JobKind
+    # Safe on any thread.
+    run: Callable[[], Any]
+    # Gets the result of `run` on the node's thread, like any other input.
+    finish: Callable[[Any], None]
+
+
+@dataclass(slots=True)
+class Effects:
+    """Deliver the messages, at best effort and in order, and then start the jobs."""
+
+    # With the receiver, or None for all peers.
+    peer_messages: list[tuple[int | None, tuple[PeerMessage, ...]]] = field(default_factory=list)
+    client_messages: list[tuple[Client, ServerMessage]] = field(default_factory=list)
+    jobs: list[Job] = field(default_factory=list)
+    # Freeing a state takes a millisecond, which can wait until the messages have left.
+    garbage: list[object] = field(default_factory=list)
+
+
+class Outbox:
+    def __init__(self) -> None:
+        self._effects: Effects | None = None
+
+    def send(self, peer: int, message: PeerMessage) -> None:
+        self._get_effects().peer_messages.append((peer, (message,)))
+
+    def broadcast(self, *messages: PeerMessage) -> None:
+        """The `messages` share one write to each peer."""
+        self._get_effects().peer_messages.append((None, messages))
+
+    def send_to_client(self, client: Client, message: ServerMessage) -> None:
+        self._get_effects().client_messages.append((client, message))
+
+    def start_job(self, kind: JobKind, run: Callable[[], T], finish: Callable[[T], None]) -> None:
+        self._get_effects().jobs.append(Job(kind, run, finish))
+
+    def free_later(self, value: object) -> None:
+        self._get_effects().garbage.append(value)
+
+    def take_effects(self) -> Effects | None:
+        effects, self._effects = self._effects, None
+        return effects
+
+    def _get_effects(self) -> Effects:
+        if self._effects is None:
+            self._effects = Effects()
+        return self._effects

@@ -1,0 +1,80 @@
+"""Executes proposed and predicted blocks as jobs, one at a time."""
+
+from collections.abc import Callable
+from functools import partial
+
+from gridquorum.network.clock import Clock
+from gridquorum.protocol.blocks import Batch, Context
+from gridquorum.storage.store import Store
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.effects import JobKind, Outbox
+from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.limits import Limits
+from gridquorum.validator.stages import Stage, StageTimes, Work
+
+Callback = Callable[[ExecutedBlock], None]
+
+
+class Executor:
+    """Start an execution only while `is_busy` is false."""
+
+    def __init__(
+        self,
+        chain: Chain,
+        store: Store,
+        limits: Limits,
+        stage_times: StageTimes,
+        clock: Clock,
+        outbox: Outbox,
+    ) -> None:
+        self.is_busy = False
+        self._chain = chain
+        self._store = store
+        self._limits = limits
+        self._stage_times = stage_times
+        self._clock = clock
+        self._outbox = outbox
+        self._predicted: ExecutedBlock | None = None
+
+    def execute_ahead(self, context: Context, batches: tuple[Batch, ...]) -> None:
+        """Execute a predicted child of the tip. It joins the chain's tree only if it is proposed."""
+        self._start_job(self._chain.tip, context, batches, self._keep_prediction)
+
+    def execute_proposal(
+        self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...], callback: Callback
+    ) -> None:
+        """`callback` gets the result: at once if it was predicted, and otherwise when the job finishes."""
+        predicted, self._predicted = self._predicted, None
+        # The context has the parent's digest.
+        if predicted and predicted.context == context and predicted.block.batches == batches:
+            self._add_proposal(callback, predicted)
+        else:
+            self._start_job(parent, context, batches, partial(self._add_proposal, callback))
+
+    def _start_job(
+        self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...], callback: Callback
+    ) -> None:
+        start_ms, self.is_busy = self._clock.get_monotonic_ms(), True
+
+        def finish_job(executed: ExecutedBlock) -> None:
+            self.is_busy = False
+            share = self._limits.get_usual_share(executed.block.entries)
+            self._stage_times.record_work(Work.EXECUTION, start_ms, share)
+            callback(executed)
+
+        # The disk writes the batches during the execution.
+        self._store.stage_batches(batches)
+        self._outbox.start_job(
+            JobKind.EXECUTION, partial(self._chain.execute, parent, context, batches), finish_job
+        )
+
+    def _keep_prediction(self, executed: ExecutedBlock) -> None:
+        self._stage_times.mark(Stage.PREDICTION)
+        self._predicted = executed
+
+    def _add_proposal(self, callback: Callback, executed: ExecutedBlock) -> None:
+        self._stage_times.mark(Stage.EXECUTION)
+        # The tip may have passed the block during its execution.
+        if executed.context.height > self._chain.height:
+            self._chain.add_executed(executed)
+        callback(executed)
