@@ -4,6 +4,7 @@ from random import Random
 
 from gridquorum.network import SystemClock
 from gridquorum.protocol.blocks import Batch
+from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.payloads import Bid
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
@@ -31,7 +32,7 @@ async def test_reported_bytes_do_not_show_that_a_bid_repeats_another_sites(tmp_p
             process._create_status_report(0).sent_bytes,
             connection.traffic.sent_bytes,
         )
-        process.send(1, BatchMessage(Batch(0, 0, (entry.data,))))
+        process.send_to_peer(1, encode(BatchMessage(Batch(0, 0, (entry.data,)))))
         return (
             process._create_status_report(0).sent_bytes - reported_bytes,
             connection.traffic.sent_bytes - wire_bytes,

@@ -228,7 +228,7 @@ class Node:
             self._lead(timer)
         has_executed = self._execute(timer)
         self.voter.vote(timer)
-        # The leader is not to blame for the time that this validator takes to execute.
+        # A complaint waits for the vote on the block that is being executed.
         if not self.executor.is_busy:
             self._update_complaint(timer)
         self._heartbeat.step(self._complaint_term, timer)
@@ -327,6 +327,7 @@ class Node:
         if self.executor.is_busy:
             return False
         if self.voter.execute_next(timer):
+            self.pacemaker.expect_block(timer.now_ms)
             return not self.executor.is_busy
         self._speculator.execute_prediction(timer.time_ms)
         return False
