@@ -27,7 +27,9 @@ def list_flags(report):
 def test_leaders_crash_and_pause_at_each_phase_and_lose_their_disks(tmp_path):
     report, verdict = run_and_judge(tmp_path, Size(12, 4), "phases", "outages")
     assert [len(event.struck_validators) for event in report.events[:10]] == [1] * 10
-    assert verdict.counts["balanced"] == 17
+    # Drift can open more solves while a validator recovers, and after the last one.
+    assert verdict.counts["balanced"] >= len(report.solves) >= 17
+    assert not any(solve.failure for solve in report.solves)
     assert list_flags(report) == set()
 
 

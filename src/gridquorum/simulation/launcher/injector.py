@@ -50,10 +50,15 @@ class Injector:
         clock: SimulatedClock,
         listener: RunListener,
         history: History,
+        awaits_recovery: bool,
     ) -> None:
         self.reports = [EventReport(event.type_name) for event in scenario.events]
         # The highest view that a header or a validator's status has shown.
         self.view = 0
+        # With `awaits_recovery`, events skip the solves that open while a validator has lost its votes.
+        self.skipped_solve_count = self._latest_solve = 0
+        self._awaits_recovery = awaits_recovery
+        self._lost_disk_events: set[int] = set()
         self._scenario, self._committee, self._fleet = scenario, committee, fleet
         self._meters, self._clock, self._listener = meters, clock, listener
         self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
@@ -122,6 +127,15 @@ class Injector:
             if not self._remaining_solve_counts[index]:
                 del self._remaining_solve_counts[index]
                 self._end(index, self._clock.get_time_ms())
+        if opened is not None and opened.solve > self._latest_solve:
+            self._latest_solve = opened.solve
+            # Drift opens solves without a skip of time. Over f validators that lose their votes never resume.
+            if self._awaits_recovery and self._lost_disk_events and self._round_triggers:
+                self.skipped_solve_count += 1
+                self._round_triggers = {
+                    index: (solve + 1, round_number)
+                    for index, (solve, round_number) in self._round_triggers.items()
+                }
         for index, (solve, round_number) in list(self._round_triggers.items()):
             is_open = opened is not None and opened.solve == solve and opened.round >= round_number
             # A round is known to be the last only when its block is finalized.
@@ -151,6 +165,8 @@ class Injector:
             request = control.StartFault(index, mode, sites, tuple(report.validators), phase)
             for validator in report.validators:
                 self._fleet.validators[validator].start_fault(request)
+            if event.mode in ("wipe", "rollback"):
+                self._lost_disk_events.add(index)
             if event.duration_solves is not None:
                 self._remaining_solve_counts[index] = event.duration_solves
         else:
@@ -186,6 +202,7 @@ class Injector:
             task = asyncio.create_task(self._time_recovery(report))
             self._recovery_tasks.add(task)
             task.add_done_callback(self._recovery_tasks.discard)
+            task.add_done_callback(lambda _: self._lost_disk_events.discard(index))
         else:
             self._notify_sites(control.EndEvent(index), time_ms)
             self._meters.physics.end_event(event)

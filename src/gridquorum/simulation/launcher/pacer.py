@@ -87,7 +87,10 @@ class Pacer:
 
     def _has_all_solves(self) -> bool:
         solve_count = self.options.solve_count
-        is_reached = solve_count is not None and len(self.recorder.solves) >= solve_count
+        is_reached = (
+            solve_count is not None
+            and len(self.recorder.solves) - self.injector.skipped_solve_count >= solve_count
+        )
         return is_reached and not self.recorder.is_recording
 
     def _is_idle(self) -> bool:

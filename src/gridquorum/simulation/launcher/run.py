@@ -149,7 +149,14 @@ class _Run:
         period_ms = self._options.reading_period_ms
         self._meters = meters = MeterFeed(self._scenario, district, verifier, wake, self._history, period_ms)
         self._injector = injector = Injector(
-            self._scenario, committee, fleet, meters, clock, self._listener, self._history
+            self._scenario,
+            committee,
+            fleet,
+            meters,
+            clock,
+            self._listener,
+            self._history,
+            self._options.awaits_recovery,
         )
         self._recorder = recorder = Recorder(
             genesis, reader, fleet, meters, injector, self._output, clock, self._listener, self._options, wake
@@ -190,7 +197,11 @@ class _Run:
         if self._history_recorder:
             self._history_recorder.handle_header(header)
         solve_count = self._options.solve_count
-        if header.outcome.solve_end and solve_count is not None and len(self._recorder.solves) >= solve_count:
+        if (
+            header.outcome.solve_end
+            and solve_count is not None
+            and len(self._recorder.solves) - self._injector.skipped_solve_count >= solve_count
+        ):
             return  # The ledger went on to another solve while the run's last one was being recorded.
         self._injector.handle_header(header)
         self._recorder.handle_header(header)
