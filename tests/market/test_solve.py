@@ -9,6 +9,7 @@ from gridquorum.protocol.outcome import FailureCause, Reason, Trigger
 from gridquorum.protocol.payloads import Fallback, SolveRequest
 from gridquorum.protocol.units import HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from tests.market.district import FIRST_INTERVAL, ROUND_MS, District
+from tests.market.test_credit import create_radial_district
 
 
 def compute_clearing_prices(district):
@@ -190,18 +191,8 @@ def test_site_that_was_silent_in_the_last_solve_can_return_until_round_8():
     assert district.get_rows()[3].round == solve_end.round_count
 
 
-def create_radial_district():
-    """Site 2 can supply 330 kW, and site 1 draws 300 kW."""
-    district = District()
-    district.lower_w[:] = district.upper_w[:] = 0
-    district.lower_w[2, 0] = -330_000
-    district.lower_w[1, 0] = district.upper_w[1, 0] = 300_000
-    return district
-
-
 def test_site_that_falls_silent_after_a_harmful_bid_is_held_instead_of_failing_the_solve():
     district = create_radial_district()
-    district.run_solve()
     district.open_solve()
     district.commit([*district.create_bids([2]), district.create_bid(2, 0)])
     assert district.run_solve(lambda: district.create_bids([2])).failure is None
@@ -211,7 +202,6 @@ def test_site_that_falls_silent_after_a_harmful_bid_is_held_instead_of_failing_t
 @pytest.mark.parametrize(("power_w", "imbalance_w"), [(0, 300_000), (-330_000, -30_000)])
 def test_responsive_site_that_leaves_its_row_is_named_and_not_held(power_w, imbalance_w):
     district = create_radial_district()
-    district.run_solve()
     district.lower_w[2, 0, 40] = district.upper_w[2, 0, 40] = power_w
     solve_end = district.run_solve()
     failure = solve_end.failure
@@ -221,7 +211,6 @@ def test_responsive_site_that_leaves_its_row_is_named_and_not_held(power_w, imba
 
 def test_shortage_within_the_tolerance_is_published_at_the_maximum_price():
     district = create_radial_district()
-    district.run_solve()
     district.lower_w[2, 0, 40] = -295_000
     solve_end = district.run_solve()
     assert (solve_end.failure, solve_end.max_imbalance_w) == (None, 5000)

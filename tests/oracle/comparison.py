@@ -39,7 +39,7 @@ def measure_schedule(driver):
     inputs, prices = _describe_inputs(driver), _get_prices(driver)
     optimum = solve_central(scenario, inputs, ROUNDING_KW, prices)
     cost = sum(
-        fit_site(site, scenario.forecast, inputs, row_w / 1000).cost
+        fit_site(site, scenario.forecast, inputs, row_w / 1000, np.abs(prices).max()).cost
         for site, row_w in zip(scenario.sites, plan.power_w, strict=True)
         if site.id not in inputs.held_kw
     )

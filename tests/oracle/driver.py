@@ -13,7 +13,7 @@ from gridquorum import market
 from gridquorum.market.solve_lifecycle import start_solve
 from gridquorum.protocol.encoding import decode, decode_power_vector, decode_vector64, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.outcome import Reason, Request, Trigger
+from gridquorum.protocol.outcome import Request, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid, Fallback
 from gridquorum.protocol.steps import decode_steps
@@ -83,7 +83,10 @@ class Driver:
         faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
         self._commit([self._sign_fallback(site) for site in faulty_sites], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, ())
-        parent = structs.replace(self.state, solve=None)
+        # The oracle knows no credit limits.
+        accounts = self.state.accounts
+        credit = structs.replace(accounts.credit, available_micros=np.full(len(self.keys), 1 << 60))
+        parent = structs.replace(self.state, solve=None, accounts=structs.replace(accounts, credit=credit))
         self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
         result = Result(KINDS[step], *self._run_rounds())
         if not result.is_published:
@@ -163,8 +166,8 @@ class Driver:
                 arrivals[busy_until[site]].append(self._sign(bid))
             outcome, elapsed_ms = self._commit(arrivals.pop(solve.round, []), closes_round=True)
             execution_ms.append(elapsed_ms)
-            if any(rejection.reason == Reason.NON_CONVEX for rejection in outcome.rejections):
-                raise RuntimeError(f"an honest answer to round {solve.round} failed the convexity check")
+            if outcome.flags:
+                raise RuntimeError(f"an honest answer to round {solve.round} was flagged: {outcome.flags}")
         self.solve_end, is_published = outcome.solve_end, outcome.solve_end.failure is None
         if is_published:
             for site, round_number in enumerate(self.state.schedule.plan.rounds.tolist()):

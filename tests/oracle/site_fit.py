@@ -9,7 +9,7 @@ from tests.oracle.program import InfeasibleError, Program
 
 MAX_DEVIATION_KW = 0.002
 SOLVER_TOLERANCE = 1e-9
-# Far above any marginal cost, so that a row's rounding is used only where the devices need it.
+# Added to the plan's highest price, so that a row's rounding is used only where the devices need it.
 DEVIATION_COST_PER_KWH = 1000.0
 STATE_TOLERANCES = {"stored_kwh": 0.005, "remaining_kwh": 0.005, "output_kw": 0.005, "temperature_c": 0.002}
 
@@ -21,7 +21,7 @@ class SiteFit:
     cost: float
 
 
-def fit_site(site, forecast, inputs, row_kw):
+def fit_site(site, forecast, inputs, row_kw, max_price=0.0):
     """Return how closely the site's devices can follow `row_kw`, and their least cost of doing so."""
     program = Program()
     model = SiteModel(program, site, forecast, inputs)
@@ -29,7 +29,7 @@ def fit_site(site, forecast, inputs, row_kw):
     if not any(draw.terms for draw in model.draw_kw):
         return SiteFit(_measure_deviation_kw(deviations, None), 0.0)
     bound = _bound_deviations(program, deviations)
-    program.add_cost(bound, DEVIATION_COST_PER_KWH * DT * INTERVAL_COUNT)
+    program.add_cost(bound, (DEVIATION_COST_PER_KWH + 4 * max_price) * DT * INTERVAL_COUNT)
     solution = program.solve(SOLVER_TOLERANCE)
     deviation_kw = _measure_deviation_kw(deviations, solution)
     if deviation_kw > MAX_DEVIATION_KW / 2:
