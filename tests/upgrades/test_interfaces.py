@@ -1,0 +1,19 @@
+import subprocess
+from pathlib import Path
+
+from tests.upgrades.installations import install_first_release
+from tests.upgrades.interface_script import list_names
+
+# Each needs its upgrade step in the changelog.
+REMOVED_NAMES = set()
+
+
+def test_commands_config_keys_and_api_fields_of_the_first_release_remain(tmp_path):
+    command = [
+        install_first_release(tmp_path) / "bin/python",
+        "-I",
+        Path(__file__).with_name("interface_script.py"),
+    ]
+    old_names = set(subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines())
+    assert {"gridquorum audit --compare", "SiteConfig.mqtt.host", "/v1/schedule?height"} <= old_names
+    assert old_names - set(list_names()) == REMOVED_NAMES
