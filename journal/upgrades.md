@@ -92,3 +92,18 @@ stops counting at the boundary at which the new one starts.
 With both pinned ledgers unchanged, 90 of 121 constants could be doubled. A richer ledger would need months of
 simulated time for some, and would still miss literals. Each module's syntax tree is hashed instead. The price is that a
 refactoring also needs the one command.
+
+## Measurements
+
+`python -m tests.upgrades.rehearsal` at 400 sites and 31 validators, on one 32-core machine whose load was 50 to 110
+from other work. The pause is the time between the last block of 0.1.0 and the first of 0.2.0.
+
+| Run | Pause | Notes |
+| --- | --- | --- |
+| 8 agent processes, 30 forced rounds | 16.9 s | Rounds took 1.4 s before the upgrade and 3 s while the agents restarted, so the first solve timed out. The run hit its time limit. |
+| 16 agent processes, 10 forced rounds | 7.2 s | The next schedule came 24 s after the stop. One block of 0.1.0 was finalized after the stop. |
+RUNS
+
+A wrong guess: a test with blocks in flight took 65 s per case, and the cause was not consensus. A validator without
+the earlier installation needs a snapshot, peers write those only between solves, and a solve without agents lasts
+until its timeout. Such a validator is not needed for the quorum, so that stayed.

@@ -47,6 +47,11 @@ def test_price_limit_in_no_known_unit_is_refused(root, value):
     assert "is not between 1 and 1024 units of account per kWh" in output
 
 
+def test_amount_in_whole_units_is_refused(root):
+    output = create_with_parameters(root, "[parameters.metering]\ndeposit_micros_per_kw = 1", exit_code=2)
+    assert "for 1 units, write 1000000" in output
+
+
 def test_stored_parameter_that_this_release_lacks_has_no_effect():
     stored = store_parameters({})
     assert load_parameters((*stored, {"no_such_parameter": 1})) == load_parameters(stored)

@@ -90,13 +90,16 @@ def test_terms_change_while_solves_go_on(root):
         )
         apply_change(root, "raise-limit", "--card", card)
         bakery.start()
-        wait_for_row(root, BAKERY, 450_000)
+        wait_until(
+            lambda: [line["message"] for line in bakery.read_log()].count("connected to the validators") > 1
+        )
 
         founders.create_site(root, "utility", founders.GRID_DEVICES.replace('id = "grid"', 'id = "utility"'))
         apply_change(root, "replace-grid", "--card", root / "utility/utility.site.card")
         run_command("site", "init", successor.config)
         successor.start()
         wait_for_row(root, SUCCESSOR, -450_000)
+        wait_for_row(root, BAKERY, 450_000)
         assert [service.stop() for service in (grid, bakery, successor, *validators)] == [0] * 7
 
     fingerprint = format_fingerprint(read_genesis_file(root / "genesis.json").fingerprint)

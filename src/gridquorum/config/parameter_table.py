@@ -34,6 +34,8 @@ _RANGE_BY_PARAMETER: Final = {
     "solve_timeout_ms": Meta(ge=5000, le=INTERVAL_MS // 2),
     "grace_ms": Meta(ge=500, le=INTERVAL_MS // 2),
 }
+# A smaller amount, other than 0, was typed in whole units.
+_MIN_MICROS: Final = 100
 
 
 def _list_field_types(record: Record, prefix: str = "") -> Iterator[tuple[str, Any]]:
@@ -98,6 +100,11 @@ def convert_table(source: str, table: msgspec.Struct) -> ParameterValues:
             is_storable = type(value) is int and type(RETIRED_DEFAULTS[name]) is int and 0 <= value < 1 << 60
             values[name] = value if is_storable else RETIRED_DEFAULTS[name]
         elif (scale := _find_fixed_point(_TYPE_BY_NAME[name])) is None:
+            if "_micros_" in name and 0 < value < _MIN_MICROS:
+                raise InputError(
+                    f"{source}, `{key}`: the unit is a millionth of the unit of account; "
+                    f"for {value} units, write {value * 1_000_000}"
+                )
             values[name] = value
         elif isinstance(value, tuple):
             values[name] = tuple(_parse_fixed_point(f"{source}, `{key}`", item, scale) for item in value)
