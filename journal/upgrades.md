@@ -87,6 +87,9 @@ Swapping the card in place is simpler, but the successor would inherit the prede
 join, both meters would count the same flow for 24 hours, and the old operator would be paid for it. The old meter now
 stops counting at the boundary at which the new one starts.
 
+The market's tests passed, and the first run with real agents never published again. An agent did not bid before it
+had a row, and no solve could publish one without the new grid connection. An agent now knows its join height.
+
 ## Pinning the rules
 
 With both pinned ledgers unchanged, 90 of 121 constants could be doubled. A richer ledger would need months of

@@ -48,7 +48,10 @@ class AgentCore:
         controller: Controller,
         store: SolveStore,
         clock: Clock,
+        join_height: int = 0,
     ) -> None:
+        """Schedules up to `join_height` have no row for the site."""
+        self._join_height = join_height
         self.genesis, self.site, self.key, self.store, self.clock = genesis, site, key, store, clock
         self.controller, self.planner = controller, (planner := controller.planner)
         planner.demand_cost_factor = derive_cost_factor(planner.specification, len(genesis.sites), key)
@@ -94,7 +97,9 @@ class AgentCore:
         if solve is None or (round_id := (solve.solve, solve.round)) < self._min_round_id:
             return None
         # Device states follow from the row in force, so a solve's inputs are not frozen before it is adopted.
-        is_row_adopted = self._schedule_solve == (-1 if schedule is None else schedule.solve)
+        # A new grid connection must bid without a row, since no solve can publish one before it does.
+        has_row = schedule is not None and schedule.height > self._join_height
+        is_row_adopted = self._schedule_solve == (schedule.solve if schedule and has_row else -1)
         if not is_row_adopted or solve.first_interval < self.controller.interval:
             return None
         self._min_round_id = round_id

@@ -159,7 +159,10 @@ class LiveSite:
         record = read_site_record(setup.state_directory)
         self._controller = controller = Controller(planner, setup.device_names, record, interval)
         controller.on_change = partial(self._save_change, controller)
-        core = AgentCore(setup.genesis, setup.index, setup.key, controller, self._solve_store, self._clock)
+        join_height = setup.members.join_heights.get(setup.index, 0)
+        core = AgentCore(
+            setup.genesis, setup.index, setup.key, controller, self._solve_store, self._clock, join_height
+        )
         verifier = self._monitor.verifier if self._monitor else Verifier(setup.genesis)
         self._agent = SiteAgent(core, verifier, on_adoption=partial(self._record_adoption, planner))
         self._has_agent.set()
