@@ -123,7 +123,7 @@ def _list_balances(bill: "Bill", account: "Account") -> Iterator[tuple[str, int]
     from gridquorum.config.times import format_time
     from gridquorum.protocol.units import INTERVAL_MS
 
-    yield "to pay now", bill.due_micros
+    yield "to pay for invoices and collateral", bill.due_micros
     yield "can be paid out", account.payable_micros
     for invoice in account.invoices:
         start, end = (
