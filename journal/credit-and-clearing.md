@@ -36,6 +36,9 @@ The earlier rules had four ranges, suspects, accomplices and defaulters. They he
 signed request defeated them. `credit` had 763 lines, and has under 500 with the meter cases that moved in. What is lost: attackers that together
 withdraw supply or raise their draw *within* their metered ranges can fail a solve that would balance at their last rows. They are named, and pay.
 
+The retry first required that the excesses could cover the whole imbalance. Forty of 100 sites at their maximum draw then failed 10 of 13
+solves without one flag: the supply that they had withdrawn was larger than their excess, so no retry ever made them break a limit. Any excess now suffices.
+
 ## The waterfall
 These variants were reasoned through, each against the attack that breaks it. Only the last was built.
 

@@ -3,14 +3,18 @@
 from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import structs
 
 from gridquorum import market
 from gridquorum.market.credit.cases import list_flags
 from gridquorum.market.credit.ranges import clip_to_range
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.cases import Ruling, Verdict
+from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.entries import sign_entry
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.units import INTERVAL_MS, VECTOR_SHAPE
 from gridquorum.simulation.events import SiteAttack
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.attacks.payments import compute_payments
@@ -24,6 +28,7 @@ KWH_PER_W_INTERVAL = 0.25 / 1000
 RECOVERY_INTERVAL_COUNT = 2
 # The first attacker's meter reads low while the others' are broken.
 HIDDEN_THEFT = "hidden_theft"
+VECTOR_REASONS = (Reason.OUT_OF_BOUNDS, Reason.BEYOND_LIMIT, Reason.MISSING_NOTICE, Reason.NON_CONVEX)
 MAGNITUDE_BY_MODE = {"meter_scale": 0.75, "check_meter_scale": 0.75, "false_cost": 0.2, "join_in_turn": 0.5}
 
 
@@ -45,7 +50,7 @@ class ObservedDistrict(InProcessDistrict):
         super().__init__(scenario, reading_period_ms=INTERVAL_MS, on_block=self._observe_block)
         self.scenario, self.attackers = scenario, []
         self.solves, self.timed_flags, self.true_power_w = [], [], {}
-        # The rounds with rejected entries, and those of them whose prices differ without these entries.
+        # The rounds with rejected entries, and those of them whose prices depend on the rejected values.
         self.rejecting_round_count = self.tainted_round_count = 0
         self._parent_state, self._record = self.state, SolveRecord()
 
@@ -151,11 +156,20 @@ class ObservedDistrict(InProcessDistrict):
             or (solve.bids.is_contained != parent.solve.bids.is_contained).any()
         ):
             return
-        rejected = {rejection.entry_index for rejection in transition.outcome.rejections}
-        entries = [entry for index, entry in enumerate(block.entries) if index not in rejected]
+        reasons = {rejection.entry_index: rejection.reason for rejection in transition.outcome.rejections}
+        entries = [
+            self._replace_vector(entry) if index in reasons else entry
+            for index, entry in enumerate(block.entries)
+            if index not in reasons or (reasons[index] in VECTOR_REASONS and isinstance(entry.payload, Bid))
+        ]
         outcome = market.execute_block(parent, replace(block, entries=entries)).outcome
         self.rejecting_round_count += 1
         self.tainted_round_count += outcome.prices != transition.outcome.prices
+
+    def _replace_vector(self, entry):
+        """Return a bid with other invalid values. Without any bid, the solve would wait for its site."""
+        bid = structs.replace(entry.payload, power_w=encode_vector32(np.full(VECTOR_SHAPE, -(1 << 31))))
+        return self.agents[bid.site].sign_payload(bid)
 
     def _describe_contained_inputs(self, solve):
         contained_w = clip_to_range(solve.bids.answers.power_w, solve.bids.limits.metered_w)

@@ -158,9 +158,7 @@ def create_radial_district():
 
 def test_solve_is_retried_only_once_and_holds_no_responsive_site():
     district = create_radial_district()
-    district.lower_w[2, 0] = -400_000
     assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
-    district.lower_w[2, 0] = -330_000
     end = run_with_firm_bid(district, [[385_000], [0]])
     assert (end.failure.sites[0], end.is_retried, district.state.schedule.plan.solve) == (SITE, False, 1)
     assert district.state.accounts.penalties.due_micros == {}

@@ -18,12 +18,13 @@ MAX_NAMED_SITE_COUNT: Final = 64
 def find_containable_excess(solve: Solve, tolerance_w: int) -> Mask:
     """Return the markets and directions in which a retry should allow only the metered ranges.
 
-    There are none if that could not restore the balance, or if dropping the demand-response shift could.
+    There are none if no excess adds to the imbalance, or if dropping the demand-response shift could end it.
+    A small excess suffices: a site that keeps it in the retry is a violator, and is held at its last row.
     """
     signs, imbalance_w = _find_failing_signs(solve, tolerance_w), solve.imbalance_w
-    can_balance = _compute_excess(solve, signs).sum() >= (imbalance_w * signs - tolerance_w).clip(0).sum()
+    has_excess = _compute_excess(solve, signs).any()
     exceeds_shift = ((imbalance_w + solve.task.shift_w) * signs > tolerance_w).any()
-    return np.stack(((signs < 0).any(1), (signs > 0).any(1)), -1) & bool(can_balance and exceeds_shift)
+    return np.stack(((signs < 0).any(1), (signs > 0).any(1)), -1) & bool(has_excess and exceeds_shift)
 
 
 def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:
