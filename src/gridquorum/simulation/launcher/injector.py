@@ -174,8 +174,7 @@ class Injector:
             self._meters.physics.start_event(event)
         history = self._history
         history.add(FaultStart(history.get_time_ms(), index, mode, report.validators, sites, bool(phase)))
-        if isinstance(event, LoadStep):
-            self._step_report_times_ms = [time_ms + delay_ms for delay_ms in STEP_REPORT_DELAYS_MS]
+        self._await_step_reports(event, time_ms)
         if event.duration_minutes is not None:
             self._end_times_ms[index] = time_ms + round(event.duration_minutes * MINUTE_MS)
         elif event.duration_seconds is not None:
@@ -206,7 +205,14 @@ class Injector:
         else:
             self._notify_sites(control.EndEvent(index), time_ms)
             self._meters.physics.end_event(event)
+            self._await_step_reports(event, time_ms)
         self._listener.handle_message(f"ended: {_describe_event(event, report)}")
+
+    def _await_step_reports(self, event: Event, time_ms: int) -> None:
+        """A skip past the readings that follow a step's start or end would delay its solve."""
+        if isinstance(event, LoadStep):
+            pending_ms = [report_ms for report_ms in self._step_report_times_ms if report_ms > time_ms]
+            self._step_report_times_ms = pending_ms + [time_ms + delay for delay in STEP_REPORT_DELAYS_MS]
 
     async def _time_recovery(self, report: EventReport) -> None:
         start_ms, waiting = self._clock.get_monotonic_ms(), set(report.validators)
