@@ -14,11 +14,17 @@ from gridquorum.market.exchange.convexity import (
     derive_answers,
     find_non_convex,
 )
+from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import compute_step_bits, expand_steps
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, VECTOR_SHAPE
 from tests.market import exact_exchange
 from tests.market.exact_exchange import MAX_POWER_W
+
+
+def start_exchange(parameters, width_w, warm_start, first_interval):
+    zones = Zones.create(np.full(len(width_w), -1), {})
+    return exchange.start_exchange(parameters, width_w, warm_start, first_interval, zones)
 
 
 def draw_extremes(random, site_count, lowest, highest):
@@ -61,7 +67,7 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scale
     warm_start = exchange.WarmStart(
         0, draw_prices(random) >> bits, draw_vectors(random, site_count) >> bits, warm_weights
     )
-    state = exchange.start_exchange(
+    state = start_exchange(
         MarketParameters(warm_level=2**28, infeasible_price=exchange.MAX_PRICE), width_w, warm_start, 0
     )
     previous = draw_answers(random, site_count)
@@ -74,12 +80,12 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scale
         observation = exchange.observe_round(state, target_w, answers, previous, *masks, adapts_weights=True)
         updated = exchange.update_exchange(state, observation, step_scale, is_relaxed=True)
         prices, reference_w, step_w, expected_weights = exact_exchange.compute_next_round(
-            state, power_w, previous, target_w, masks, step_scale, updated.min_weights
+            state, power_w, previous, target_w, masks, step_scale, updated.min_weights[0]
         )
         # The weights of a market in which a site cannot trade have no effect.
         assert_array_equal(updated.weights * (width_w > 0), expected_weights * (width_w > 0))
         assert_array_equal(expand_steps(updated.requests.step_bits), step_w)
-        assert_array_equal(updated.total_step_w, step_w.sum(0))
+        assert_array_equal(updated.total_step_w[0], step_w.sum(0))
         assert_array_equal(updated.requests.prices, prices)
         assert_array_equal(updated.requests.reference_w, reference_w)
         state, previous = updated, answers
@@ -94,7 +100,7 @@ def observe_answers(state, power_w, gradient):
 
 @pytest.mark.parametrize(("difference", "is_accurate"), [(0, True), (2**60, False), (-(2**60), False)])
 def test_error_does_not_overflow_at_the_largest_step(difference, is_accurate):
-    state = exchange.start_exchange(MarketParameters(cold_level=2**28), np.full((60, 2, 1), 2**36), None, 0)
+    state = start_exchange(MarketParameters(cold_level=2**28), np.full((60, 2, 1), 2**36), None, 0)
     observation = observe_answers(state, 0, difference - state.requests.prices)
     assert (measure_accuracy(state, observation, np.ones(60, bool)).error_percent == 0) == is_accurate
 
@@ -104,12 +110,12 @@ def test_maximum_price_proves_no_infeasibility_while_one_small_site_is_cheaper(c
     parameters = MarketParameters(starting_prices=(256 * PRICE_SCALE, 0))
     width_w = np.full((100, 2, 1), 1_000_000)
     width_w[0] = 50_000
-    state = exchange.start_exchange(parameters, width_w, None, 0)
+    state = start_exchange(parameters, width_w, None, 0)
     power_w, gradient = np.zeros((2, 100, *VECTOR_SHAPE), np.int64)
     gradient -= state.requests.prices
     power_w[1, 0, 7], gradient[0, 0, 7] = 20_000, -cost * PRICE_SCALE
     observation = observe_answers(state, power_w, gradient)
-    assert is_infeasibility_proven(state, observation, power_w.sum(0), 10_000) == is_proven
+    assert is_infeasibility_proven(state, observation, 10_000) == is_proven
 
 
 def is_non_convex(answers, earlier, site):
@@ -161,7 +167,7 @@ def test_history_keeps_each_sites_last_accepted_answers():
 
 
 def test_with_unchanged_steps_the_price_update_is_admms():
-    state = exchange.start_exchange(MarketParameters(), np.full((4, 2, 1), 2**20), None, 0)
+    state = start_exchange(MarketParameters(), np.full((4, 2, 1), 2**20), None, 0)
     requests, is_accepted = state.requests, np.ones(4, bool)
     power_w = np.random.default_rng(4).integers(0, 2**19, (4, *VECTOR_SHAPE), np.int32)
     answers = answer_requests(requests, power_w)
@@ -169,7 +175,7 @@ def test_with_unchanged_steps_the_price_update_is_admms():
         state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted, False
     )
     updated = exchange.update_exchange(state, observation, state.step_scale, is_relaxed=False)
-    expected = requests.prices + power_w.sum(0) * PRICE_SCALE / state.total_step_w
+    expected = requests.prices + power_w.sum(0) * PRICE_SCALE / state.total_step_w[0]
     np.testing.assert_allclose(updated.requests.prices, expected, atol=8)
     np.testing.assert_allclose(updated.requests.reference_w, power_w - power_w.mean(0) * 5 / 4, atol=1)
 
@@ -182,7 +188,7 @@ def test_warm_start_aligns_the_intervals_and_keeps_the_last_one_last(elapsed_cou
     values = np.broadcast_to(np.arange(HORIZON), (1, *VECTOR_SHAPE))
     warm_start = exchange.WarmStart(10, values[0], values, values)
     width_w = np.array([[[100], [0]]])
-    requests = exchange.start_exchange(MarketParameters(), width_w, warm_start, 10 + elapsed_count).requests
+    requests = start_exchange(MarketParameters(), width_w, warm_start, 10 + elapsed_count).requests
     assert requests.prices.tolist() == [expected, expected]
     assert requests.reference_w.tolist() == [[expected, [0] * HORIZON]]
     assert expand_steps(requests.step_bits)[0, :, 0].tolist() == [128, 0]

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from gridquorum.market.arrays import split_vectors
 from gridquorum.market.columns import BY_SITE
+from gridquorum.market.exchange.zones import Premiums
 from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.encoding import (
     Record,
@@ -31,6 +32,7 @@ class Plan(Record, frozen=True):
     power_w: Annotated[Int64Array, BY_SITE]
     # The round of each site's bid; 0 if the site is held.
     rounds: Annotated[Int64Array, BY_SITE]
+    premiums: Premiums = ()
 
 
 class Schedule(Record, frozen=True):
@@ -61,6 +63,7 @@ def publish_plan(plan: Plan, height: int, grid_sites: Sequence[int]) -> tuple[Sc
         encode_vector64(plan.prices),
         encode_power_vector(plan.shift_w),
         totals,
+        tuple((feeder, encode_vector64(premium)) for feeder, premium in plan.premiums),
     )
     vectors = split_vectors(plan.power_w)
     rows = (

@@ -10,6 +10,7 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
 from gridquorum.market.exchange.update import start_exchange
+from gridquorum.market.feeder_limits import create_zones
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable, Submission
@@ -80,7 +81,9 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         number=state.solve_count + 1,
         task=task,
         is_cold=state.warm_start is None,
-        exchange=start_exchange(parameters, upper_w - lower_w, state.warm_start, task.first_interval),
+        exchange=start_exchange(
+            parameters, upper_w - lower_w, state.warm_start, task.first_interval, create_zones(topology)
+        ),
         bids=bids.contain_sites(get_quarantined_sites(cases)),
         participation=Participation.create(state.is_site_expected),
         term=block.term,

@@ -4,11 +4,21 @@ from enum import IntEnum
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
 from gridquorum.protocol.changes import Handover, RosterReference
-from gridquorum.protocol.encoding import Counter, Digest, Index, Name, PowerVector, Record, Vector64
+from gridquorum.protocol.encoding import (
+    Counter,
+    Digest,
+    Index,
+    Name,
+    PowerVector,
+    Record,
+    Vector64,
+    decode_vector64,
+)
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.merkle import Salt
 from gridquorum.protocol.rules import FIRST_RULES_VERSION
 from gridquorum.protocol.steps import StepVector
+from gridquorum.protocol.units import Int64Array
 
 
 class Trigger(IntEnum):
@@ -125,6 +135,8 @@ class SolveFailure(Record, frozen=True):
     cause: FailureCause = FailureCause.INFEASIBLE
     # The contained and the suspected sites, and then those that moved towards the imbalance. Not a flag.
     sites: tuple[Index, ...] = ()
+    # The feeder whose limit `imbalance_w` passes; None if it is the district's imbalance.
+    feeder: Index | None = None
 
 
 class SolveEnd(Record, frozen=True):
@@ -193,6 +205,13 @@ class Request(Record, frozen=True):
     # None if only the connection limits apply.
     limits: SiteLimits | None = None
     salt: Salt = b""
+    # What the site's feeder pays beyond the district's prices; None if it is not congested.
+    premiums: Vector64 | None = None
+
+    def decode_prices(self, outcome: Outcome) -> Int64Array:
+        """Return the prices that the site is to answer."""
+        prices = decode_vector64(outcome.prices)
+        return prices if self.premiums is None else prices + decode_vector64(self.premiums)
 
 
 class ScheduleTotals(Record, frozen=True):
@@ -211,6 +230,8 @@ class ScheduleSummary(Record, frozen=True):
     shift_w: PowerVector
     # Totals of the rows, so that a reader need not fetch them; None in a schedule of release 0.1.0.
     totals: ScheduleTotals | None = None
+    # Each congested feeder, with what its prices add to `prices`.
+    premiums: tuple[tuple[Index, Vector64], ...] = ()
 
 
 class ScheduleRow(Record, frozen=True):

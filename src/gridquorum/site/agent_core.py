@@ -112,7 +112,7 @@ class AgentCore:
             self._is_change_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
             reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
-            step = StepInput(reference_w, step_w, decode_vector64(header.outcome.prices))
+            step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
             self._unsigned_plan = (round_id, step, self._history.problem.solve_step(*step))
         return self._unsigned_plan[1:]
 

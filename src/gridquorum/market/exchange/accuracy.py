@@ -22,6 +22,7 @@ from gridquorum.market.exchange.update import (
     MAX_PRICE,
     Exchange,
     Observation,
+    average_costs,
     compute_price_responses,
     divide_by_steps,
     sum_steps,
@@ -32,6 +33,7 @@ from gridquorum.market.exchange.weights import (
     STEP_SCALE_BITS,
     compute_steps,
 )
+from gridquorum.market.exchange.zones import Congestion
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 # A price's uncertainty may be its magnitude plus a floor, divided by this.
@@ -50,7 +52,8 @@ CERTIFICATE_PRICE_DIVISOR: Final = 64
 
 
 class Accuracy(Struct, frozen=True):
-    # The step-weighted mean of the marginal costs, and its uncertainty.
+    congestion: Congestion
+    # By zone: the step-weighted mean of the marginal costs, and its uncertainty.
     prices: Int64Array
     price_uncertainties: Int64Array
     # The largest ratio of a price's uncertainty, or of the residuals' value, to its target.
@@ -67,29 +70,37 @@ class PriceMean(Struct, frozen=True):
     weight_sum: int = 0
 
     def add_round(self, exchange: Exchange, observation: Observation) -> "PriceMean":
-        prices, weight = exchange.requests.prices + observation.imbalance_price, isqrt(exchange.step_scale)
+        prices = (
+            observation.congestion.share_pool(exchange.requests.zone_prices) + observation.imbalance_price
+        )
+        weight = isqrt(exchange.step_scale)
         return PriceMean(self.price_sum + weight * prices, self.weight_sum + weight)
 
     def compute_prices(self, accuracy: Accuracy, max_price: int) -> Int64Array:
-        """Return the mean, as far as the last answers agree with it."""
+        """Return the mean by zone, as far as the last answers agree with it."""
         change = self.price_sum // self.weight_sum - accuracy.prices
         limit = accuracy.price_uncertainties
-        return clip_values(accuracy.prices + change.clip(-limit, limit), max_price)
+        return accuracy.congestion.order_prices(
+            clip_values(accuracy.prices + change.clip(-limit, limit), max_price)
+        )
 
 
 def measure_accuracy(exchange: Exchange, observation: Observation, is_counted: Mask) -> Accuracy:
     """A counted site's last answer stands in for a missing one, so omitting it cannot hide a disagreement."""
-    prices, answers = exchange.requests.prices, observation.answers
-    step_bits = compute_steps(exchange.width_w, observation.weights, exchange.step_scale, prices)
+    zones, congestion, answers = exchange.zones, observation.congestion, observation.answers
+    prices = exchange.requests.zone_prices
+    step_bits = compute_steps(exchange.width_w, observation.weights, exchange.step_scale, prices, zones)
     response_w, total_step_w = compute_price_responses(exchange, answers, prices, step_bits, is_counted)
-    total_step_w -= sum_steps(step_bits, ~is_counted)
-    change = divide_by_steps(-response_w.sum(0), total_step_w, prices)
-    mean_prices = np.where(observation.is_exhausted, prices, prices + change)
+    total_step_w -= sum_steps(step_bits, ~is_counted, zones)
+    mean_prices = average_costs(
+        congestion, prices, zones.sum_rows(response_w), total_step_w, observation.is_exhausted
+    )
     response_w, _ = compute_price_responses(exchange, answers, mean_prices, step_bits, is_counted)
-    imbalance_w = observation.accepted_imbalance_w
+    imbalance_w, prices = observation.accepted_imbalance_w, congestion.share_pool(prices)
     rounding_w = MIN_PERSISTENT_IMBALANCE_W + len(step_bits) // 2
-    residual_w = (np.abs(response_w).sum(0) + np.abs(imbalance_w) - rounding_w).clip(0)
-    uncertainties = divide_by_steps(residual_w, total_step_w, prices)
+    total_response_w = congestion.sum_pool(zones.sum_rows(np.abs(response_w, out=response_w)))
+    residual_w = (total_response_w + np.abs(imbalance_w) - rounding_w).clip(0)
+    uncertainties = divide_by_steps(residual_w, congestion.sum_pool(total_step_w), prices)
 
     magnitudes = np.abs(prices)
     floor, divisor = (_interpolate(pair, len(step_bits)) for pair in (PRICE_FLOORS, RESIDUAL_VALUE_DIVISORS))
@@ -97,13 +108,16 @@ def measure_accuracy(exchange: Exchange, observation: Observation, is_counted: M
     ordinary_prices = np.minimum(magnitudes, SCARCITY_PRICE)
     traded_value = 1 + _multiply_exactly(
         ordinary_prices + (magnitudes - ordinary_prices) // SCARCITY_VALUE_DIVISOR,
-        np.abs(answers.power_w).sum(0),
+        zones.sum_rows(np.abs(answers.power_w)),
     )
-    residual_value = _multiply_exactly(np.maximum(magnitudes, SCARCITY_PRICE), residual_w)
+    residual_value = _multiply_exactly(
+        np.maximum(magnitudes, SCARCITY_PRICE), congestion.count_pool_once(residual_w)
+    )
     residual_value = (residual_value << STEP_SCALE_BITS) // exchange.step_scale
     is_static = np.abs(imbalance_w) > rounding_w + 4 * observation.movement_w
-    imbalance_value = abs(_multiply_exactly(prices, imbalance_w))
+    imbalance_value = abs(_multiply_exactly(prices, congestion.count_pool_once(imbalance_w)))
     return Accuracy(
+        congestion,
         mean_prices,
         uncertainties,
         max(price_error_percent, 100 * divisor * residual_value // traded_value),
@@ -111,9 +125,7 @@ def measure_accuracy(exchange: Exchange, observation: Observation, is_counted: M
     )
 
 
-def is_infeasibility_proven(
-    exchange: Exchange, observation: Observation, imbalance_w: Int64Array, tolerance_w: int
-) -> bool:
+def is_infeasibility_proven(exchange: Exchange, observation: Observation, tolerance_w: int) -> bool:
     """Whether the answers show that the imbalance costs about the maximum price per kWh to remove.
 
     Marginal costs g are subgradients. So for any prices p, vectors that balance cost at least
@@ -121,8 +133,13 @@ def is_infeasibility_proven(
     a site that could still help has a marginal cost far below the price, and makes the bound negative.
     """
     max_price, is_free = exchange.max_price, ~observation.is_held
-    prices = np.where(observation.is_exhausted, max_price * np.sign(imbalance_w), exchange.requests.prices)
-    differences = np.abs(observation.answers.gradient[is_free] + prices)
+    congestion = observation.congestion
+    imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, observation.target_w)
+    prices = np.where(
+        observation.is_exhausted, max_price * np.sign(imbalance_w), exchange.requests.zone_prices
+    )
+    prices, imbalance_w = congestion.order_prices(prices), congestion.count_pool_once(imbalance_w)
+    differences = np.abs(observation.answers.gradient[is_free] + exchange.zones.spread(prices, is_free))
     differences = (differences - max_price // CERTIFICATE_PRICE_DIVISOR).clip(0, MAX_PRICE).sum(-1)
     max_saving = _multiply_exactly(differences, exchange.width_w[is_free])
     return 2 * (_multiply_exactly(prices, imbalance_w) - max_saving) >= max_price * tolerance_w

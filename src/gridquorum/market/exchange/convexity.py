@@ -59,14 +59,15 @@ class Answers(Struct, frozen=True, dict=True):
 def derive_answers(
     power_w: Int64Array, reference_w: Int64Array, step_bits: StepBits, prices: Int64Array
 ) -> Answers:
-    """Return the marginal costs that vectors reveal, given the request that they answer."""
+    """Return the marginal costs that vectors reveal, given the request. `prices` may be by site."""
+    prices = np.broadcast_to(prices, power_w.shape)
     gradient, max_gradient = np.empty(power_w.shape, np.int64), np.empty(len(power_w), np.int64)
     is_fixed = step_bits[:, :, 0] == 0
     for sites in split_sites(len(power_w)):
         block = reference_w[sites] - power_w[sites]
         block <<= PRICE_BITS + 1
         block >>= step_bits[sites].astype(np.int64)
-        np.subtract(block, prices, out=gradient[sites])[is_fixed[sites]] = 0
+        np.subtract(block, prices[sites], out=gradient[sites])[is_fixed[sites]] = 0
         max_gradient[sites] = reduce_by_site(np.maximum, np.abs(gradient[sites], out=block))
     return Answers(power_w, gradient, step_bits, max_gradient)
 

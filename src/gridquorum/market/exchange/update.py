@@ -15,12 +15,19 @@ from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange import weights as weight_rules
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import Logarithms
+from gridquorum.market.exchange.zones import (
+    MAX_IMBALANCE_W,
+    Congestion,
+    Premiums,
+    Zones,
+    find_congestion,
+    multiply_by_total_steps,
+)
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import StepBits, expand_steps
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
-MAX_IMBALANCE_W: Final = 1 << 37
 MAX_PRICE: Final = 1 << 34
 MAX_PRICE_DIFFERENCE: Final = 1 << 30
 # A round may change a price by this much, or by half of that price if that is more.
@@ -34,25 +41,33 @@ class WarmStart(Record, frozen=True):
     prices: Int64Array
     reference_w: Annotated[Int64Array, BY_SITE]
     weights: Annotated[Logarithms, BY_SITE]
+    premiums: Premiums = ()
 
 
 class Requests(Struct, frozen=True):
     """What one round asks of the sites."""
 
-    prices: Int64Array
+    zone_prices: Int64Array
     reference_w: Int64Array
     step_bits: StepBits
+
+    @property
+    def prices(self) -> Int64Array:
+        """The district's."""
+        prices: Int64Array = self.zone_prices[0]
+        return prices
 
 
 class Exchange(Struct, frozen=True):
     requests: Requests
+    zones: Zones
     width_w: Int64Array
     weights: Logarithms
     step_scale: int
     # The step scale of the first round.
     full_step_scale: int
     max_price: int
-    # By market and interval.
+    # By zone, market and interval.
     total_step_w: Int64Array
     min_weights: Logarithms
     accepted_imbalance_w: Int64Array
@@ -66,7 +81,12 @@ class Observation(Struct, frozen=True):
     is_accepted: Mask
     is_held: Mask
     assumed_w: Int64Array
-    # By market and interval: the sum of the steps of the sites that are not held.
+    target_w: Int64Array
+    # The rest is by zone, market and interval. This is the sum of `assumed_w`, and that of `answers`.
+    flow_w: Int64Array
+    accepted_flow_w: Int64Array
+    congestion: Congestion
+    # The sum of the steps of the sites that are not held. It and the following are a whole pool's.
     free_step_w: Int64Array
     # Where the price cannot move further against the imbalance. The imbalances below are 0 there, as if a
     # participant bought or sold any amount at the maximum price, which makes every exchange feasible.
@@ -78,7 +98,7 @@ class Observation(Struct, frozen=True):
     accepted_imbalance_w: Int64Array
     # How far the sites have moved between their last two answers, in total.
     movement_w: Int64Array
-    # Adapted to this round's answers.
+    # Adapted to this round's answers. `weights` is by site.
     weights: Logarithms
     min_weights: Logarithms
 
@@ -88,11 +108,15 @@ def get_starting_prices(parameters: MarketParameters) -> Int64Array:
 
 
 def start_exchange(
-    parameters: MarketParameters, width_w: Int64Array, warm_start: WarmStart | None, first_interval: int
+    parameters: MarketParameters,
+    width_w: Int64Array,
+    warm_start: WarmStart | None,
+    first_interval: int,
+    zones: Zones,
 ) -> Exchange:
     width_w = weight_rules.limit_widths(width_w)
     if warm_start is None:
-        prices, step_scale = get_starting_prices(parameters), parameters.cold_level
+        prices, step_scale = zones.add_premiums(get_starting_prices(parameters), ()), parameters.cold_level
         reference_w = np.zeros((len(width_w), *VECTOR_SHAPE), np.int64)
         weights = np.zeros(reference_w.shape, np.int16)
     else:
@@ -101,21 +125,25 @@ def start_exchange(
         # better than the same time of the day before.
         columns[-1] = HORIZON - 1
         columns %= HORIZON
-        prices, step_scale = warm_start.prices.take(columns, axis=-1), parameters.warm_level
+        prices, step_scale = (
+            zones.add_premiums(warm_start.prices, warm_start.premiums).take(columns, axis=-1),
+            parameters.warm_level,
+        )
         reference_w = warm_start.reference_w.take(columns, axis=-1) * (width_w > 0)
         weights = warm_start.weights.take(columns, axis=-1).clip(*weight_rules.WARM_WEIGHT_RANGE)
     prices = clip_values(prices, parameters.infeasible_price)
-    step_bits = weight_rules.compute_steps(width_w, weights, step_scale, prices)
+    step_bits = weight_rules.compute_steps(width_w, weights, step_scale, prices, zones)
     return Exchange(
         Requests(prices, reference_w, step_bits),
+        zones,
         width_w,
         weights,
         step_scale,
         step_scale,
         parameters.infeasible_price,
-        expand_steps(step_bits).sum(0),
-        np.full(VECTOR_SHAPE, weight_rules.MIN_WEIGHT, np.int16),
-        np.zeros(VECTOR_SHAPE, np.int64),
+        zones.sum_rows(expand_steps(step_bits)),
+        np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
+        np.zeros(zones.shape, np.int64),
     )
 
 
@@ -130,43 +158,64 @@ def observe_round(
     adapts_weights: bool,
 ) -> Observation:
     """`previous` has the accepted answers before `answers`, of the sites in `has_previous`."""
-    requests, assumed_w, total_w = exchange.requests, answers.power_w, answers.total_w
+    requests, zones, assumed_w = exchange.requests, exchange.zones, answers.power_w
+    limited = zones.limited_sites
+    flow_w = accepted_flow_w = zones.split_total(answers.total_w, assumed_w[limited])
     if (is_missing := ~(is_accepted | is_held)).any():
         assumed_w = assumed_w.copy()
         assumed_w[is_missing] = requests.reference_w[is_missing]
-        total_w = assumed_w.sum(0)
-    prices, accepted_imbalance_w = requests.prices, answers.total_w - target_w
-    free_step_w = exchange.total_step_w - sum_steps(requests.step_bits, is_held)
-    is_exhausted = (prices * np.sign(accepted_imbalance_w) >= exchange.max_price) | (free_step_w == 0)
-    imbalance_w = (total_w - target_w) * ~is_exhausted
+        flow_w = zones.sum_rows(assumed_w)
+    zone_step_w = exchange.total_step_w - sum_steps(requests.step_bits, is_held, zones)
+    # An answer to this round's request is its price response away from the reference.
+    response_w = (
+        zones.sum_rows((requests.reference_w - assumed_w) * ~is_held[:, None, None]) if zones.feeders else 0
+    )
+    prices = requests.zone_prices
+    congestion = find_congestion(zones, flow_w - response_w, zone_step_w, prices, target_w)
+    free_step_w = congestion.sum_pool(zone_step_w)
+    accepted_imbalance_w = congestion.compute_imbalances(accepted_flow_w, target_w)
+    is_exhausted = _find_exhausted(exchange, congestion, accepted_imbalance_w, free_step_w)
+    imbalance_w = congestion.compute_imbalances(flow_w, target_w) * ~is_exhausted
     accepted_imbalance_w *= ~is_exhausted
-    imbalance_price = divide_by_steps(imbalance_w, free_step_w, prices)
-    weights, movement_w = exchange.weights, np.zeros(VECTOR_SHAPE, np.int64)
+    imbalance_price = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices))
+    weights, movement_w = exchange.weights, np.zeros(zones.shape, np.int64)
     min_weights = weight_rules.adapt_min_weights(
         exchange.min_weights, accepted_imbalance_w, exchange.accepted_imbalance_w, prices, imbalance_price
     )
     if adapts_weights:
         weights, movement_w = weight_rules.compute_weight_changes(
-            requests.step_bits, prices, imbalance_price, answers, previous, has_previous
+            requests.step_bits, prices, imbalance_price, answers, previous, has_previous, zones
         )
         weights += exchange.weights
-        np.maximum(weights, min_weights, out=weights)
-        np.minimum(weights, np.full_like(min_weights, weight_rules.MAX_WEIGHT), out=weights)
+        np.maximum(weights, zones.spread(min_weights), out=weights)
+        np.minimum(weights, np.full_like(min_weights[0], weight_rules.MAX_WEIGHT), out=weights)
         weights[~is_accepted] = exchange.weights[~is_accepted]
     return Observation(
         answers,
         is_accepted,
         is_held,
         assumed_w,
+        target_w,
+        flow_w,
+        accepted_flow_w,
+        congestion,
         free_step_w,
         is_exhausted,
         imbalance_w,
         imbalance_price,
         accepted_imbalance_w,
-        movement_w,
+        congestion.sum_pool(movement_w),
         weights,
         min_weights,
     )
+
+
+def _find_exhausted(
+    exchange: Exchange, congestion: Congestion, imbalance_w: Int64Array, free_step_w: Int64Array
+) -> Mask:
+    prices = congestion.share_pool(exchange.requests.zone_prices)
+    is_exhausted: Mask = (prices * np.sign(imbalance_w) >= exchange.max_price) | (free_step_w == 0)
+    return is_exhausted
 
 
 def update_exchange(
@@ -177,22 +226,28 @@ def update_exchange(
     The new price is the mean of the sites' marginal costs, weighted by their new steps. With unchanged steps
     that is ADMM's multiplier update; with changed ones, it keeps the change itself from causing imbalance.
     """
-    prices, is_moving = exchange.requests.prices, observation.is_accepted & ~observation.is_held
-    step_bits = weight_rules.compute_steps(exchange.width_w, observation.weights, step_scale, prices)
+    zones, prices, target_w = exchange.zones, exchange.requests.zone_prices, observation.target_w
+    is_moving = observation.is_accepted & ~observation.is_held
+    step_bits = weight_rules.compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
     response_w, total_step_w = compute_price_responses(
         exchange, observation.answers, prices, step_bits, is_moving
     )
-    free_step_w = total_step_w - sum_steps(step_bits, observation.is_held)
-    price_change = divide_by_steps(-response_w.sum(0), free_step_w, prices)
-    price_change[observation.is_exhausted] = 0
+    zone_step_w = total_step_w - sum_steps(step_bits, observation.is_held, zones)
+    zone_response_w = zones.sum_rows(response_w)
+    congestion = find_congestion(zones, observation.flow_w - zone_response_w, zone_step_w, prices, target_w)
+    free_step_w = congestion.sum_pool(zone_step_w)
+    accepted_imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, target_w)
+    is_exhausted = _find_exhausted(exchange, congestion, accepted_imbalance_w, free_step_w)
+    next_prices = average_costs(congestion, prices, zone_response_w, zone_step_w, is_exhausted)
+    imbalance_w = congestion.compute_imbalances(observation.flow_w, target_w) * ~is_exhausted
     # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
-    correction = divide_by_steps(observation.imbalance_w, free_step_w, prices) * 5 // 4
+    correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices)) * 5 // 4
     if is_relaxed:
-        correction += price_change >> 1
+        correction += clip_values(next_prices - prices, MAX_PRICE_DIFFERENCE) >> 1
     reference_w = _compute_references(observation, step_bits, correction, response_w if is_relaxed else None)
     return replace(
         exchange,
-        requests=Requests(clip_values(prices + price_change, exchange.max_price), reference_w, step_bits),
+        requests=Requests(clip_values(next_prices, exchange.max_price), reference_w, step_bits),
         weights=observation.weights,
         step_scale=step_scale,
         total_step_w=total_step_w,
@@ -201,24 +256,36 @@ def update_exchange(
     )
 
 
+def average_costs(
+    congestion: Congestion, prices: Int64Array, response_w: Int64Array, step_w: Int64Array, is_exhausted: Mask
+) -> Int64Array:
+    """Return each pool's step-weighted mean marginal cost, given its zones' responses at their `prices`."""
+    pool_prices = congestion.share_pool(prices)
+    if congestion.zones.feeders:
+        response_w = response_w + multiply_by_total_steps(pool_prices - prices, step_w)
+    change = divide_by_steps(-congestion.sum_pool(response_w), congestion.sum_pool(step_w), pool_prices)
+    return pool_prices + change * ~is_exhausted
+
+
 def compute_price_responses(
     exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
 ) -> tuple[Int64Array, Int64Array]:
-    """Return how much less each counted site would draw at `prices`, and the sum of all sites' steps."""
+    """Return how much less each counted site would draw at its zone's `prices`, and the zones' steps."""
+    zones = exchange.zones
     response_w, total_step_w = np.empty(step_bits.shape, np.int64), np.zeros(VECTOR_SHAPE, np.int64)
     max_response_w = np.minimum(MAX_RESPONSE_PER_WIDTH * exchange.width_w, MAX_POWER_W)
     max_response_w[~is_counted] = 0
     min_response_w = -max_response_w
     for sites in split_sites(len(response_w)):
         shifts = step_bits[sites].astype(np.int64)
-        difference = answers.gradient[sites] + prices
+        difference = answers.gradient[sites] + zones.spread(prices, sites)
         block_w = _multiply_by_steps(clip_values(difference, MAX_PRICE_DIFFERENCE), shifts)
         np.minimum(block_w, max_response_w[sites], out=block_w)
         response_w[sites] = np.maximum(block_w, min_response_w[sites], out=block_w)
         total_step_w += np.left_shift(1, shifts, out=shifts).sum(0)
     # That sum has each step twice, and 1 for a step of 0.
     total_step_w -= (exchange.width_w == 0).sum(0)
-    return response_w, total_step_w >> 1
+    return response_w, zones.split_total(total_step_w >> 1, expand_steps(step_bits[zones.limited_sites]))
 
 
 def _compute_references(
@@ -226,7 +293,9 @@ def _compute_references(
 ) -> Int64Array:
     reference_w = np.empty(step_bits.shape, np.int64)
     for sites in split_sites(len(reference_w)):
-        share_w = _multiply_by_steps(correction, step_bits[sites].astype(np.int64))
+        share_w = _multiply_by_steps(
+            observation.congestion.zones.spread(correction, sites), step_bits[sites].astype(np.int64)
+        )
         if response_w is not None:
             share_w += response_w[sites] >> 1
         np.subtract(observation.assumed_w[sites], share_w, out=share_w)
@@ -236,9 +305,10 @@ def _compute_references(
     return reference_w
 
 
-def sum_steps(step_bits: StepBits, sites: Mask) -> Int64Array:
-    total_step_w: Int64Array = expand_steps(step_bits[sites]).sum(0)
-    return total_step_w
+def sum_steps(step_bits: StepBits, sites: Mask, zones: Zones) -> Int64Array:
+    limited = zones.limited_sites
+    limited_bits = step_bits[limited] * sites[limited, None, None]
+    return zones.split_total(expand_steps(step_bits[sites]).sum(0), expand_steps(limited_bits))
 
 
 def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:

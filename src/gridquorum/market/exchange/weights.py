@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from gridquorum.market.arrays import Mask, divide_magnitudes, split_sites
 from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits
 from gridquorum.protocol.units import MAX_POWER_W, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
@@ -60,12 +61,14 @@ def compute_logarithms(values: Int64Array | int) -> Logarithms:
     return np.asarray(np.searchsorted(_THRESHOLDS, values, "right") - 1, np.int16)
 
 
-def compute_steps(width_w: Int64Array, weights: Logarithms, step_scale: int, prices: Int64Array) -> StepBits:
+def compute_steps(
+    width_w: Int64Array, weights: Logarithms, step_scale: int, prices: Int64Array, zones: Zones
+) -> StepBits:
     """Return the nearest powers of two: at least 1, except where `width_w` is 0."""
     scarcity = compute_logarithms(np.maximum(np.abs(prices), SCARCITY_PRICE))
     # Half an octave rounds, and a whole one turns an exponent into a bit length.
     offset = compute_logarithms(step_scale * SCARCITY_PRICE >> STEP_SCALE_BITS) + 3 * OCTAVE // 2
-    logarithms = weights + (offset - scarcity)
+    logarithms = weights + zones.spread(offset - scarcity)
     logarithms += compute_logarithms(width_w)
     logarithms >>= _OCTAVE_BITS
     step_bits = logarithms.clip(np.int16(1), np.int16(MAX_STEP_BITS)).astype(np.uint8)
@@ -102,10 +105,11 @@ def compute_weight_changes(
     answers: Answers,
     previous: Answers,
     has_previous: Mask,
+    zones: Zones,
 ) -> tuple[Logarithms, Int64Array]:
     """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case.
 
-    Also returns the sum of the sites' absolute changes in power.
+    Also returns each zone's sum of absolute changes in power.
     Movement and resistance are in W / (2 * PRICE_SCALE), the unit of a price shifted by `step_bits`.
     """
     changes, total_change_w = np.empty(step_bits.shape, np.int16), np.zeros(VECTOR_SHAPE, np.int64)
@@ -119,19 +123,23 @@ def compute_weight_changes(
             power_change[is_first[sites]] = resistance[is_first[sites]] = 0
         total_change_w += np.abs(power_change, out=power_change).sum(0)
         power_change <<= PRICE_BITS + 1
-        movement = gradient + balancing_prices
+        movement = gradient + zones.spread(balancing_prices, sites)
         _scale_by_steps(np.abs(movement, out=movement), shifts)
         movement += power_change
         movement += damping
         np.abs(resistance, out=resistance)
-        resistance += price_changes
+        resistance += zones.spread(price_changes, sites)
         _scale_by_steps(resistance, shifts)
         resistance += damping
         resistance += movement
         resistance >>= (2 * _MAX_WEIGHT_CHANGE).bit_length() - 1
         changes[sites] = divide_magnitudes(movement, resistance)
     changes -= _MAX_WEIGHT_CHANGE
-    return changes, total_change_w
+    limited = zones.limited_sites
+    limited_w = (
+        np.abs(answers.power_w[limited] - previous.power_w[limited]) * has_previous[limited, None, None]
+    )
+    return changes, zones.split_total(total_change_w, limited_w)
 
 
 def _scale_by_steps(magnitudes: Int64Array, shifts: Int64Array) -> None:

@@ -13,7 +13,8 @@ from gridquorum.market.arrays import Mask, find_extremes, find_out_of_bounds, st
 from gridquorum.market.block import Findings
 from gridquorum.market.credit.ranges import BidRanges
 from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
-from gridquorum.market.exchange.update import Requests
+from gridquorum.market.exchange.update import Exchange, Requests
+from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.encoding import Digest, encode_power_vector
 from gridquorum.protocol.entries import Entry, parse_entry
@@ -118,21 +119,21 @@ class Admission:
         self._rounds = bids.rounds
 
     def admit(
-        self, submissions: Sequence[Submission], requests: Requests, heard_rounds: Int64Array
+        self, submissions: Sequence[Submission], exchange: Exchange, heard_rounds: Int64Array
     ) -> Int64Array:
         """Accept each site's newest bid if it is valid. Return heard_rounds with this block's bids."""
         self._rounds = {
             number: record
             for number, record in self._rounds.items()
             if is_round_answerable(number, self._round)
-        } | {self._round: RoundRecord(requests, {})}
+        } | {self._round: RoundRecord(exchange.requests, {})}
         heard: list[int] = heard_rounds.tolist()
         newest = self._select_newest(submissions, heard)
         for site in np.flatnonzero(np.array(self._violation_counts) >= MAX_VIOLATION_COUNT).tolist():
             if site in newest:
                 self._reject(newest.pop(site), Reason.CONTAINED)
         if newest:
-            self._check_vectors(newest)
+            self._check_vectors(newest, exchange.zones)
         return np.array(heard, np.int64)
 
     def build_table(self) -> BidTable:
@@ -176,7 +177,7 @@ class Admission:
         else:
             self._count_violation(submission, Reason.EQUIVOCATION, MAX_VIOLATION_COUNT, first)
 
-    def _check_vectors(self, candidates: dict[int, Submission]) -> None:
+    def _check_vectors(self, candidates: dict[int, Submission], zones: Zones) -> None:
         """Works on arrays of all sites, because gathering and scattering rows would cost more."""
         bids, site_count = self._table, len(self._entries)
         vectors, round_numbers = [_ZERO_VECTOR] * site_count, [0] * site_count
@@ -186,7 +187,7 @@ class Admission:
             if candidate.bid.has_notice:
                 has_notice[site] = True
         power_w, rounds = stack_vectors(vectors), np.array(round_numbers, np.int64)
-        answers = self._derive_answers(power_w, rounds)
+        answers = self._derive_answers(power_w, rounds, zones)
         is_candidate = rounds > 0
         extremes_w = find_extremes(power_w)
         is_out_of_bounds = find_out_of_bounds(extremes_w, bids.lower_w, bids.upper_w)
@@ -212,17 +213,22 @@ class Admission:
             else:
                 self._reject(candidates[site], Reason.CLOSING)
 
-    def _derive_answers(self, power_w: Int64Array, rounds: Int64Array) -> Answers:
+    def _derive_answers(self, power_w: Int64Array, rounds: Int64Array, zones: Zones) -> Answers:
         """A late vector is read against the requests of the round that it answers."""
         requests = self._rounds[self._round].requests
-        answers = derive_answers(power_w, requests.reference_w, requests.step_bits, requests.prices)
+        answers = derive_answers(
+            power_w, requests.reference_w, requests.step_bits, zones.spread(requests.zone_prices)
+        )
         late_rounds = set(rounds.tolist()) - {0, self._round}
         if late_rounds:
             answers = answers.copy()
         for number in late_rounds:
             sites, requests = rounds == number, self._rounds[number].requests
             late = derive_answers(
-                power_w[sites], requests.reference_w[sites], requests.step_bits[sites], requests.prices
+                power_w[sites],
+                requests.reference_w[sites],
+                requests.step_bits[sites],
+                zones.spread(requests.zone_prices, sites),
             )
             answers.assign(sites, late)
         return answers

@@ -9,7 +9,7 @@ from gridquorum.market.credit.ranges import clip_to_range
 from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.market.solve.solve import Solve
 from gridquorum.protocol.outcome import FailureCause, SolveFailure
-from gridquorum.protocol.units import HORIZON, Int64Array
+from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
@@ -21,33 +21,41 @@ def find_containable_excess(solve: Solve, tolerance_w: int) -> Mask:
     There are none if no excess adds to the imbalance, or if dropping the demand-response shift could end it.
     A small excess suffices: a site that keeps it in the retry is a violator, and is held at its last row.
     """
-    signs, imbalance_w = _find_failing_signs(solve, tolerance_w), solve.imbalance_w
-    has_excess = _compute_excess(solve, signs).any()
-    exceeds_shift = ((imbalance_w + solve.task.shift_w) * signs > tolerance_w).any()
-    return np.stack(((signs < 0).any(1), (signs > 0).any(1)), -1) & bool(has_excess and exceeds_shift)
+    excess_w, zones = _find_failing_excesses(solve, tolerance_w), solve.exchange.zones
+    signs = np.sign(excess_w)
+    has_excess = _compute_excess(solve, zones.spread_signs(signs)).any()
+    exceeds_shift = signs[1:].any() or ((excess_w[0] + solve.task.shift_w) * signs[0] > tolerance_w).any()
+    return np.stack(((signs < 0).any((0, 2)), (signs > 0).any((0, 2))), -1) & bool(
+        has_excess and exceeds_shift
+    )
 
 
 def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:
     """Return the largest imbalance that caused the failure, if any. `standing_w` has the last rows."""
     if solve.failure_cause is None:
         return None
-    signs = _find_failing_signs(solve, tolerance_w)
-    magnitudes_w = solve.imbalance_w * signs if signs.any() else np.abs(solve.imbalance_w)
-    market, offset = divmod(int(magnitudes_w.argmax()), HORIZON)
+    excess_w = _find_failing_excesses(solve, tolerance_w)
+    if not excess_w.any():
+        excess_w[0] = solve.imbalance_w
+    zone, market, offset = map(int, np.unravel_index(np.abs(excess_w).argmax(), excess_w.shape))
     is_interrupted = solve.failure_cause == FailureCause.INTERRUPTED
     return SolveFailure(
         market,
         solve.task.first_interval + offset,
-        int(solve.imbalance_w[market, offset]),
+        int(excess_w[zone, market, offset]),
         solve.failure_cause,
         () if is_interrupted else _rank_sites(solve, standing_w, tolerance_w),
+        solve.exchange.zones.feeders[zone - 1] if zone else None,
     )
 
 
 def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:
     """Return the violators and the sites beyond their metered ranges, then those that moved towards the
     imbalance from `standing_w`, then the silent ones."""
-    bids, signs = solve.bids, _find_failing_signs(solve, tolerance_w)
+    bids, signs = (
+        solve.bids,
+        solve.exchange.zones.spread_signs(np.sign(_find_failing_excesses(solve, tolerance_w))),
+    )
     movement_w = ((bids.answers.power_w - standing_w) * signs).clip(0).sum((1, 2))
     is_implicated = (bids.violation_counts > 0) | _compute_excess(solve, signs).any((1, 2))
     is_named = is_implicated | (bids.accepted_rounds == 0) | (movement_w > tolerance_w)
@@ -61,11 +69,14 @@ def _compute_excess(solve: Solve, signs: Int64Array) -> Int64Array:
     return ((power_w - clip_to_range(power_w, solve.bids.limits.metered_w)) * signs).clip(0)
 
 
-def _find_failing_signs(solve: Solve, tolerance_w: int) -> Int64Array:
-    """Return the imbalance's sign by market and interval, or 0 where it does not cause the failure.
+def _find_failing_excesses(solve: Solve, tolerance_w: int) -> Int64Array:
+    """Return the imbalances and overloads by zone, or 0 where they do not cause the failure.
 
     A solve can be proven infeasible before the intervals at ordinary prices have converged.
     """
-    signs: Int64Array = np.sign(solve.imbalance_w) * (np.abs(solve.imbalance_w) > tolerance_w)
-    is_scarce = solve.exchange.requests.prices * signs >= SCARCITY_PRICE
-    return signs * is_scarce if is_scarce.any() else signs
+    excess_w = solve.find_excesses(tolerance_w)
+    is_scarce = solve.exchange.requests.zone_prices * np.sign(excess_w) >= SCARCITY_PRICE
+    excess_w = excess_w * is_scarce if is_scarce.any() else excess_w
+    # What a feeder cannot carry is also missing from the district's balance.
+    excess_w[0] *= ~excess_w[1:].any(0)
+    return excess_w

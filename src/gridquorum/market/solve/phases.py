@@ -14,7 +14,8 @@ Each block that closes a round admits its bids, measures the error of the standi
 2. A round is a *step* if sites with 7/8 of the step weight have answered since the last step. Only steps
    shrink the step scale or use up MAX_STEP_COUNT, so delaying bids gains a leader nothing.
 3. SEARCHING uses the full step scale. It becomes CLOSING once the error is within its target.
-4. CLOSING shrinks the step scale in each step until the vectors balance, and then enlarges it while the
+4. CLOSING shrinks the step scale in each step until the vectors balance within the feeders' limits, and then
+   enlarges it while the
    error exceeds its target. When neither applies the solve is PUBLISHED, unless a signature is invalid: that
    contains its site, and restarts the search. Small steps cannot move a site far, so an error beyond
    REOPENING_ERROR_PERCENT restarts the search too.
@@ -39,6 +40,7 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.exchange.accuracy import Accuracy, PriceMean, is_infeasibility_proven, measure_accuracy
 from gridquorum.market.exchange.update import Observation, observe_round, sum_steps, update_exchange
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.admission import Admission, Submission, find_forgers, reject_forgeries
 from gridquorum.market.solve.participation import (
@@ -90,7 +92,7 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     progress = _advance_progress(solve, observation, accuracy, is_step, parameters)
     solve = replace(solve, progress=progress)
     tolerance_w, is_overdue = parameters.balance_tolerance_w, progress.phase == Phase.OVERDUE
-    is_balanced = solve.max_imbalance_w <= tolerance_w and (
+    is_balanced = not solve.find_excesses(tolerance_w).any() and (
         accuracy.is_imbalance_negligible or _is_closing_finished(solve)
     )
     is_accurate = is_overdue or accuracy.error_percent <= TARGET_ERROR_PERCENT
@@ -131,7 +133,8 @@ def _try_publishing(solve: Solve, accuracy: Accuracy, roster: Roster, findings: 
 
 
 def _try_failing(solve: Solve, observation: Observation, tolerance_w: int) -> Solve:
-    bids, signs = solve.bids, _find_failing_signs(solve, observation, tolerance_w)
+    bids = solve.bids
+    signs = solve.exchange.zones.spread_signs(_find_failing_signs(solve, observation, tolerance_w))
     is_obstructing = observation.is_held & (((bids.answers.power_w - bids.held_w) * signs).sum((1, 2)) > 0)
     if is_obstructing.any():
         return replace(solve, bids=bids.discard_vectors(np.flatnonzero(is_obstructing).tolist()))
@@ -167,7 +170,7 @@ def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     is_overdue = solve.progress.phase == Phase.OVERDUE and bool(solve.bids.accepted_rounds.any())
     admission = Admission(solve.bids, solve.round, is_overdue, roster.district, findings)
     rejection_count = len(findings.rejections)
-    heard_rounds = admission.admit(submissions, solve.exchange.requests, solve.participation.heard_rounds)
+    heard_rounds = admission.admit(submissions, solve.exchange, solve.participation.heard_rounds)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
     return replace(
         solve,
@@ -202,13 +205,16 @@ def _is_step(solve: Solve, observation: Observation) -> bool:
     if solve.is_past_closing_deadline:
         return True
     is_behind = ~observation.is_held & (solve.bids.answered_rounds <= solve.progress.step_round)
-    behind_step_w = sum_steps(solve.exchange.requests.step_bits, is_behind)
-    return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(observation.free_step_w.sum())
+    behind_step_w = sum_steps(solve.exchange.requests.step_bits, is_behind, solve.exchange.zones)
+    return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(
+        observation.congestion.count_pool_once(observation.free_step_w).sum()
+    )
 
 
 def _find_failing_signs(solve: Solve, observation: Observation, tolerance_w: int) -> Int64Array:
-    signs: Int64Array = np.sign(solve.imbalance_w) * (np.abs(solve.imbalance_w) > tolerance_w)
-    return signs * observation.is_exhausted
+    """A feeder that cannot meet its limit counts only once it is congested, and has its own price."""
+    signs: Int64Array = np.sign(solve.find_excesses(tolerance_w)) * observation.is_exhausted
+    return observation.congestion.count_pool_once(signs)
 
 
 def _is_closing_finished(solve: Solve) -> bool:
@@ -216,11 +222,10 @@ def _is_closing_finished(solve: Solve) -> bool:
 
 
 def _is_infeasible(solve: Solve, observation: Observation, tolerance_w: int) -> bool:
-    if not _find_failing_signs(solve, observation, tolerance_w).any():
+    if not (signs := _find_failing_signs(solve, observation, tolerance_w)).any():
         return False
-    return _is_closing_finished(solve) or is_infeasibility_proven(
-        solve.exchange, observation, solve.imbalance_w, tolerance_w
-    )
+    least_excess_w = MIN_TOLERANCE_W if signs[1:].any() else tolerance_w
+    return _is_closing_finished(solve) or is_infeasibility_proven(solve.exchange, observation, least_excess_w)
 
 
 def _fail_solve(solve: Solve, cause: FailureCause) -> Solve:

@@ -12,7 +12,7 @@ from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.schedule import Plan
 from gridquorum.market.solve.admission import BidTable, is_round_answerable
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
-from gridquorum.protocol.encoding import encode, encode_power_vector
+from gridquorum.protocol.encoding import encode, encode_power_vector, encode_vector64
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, Trigger
 from gridquorum.protocol.payloads import Bid
@@ -68,7 +68,7 @@ class Solve(Struct, frozen=True, dict=True):
     is_interrupted: bool = False
     # Set by a failed publication check. Otherwise each further forger could restart the search once more.
     checks_signatures: bool = False
-    # The result in the phase PUBLISHED, and in FAILED.
+    # The result in the phase PUBLISHED, by zone, and in FAILED.
     prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
 
@@ -109,6 +109,15 @@ class Solve(Struct, frozen=True, dict=True):
     def max_imbalance_w(self) -> int:
         return int(np.abs(self.imbalance_w).max())
 
+    def find_excesses(self, tolerance_w: int) -> Int64Array:
+        """Return what rules out publishing: in zone 0 the imbalance, and in the others their overloads."""
+        zones, answers = self.exchange.zones, self.bids.answers
+        excess_w = zones.find_overloads(
+            zones.split_total(answers.total_w, answers.power_w[zones.limited_sites])
+        )
+        excess_w[0] = self.imbalance_w * (np.abs(self.imbalance_w) > tolerance_w)
+        return excess_w
+
     @cached_property
     def request_document(self) -> Document:
         requests = self.exchange.requests
@@ -116,7 +125,11 @@ class Solve(Struct, frozen=True, dict=True):
         steps = split_rows(requests.step_bits)
         heard_rounds = self.participation.heard_rounds.tolist()
         limits = self.bids.limits.by_site
-        columns = (range(len(steps)), heard_rounds, references, steps, limits, self.salts)
+        zone_premiums = [
+            encode_vector64(item) if item.any() else None for item in requests.zone_prices - requests.prices
+        ]
+        premiums = map(zone_premiums.__getitem__, self.exchange.zones.site_zones.tolist())
+        columns = (range(len(steps)), heard_rounds, references, steps, limits, self.salts, premiums)
         return Document(map(encode, map(Request, *columns)))
 
     @cached_property
@@ -152,8 +165,8 @@ class Solve(Struct, frozen=True, dict=True):
         task, prices, power_w = self.task, self.prices, self.bids.answers.power_w
         if prices is None:
             return None
-        rounds = self.bids.answered_rounds
+        rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         return (
-            Plan(self.number, task.first_interval, prices, task.shift_w, power_w, rounds),
-            WarmStart(task.first_interval, prices, power_w, self.exchange.weights),
+            Plan(self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums),
+            WarmStart(task.first_interval, prices[0], power_w, self.exchange.weights, premiums),
         )

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.encoding import decode_power_vector, decode_vector64, encode_power_vector
+from gridquorum.protocol.encoding import decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import OpenSolve, Request
 from gridquorum.protocol.payloads import Bid
@@ -40,7 +40,11 @@ class Round:
     def decode_inputs(self) -> tuple[Int64Array, Int64Array, Int64Array]:
         """Return the reference, the step and the prices."""
         reference_w = decode_power_vector(self.request.reference_w)
-        return reference_w, decode_steps(self.request.step_bits), decode_vector64(self.header.outcome.prices)
+        return (
+            reference_w,
+            decode_steps(self.request.step_bits),
+            self.request.decode_prices(self.header.outcome),
+        )
 
 
 class SiteAdversary:
