@@ -2,6 +2,7 @@
 
 from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
+from gridquorum.protocol.entries import check_signatures
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
 from gridquorum.validator.effects import JobKind
@@ -89,13 +90,14 @@ class Host:
             for job in effects.jobs if self.node else ():
                 if delay_ms := self.cluster.settings.worker_delay_ms:
                     delay_ms *= self.cluster.random.expovariate(1)
-                    self._scheduler.call_later(delay_ms, self._finish_job, self.node, job)
+                    self._scheduler.call_later(delay_ms, self.finish_job, self.node, job)
                 else:
                     self.node.finish_job(job, self.run_job(job))
                     kinds.append(job.kind)
         return kinds
 
     def run_job(self, job):
+        self.cluster.coverage[f"{job.kind.name.lower()}_jobs"] += 1
         return job.run()
 
     def step_node(self):
@@ -104,9 +106,9 @@ class Host:
             wake_ms = self.node.step() if JobKind.EXECUTION in kinds else 0.0
         return wake_ms
 
-    def _finish_job(self, node, job):
+    def finish_job(self, node, job):
         if node is self.node and self._scheduler.now_ms < self.paused_until_ms:
-            self._scheduler.call_at(self.paused_until_ms, self._finish_job, node, job)
+            self._scheduler.call_at(self.paused_until_ms, self.finish_job, node, job)
         elif node is self.node:
             self._handle_input(lambda: node.finish_job(job, self.run_job(job)))
 
@@ -228,8 +230,9 @@ class Host:
         store = self.disk.open_store()
         cluster.ledger.watch_store(self, store)
         cluster.votes.watch_store(self, store)
+        workers = check_signatures if cluster.settings.worker_delay_ms else None
         nonce = cluster.random.randbytes(DIGEST_SIZE)
-        self.node = Node(cluster.genesis, self.index, self.key, store, self.clock, nonce)
+        self.node = Node(cluster.genesis, self.index, self.key, store, self.clock, nonce, workers=workers)
         for record in store.recovered_records:
             self._check_output(record)
 

@@ -15,6 +15,7 @@ from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import BatchMessage
+from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 from tests.market.district import District
 
@@ -47,7 +48,10 @@ def test_block_holds_all_that_faulty_relays_can_pool(entry_count, character_coun
 
 def test_honest_relay_stays_within_its_peers_byte_budget():
     limits, state = Limits(SITE_COUNT, VALIDATOR_COUNT), District(4).state
-    relay, peer_budget = Relay(0, DISTRICT, limits), limits.create_relay_budget(burst_factor=2)
+    relay, peer_budget = (
+        Relay(0, SignatureCache(DISTRICT, 1), limits),
+        limits.create_relay_budget(burst_factor=2),
+    )
     entries = [create_entry(990) for _ in range(200)]
     for entry in entries:
         assert relay.submit(entry, entry.public_key, state, 0, 0)

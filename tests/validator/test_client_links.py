@@ -20,7 +20,7 @@ def flood_idle_validator(monkeypatch, key, cpu_share):
         times_s["cpu"] += cpu_share * FRAME_S
 
     node, connection, bursts_s = Mock(), Mock(remote_key=key), [0.0]
-    node.dissemination.collection = None
+    node.dissemination.collection = node.offloader = None
     node.roster.members = Mock(auditor_keys=(AUDITOR_KEY,), validators=())
     links = ClientLinks(node, Mock(), Mock(), receive)
     links.handle_connect(connection)

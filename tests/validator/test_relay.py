@@ -8,6 +8,7 @@ from gridquorum import market
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import Limits
+from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 from tests.market.district import District
 
@@ -27,7 +28,7 @@ def test_batch_delay(arrival_times_ms, window_end_ms, expected_ms):
     district = District(SITE_COUNT)
     district.open_solve()
     bids = dict(zip(arrival_times_ms, district.create_bids(), strict=False))
-    relay = Relay(0, district.genesis.fingerprint, Limits(SITE_COUNT, 4))
+    relay = Relay(0, SignatureCache(district.genesis.fingerprint, 1), Limits(SITE_COUNT, 4))
     relay.sites = set(district.sites)
     collection = Collection(market.get_open_round(district.state), 0)
     collection._full_end_ms = window_end_ms

@@ -11,6 +11,7 @@ from gridquorum.protocol.payloads import Bid
 from gridquorum.validator.batches.fair_queue import ENTRIES_PER_KEY_PER_TICK, ENTRY_BURST_PER_KEY
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
+from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 
 DISTRICT = bytes(32)
@@ -21,7 +22,10 @@ BID_MS = 2000
 @pytest.mark.parametrize(("key_count", "character_count"), [(8, 990), (30, 0)], ids=["bytes", "entries"])
 def test_bid_overtakes_the_backlog_of_flooding_keys(key_count, character_count):
     """A character takes 4 bytes, so 990 of them give an entry of nearly the maximum size."""
-    relay, keys = Relay(0, DISTRICT, Limits(400, 31)), [SigningKey.generate() for _ in range(key_count)]
+    relay, keys = (
+        Relay(0, SignatureCache(DISTRICT, 1), Limits(400, 31)),
+        [SigningKey.generate() for _ in range(key_count)],
+    )
     bid = sign_entry(Bid(0, 1, 1, bytes(768)), SigningKey.generate(), DISTRICT)
     for now_ms in range(0, 20_000, STEP_MS):
         entries, tick = [bid] if now_ms == BID_MS else [], now_ms / TICK_MS

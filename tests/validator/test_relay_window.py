@@ -14,6 +14,7 @@ from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.fair_queue import ENTRY_BURST_PER_KEY
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
+from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 
 DISTRICT = bytes(32)
@@ -25,7 +26,7 @@ ENTRIES = [sign_entry(Dispute(1, "text"), SigningKey.generate(), DISTRICT) for _
 
 class StalledRelay:
     def __init__(self, index=0):
-        self.relay, self.now_ms, self.collection = Relay(index, DISTRICT, LIMITS), 0, None
+        self.relay, self.now_ms, self.collection = Relay(index, SignatureCache(DISTRICT, 1), LIMITS), 0, None
 
     def submit(self, entries):
         for entry in entries:

@@ -13,6 +13,7 @@ from gridquorum.market.transition import (
     get_open_round,
     get_requests,
     is_pending,
+    list_standing_entries,
 )
 
 __all__ = [
@@ -29,6 +30,7 @@ __all__ = [
     "get_open_round",
     "get_requests",
     "is_pending",
+    "list_standing_entries",
     "migrate_state",
     "restore_state",
     "verify_snapshot",

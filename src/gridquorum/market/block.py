@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from gridquorum.protocol.changes import Handover
-from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entries import Entry, SignatureChecker, check_signatures
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Flag, Reason, Rejection, SolveEnd
 
@@ -21,6 +21,7 @@ class BlockInput:
     entries: Sequence[Entry]
     # The entries whose signatures are invalid.
     forged_indexes: frozenset[int] = frozenset()
+    check_signatures: SignatureChecker = check_signatures
 
 
 @dataclass

@@ -57,7 +57,7 @@ def advance_solve(
     if solve is None:
         return state
     if block.closes_round and not solve.has_ended:
-        solve = close_round(solve, current, state.roster, findings)
+        solve = close_round(solve, current, state.roster, block.check_signatures, findings)
     if solve.has_ended:
         return _end_solve(state, solve, block, findings)
     return structs.replace(state, solve=solve)

@@ -81,6 +81,14 @@ def get_heard_rounds(state: State) -> list[int]:
     return [] if state.solve is None else state.solve.participation.heard_rounds.tolist()
 
 
+def list_standing_entries(state: State) -> list[Entry]:
+    """Return the accepted bids that closing awaits no successor of, and will therefore probably publish."""
+    if (solve := state.solve) is None or not solve.is_closing:
+        return []
+    entries = enumerate(solve.bids.entries)
+    return [entry for site, entry in entries if entry is not None and site not in solve.awaited_sites]
+
+
 def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
     if state.is_migrated or (state.schedule is not None and not state.schedule.is_confirmed):

@@ -4,6 +4,7 @@ An entry's bytes are the signer's public key, the signature and the encoded payl
 a signature checkable without any ledger state; whether that key may sign the payload is the market's rule.
 """
 
+from collections.abc import Callable, Sequence
 from typing import Annotated, Final
 
 import msgspec
@@ -34,6 +35,14 @@ class Entry(msgspec.Struct, frozen=True, gc=False):
     def is_signature_valid(self, district: Digest) -> bool:
         signature, message = self.data[_SIGNATURE_OFFSET:_PAYLOAD_OFFSET], self.data[_PAYLOAD_OFFSET:]
         return is_signature_valid(self.public_key, signature, district, Purpose.ENTRY, message)
+
+
+def check_signatures(entries: Sequence[Entry], district: Digest) -> list[bool]:
+    return [entry.is_signature_valid(district) for entry in entries]
+
+
+# Returns what `check_signatures` does, by any means.
+SignatureChecker = Callable[[Sequence[Entry], Digest], list[bool]]
 
 
 def sign_entry(payload: Payload, key: SigningKey, district: Digest) -> Entry:

@@ -20,6 +20,7 @@ from gridquorum.validator.execution import (
     execute_genesis,
     restore_checkpoint,
 )
+from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 # Blocks that failed to be notarized in their view are kept for peers that may yet ask for them.
@@ -27,11 +28,18 @@ MAX_ABANDONED_BLOCK_COUNT: Final = 16
 
 
 class Chain:
-    def __init__(self, genesis: Genesis, store: Store, earlier: EarlierRelease | None = None) -> None:
+    def __init__(
+        self,
+        genesis: Genesis,
+        store: Store,
+        signatures: SignatureCache,
+        earlier: EarlierRelease | None = None,
+    ) -> None:
         """Without `earlier`, only a snapshot takes the tip past a block of an earlier release."""
         self.genesis = genesis
         self._earlier = earlier
         self._store = store
+        self._signatures = signatures
         self.tip = self._load_snapshot() or execute_genesis(genesis)
         self._blocks = {
             record.header.digest: record for record in store.recovered_records if isinstance(record, Block)
@@ -87,7 +95,7 @@ class Chain:
 
     def execute(self, parent: ExecutedBlock, context: Context, batches: tuple[Batch, ...]) -> ExecutedBlock:
         """Safe on any thread."""
-        return execute_batches(parent.state, context, batches)
+        return execute_batches(parent.state, context, batches, self._signatures.check_signatures)
 
     def find_missing_digest(self, digest: Digest) -> Digest | None:
         """The highest block that is needed to link this one to the tip, if any could."""

@@ -11,10 +11,9 @@ from gridquorum.protocol.client_messages import (
     Read,
     Receipt,
     Refusal,
-    Submit,
     Subscribe,
 )
-from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate
@@ -66,19 +65,10 @@ class ClientService:
         self._updates = UpdateBuilder(chain, store)
         self._standby_deadline_ms: float | None = None
 
-    def receive(self, client: Client, message: ClientMessage, now_ms: float, tick: float) -> None:
+    def receive(self, client: Client, message: ClientMessage) -> None:
         """Raises DecodeError for a message that no correct client sends."""
         state, session = self._chain.tip.state, self._sessions[client]
         match message:
-            case Submit():
-                entry = parse_entry(message.entry)
-                key, authenticator = client.remote_key, message.authenticator
-                if not self._relay.submit(entry, key, state, now_ms, tick, authenticator):
-                    self._outbox.send_to_client(
-                        client, Refusal(entry.digest, "this key has submitted too many entries; retry")
-                    )
-                elif message.needs_receipt:
-                    session.awaited_digests.put(entry.digest, None)
             case Subscribe():
                 # Not the site's meter: a request reveals the site's previous bid.
                 if message.site not in (None, find_own_site(client.remote_key, state.roster.sites)):
@@ -89,6 +79,14 @@ class ClientService:
                 self._outbox.send_to_client(
                     client, answer_read(message, client.remote_key, self._store, state.roster)
                 )
+
+    def refuse_entry(self, client: Client, digest: Digest) -> None:
+        self._outbox.send_to_client(client, Refusal(digest, "this key has submitted too many entries; retry"))
+
+    def await_receipt(self, client: Client, digest: Digest) -> None:
+        """The client may have left while its entry was being checked."""
+        if session := self._sessions.get(client):
+            session.awaited_digests.put(digest, None)
 
     def disconnect(self, client: Client) -> None:
         if session := self._sessions.pop(client, None):

@@ -24,6 +24,7 @@ class Client(Protocol):
 class JobKind(Enum):
     SYNC = auto()
     EXECUTION = auto()
+    SIGNATURES = auto()
 
 
 class Job(NamedTuple):

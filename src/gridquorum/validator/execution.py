@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from gridquorum import market
 from gridquorum.protocol.blocks import Batch, Block, Context, Header, build_entry_tree, hash_batches
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
-from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entries import Entry, SignatureChecker, check_signatures
 from gridquorum.protocol.errors import InputError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Document
@@ -56,7 +56,10 @@ def check_known_rules(header: Header) -> None:
 
 
 def execute_batches(
-    parent_state: market.State, context: Context, batches: tuple[Batch, ...]
+    parent_state: market.State,
+    context: Context,
+    batches: tuple[Batch, ...],
+    check: SignatureChecker = check_signatures,
 ) -> ExecutedBlock:
     entries: list[Entry] = []
     forged_indexes: set[int] = set()
@@ -70,6 +73,7 @@ def execute_batches(
         context.closes_round,
         entries,
         frozenset(forged_indexes),
+        check,
     )
     transition = market.execute_block(parent_state, block_input)
     header = Header(

@@ -5,15 +5,16 @@ again at the time that it returns. After each call the caller takes the effects 
 and the deterministic simulator drive the same class.
 """
 
+from functools import partial
 from typing import NamedTuple
 
 from gridquorum import market
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
-from gridquorum.protocol.client_messages import ClientMessage
+from gridquorum.protocol.client_messages import ClientMessage, Submit
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.entries import Entry, sign_entry
+from gridquorum.protocol.entries import Entry, SignatureChecker, parse_entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import VoteEvidence
@@ -36,6 +37,8 @@ from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.limits import TICK_MS, Limits, compute_max_peer_frame_bytes
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.peers import Peers
+from gridquorum.validator.signatures.cache import SignatureCache
+from gridquorum.validator.signatures.offloader import Offloader
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
@@ -67,14 +70,16 @@ class Node:
         clock: Clock,
         nonce: Digest,
         earlier: EarlierRelease | None = None,
+        workers: SignatureChecker | None = None,
     ) -> None:
-        """The nonce must be fresh at every boot."""
+        """The nonce must be fresh at every boot. With `workers`, signatures are checked in jobs."""
         self.genesis = genesis
         self.index = index
         self.store = store
         self._outbox = outbox = Outbox()
         self.stage_times = StageTimes(clock)
-        self.chain = chain = Chain(genesis, store, earlier)
+        self._signatures = signatures = SignatureCache(genesis.fingerprint, len(genesis.sites), workers)
+        self.chain = chain = Chain(genesis, store, signatures, earlier)
         self.limits = limits = Limits(len(chain.tip.state.roster.sites), len(genesis.validators))
         self.committee = committee = chain.epochs.committee
         self.clock = DistrictClock(clock, committee)
@@ -84,9 +89,13 @@ class Node:
         self.pacemaker = pacemaker = Pacemaker(committee.max_faulty)
         self.peers = peers = Peers(committee, index)
         self.recovery = Recovery(simplex, index, key, chain, store, nonce)
-        self.relay = Relay(index, committee.district, limits)
+        self.relay = Relay(index, signatures, limits)
         self.roster = chain.tip.state.roster
-        self._authenticator = authenticator = BatchAuthenticator(key, committee.district, self.roster.sites)
+        self._authenticator = authenticator = BatchAuthenticator(
+            key, committee.district, self.roster.sites, signatures
+        )
+        signatures.set_site_count(len(self.roster.sites))
+        self.offloader = Offloader(signatures, authenticator, limits, outbox) if workers else None
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, outbox)
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
         self.executor = executor = Executor(chain, store, limits, self.stage_times, clock, outbox)
@@ -152,10 +161,10 @@ class Node:
                     self._vote_queue.receive(message)
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
+            case messages.BatchMessage() if self.offloader and message.batch.relay == peer:
+                self.offloader.add_batch(message, partial(self._receive_batch, peer, message))
             case messages.BatchMessage():
-                self.dissemination.receive(
-                    peer, message, self.chain.tip.state, now_ms, self._get_tick(now_ms)
-                )
+                self._receive_batch(peer, message)
             case messages.Acknowledgement():
                 pool.acknowledgements.add(peer, pool.select_unincluded(message.digests))
             case messages.BlockProposal():
@@ -190,7 +199,15 @@ class Node:
         """The caller admits clients only while get_status().is_serving holds."""
         now_ms = self._clock.get_monotonic_ms()
         self._deferral.record_input(message, now_ms)
-        self.clients.receive(client, message, now_ms, self._get_tick(now_ms))
+        self.clients.receive(client, message)
+        if not isinstance(message, Submit):
+            return
+        entry, size_bytes = parse_entry(message.entry), len(message.entry) + len(message.authenticator)
+        submit = partial(self._submit_entry, client, entry, message)
+        if self.offloader is None:
+            submit()
+        elif not self.offloader.try_add_entry(client.remote_key, entry, size_bytes, submit):
+            self.clients.refuse_entry(client, entry.digest)
 
     def finish_job(self, job: Job, result: object) -> None:
         self._deferral.cancel_deferral()
@@ -199,6 +216,8 @@ class Node:
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
         self._vote_queue.count_votes()
+        if self.offloader:
+            self.offloader.start_jobs()
         timer = Timer(self.clock)
         if not self._deferral.defer_step(timer) or self._publish_batch(timer):
             timer = Timer(self.clock)
@@ -208,6 +227,18 @@ class Node:
 
     def take_effects(self) -> Effects | None:
         return self._outbox.take_effects()
+
+    def _receive_batch(self, peer: int, message: messages.BatchMessage) -> None:
+        now_ms = self._clock.get_monotonic_ms()
+        self.dissemination.receive(peer, message, self.chain.tip.state, now_ms, self._get_tick(now_ms))
+
+    def _submit_entry(self, client: Client, entry: Entry, message: Submit) -> None:
+        now_ms, state = self._clock.get_monotonic_ms(), self.chain.tip.state
+        tick = self._get_tick(now_ms)
+        if not self.relay.submit(entry, client.remote_key, state, now_ms, tick, message.authenticator):
+            self.clients.refuse_entry(client, entry.digest)
+        elif message.needs_receipt:
+            self.clients.await_receipt(client, entry.digest)
 
     def _take_decisions(self, timer: Timer) -> None:
         self._follow_roster()
@@ -266,6 +297,8 @@ class Node:
         self._follow_roster()
         if blocks:
             self.clients.announce(blocks, finalization, now_ms)
+            if self.offloader:
+                self.offloader.record_state(self.chain.tip.state)
             closes_round = blocks[-1].context.closes_round
             self.pacemaker.record_block(now_ms, self.stage_times.finish_block(closes_round), closes_round)
         if len(blocks) == 1:
@@ -286,6 +319,7 @@ class Node:
             return
         self.roster = self.chain.tip.state.roster
         self.limits.set_site_count(len(self.roster.sites))
+        self._signatures.set_site_count(len(self.roster.sites))
         self._authenticator.set_sites(self.roster.sites)
         self.clients.unsubscribe_revoked()
         if self.roster.committee.epoch != self.committee.epoch:

@@ -20,6 +20,8 @@ from gridquorum.validator.chain import MAX_ABANDONED_BLOCK_COUNT
 from tests.simulator.checkers import CheckError
 
 MIN_DEFAULT_LIMIT = 40
+# Its key and its signature.
+MIN_ENTRY_BYTES = 96
 # A walk costs as much as a dozen steps.
 WALK_STEP_COUNT = 500
 CONTAINER_TYPES = (dict, list, set, deque)
@@ -52,6 +54,7 @@ def _create_limits(host):
         "Attestations._digests[]": MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
         "_Candidate.batches": MAX_BLOCK_BATCH_COUNT,
         "Limits._buckets": 3 * size + 2,
+        "CheckQueue._waiting[]": node.limits.max_pool_bytes_per_relay // MIN_ENTRY_BYTES,
         "Relay._window": node.limits.window_batch_count,
         "FairQueue._items": queued_count,
         "FairQueue._heap": queued_count,

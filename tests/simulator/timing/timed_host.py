@@ -50,7 +50,7 @@ class TimedHost(Host):
     def run_job(self, job):
         if job.kind == JobKind.SYNC:
             self._spend(SYNC_MS)
-        return job.run()
+        return super().run_job(job)
 
     def transmit(self, peer, message, frame):
         self._spend(SEND_MS)

@@ -4,6 +4,7 @@ Anyone can replay or garble an entry, so only a fresh, correctly signed violatio
 """
 
 from collections.abc import Sequence
+from itertools import compress
 from typing import Final
 
 import numpy as np
@@ -17,7 +18,7 @@ from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.encoding import Digest, encode_power_vector
-from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.entries import Entry, SignatureChecker, parse_entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
@@ -255,22 +256,18 @@ class Admission:
 
 
 def reject_forgeries(
-    submissions: Sequence[Submission], district: Digest, findings: Findings
+    submissions: Sequence[Submission], district: Digest, check: SignatureChecker, findings: Findings
 ) -> list[Submission]:
     """Return the submissions whose signatures are valid."""
-    signed = []
-    for submission in submissions:
-        if submission.entry.is_signature_valid(district):
-            signed.append(submission)
-        else:
+    results = check([submission.entry for submission in submissions], district)
+    for submission, is_valid in zip(submissions, results, strict=True):
+        if not is_valid:
             findings.reject(submission.entry_index, submission.bid.site, Reason.BAD_SIGNATURE)
-    return signed
+    return list(compress(submissions, results))
 
 
-def find_forgers(bids: BidTable, district: Digest) -> list[int]:
+def find_forgers(bids: BidTable, district: Digest, check: SignatureChecker) -> list[int]:
     """Return the sites whose last accepted vector lacks a valid signature."""
-    return [
-        site
-        for site, entry in enumerate(bids.entries)
-        if entry is not None and not entry.is_signature_valid(district)
-    ]
+    entries = {site: entry for site, entry in enumerate(bids.entries) if entry is not None}
+    results = check(list(entries.values()), district)
+    return [site for site, is_valid in zip(entries, results, strict=True) if not is_valid]

@@ -50,6 +50,7 @@ from gridquorum.market.solve.participation import (
     start_grace,
 )
 from gridquorum.market.solve.solve import Phase, Progress, Solve
+from gridquorum.protocol.entries import SignatureChecker
 from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import Int64Array
@@ -82,10 +83,16 @@ def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) 
     return solve
 
 
-def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster, findings: Findings) -> Solve:
+def close_round(
+    solve: Solve,
+    submissions: Sequence[Submission],
+    roster: Roster,
+    check: SignatureChecker,
+    findings: Findings,
+) -> Solve:
     """Apply rules 1 to 6."""
     parameters = roster.parameters
-    solve = _admit_bids(solve, submissions, roster, findings)
+    solve = _admit_bids(solve, submissions, roster, check, findings)
     observation = _observe_round(solve)
     accuracy = measure_accuracy(solve.exchange, observation, _find_counted_sites(solve))
     is_step = _is_step(solve, observation)
@@ -106,7 +113,7 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
 
     if solve.may_end:
         if solve.is_closing and is_balanced and is_accurate:
-            solve = _try_publishing(solve, accuracy, roster, findings)
+            solve = _try_publishing(solve, accuracy, roster, check, findings)
         elif _is_infeasible(solve, observation, tolerance_w):
             solve = _try_failing(solve, observation, tolerance_w)
     if solve.has_ended:
@@ -121,9 +128,11 @@ def close_round(solve: Solve, submissions: Sequence[Submission], roster: Roster,
     return replace(solve, exchange=exchange, round=solve.round + 1)
 
 
-def _try_publishing(solve: Solve, accuracy: Accuracy, roster: Roster, findings: Findings) -> Solve:
+def _try_publishing(
+    solve: Solve, accuracy: Accuracy, roster: Roster, check: SignatureChecker, findings: Findings
+) -> Solve:
     """Bids may have been authenticated by MAC only, but a schedule is signed."""
-    if forgers := find_forgers(solve.bids, roster.district):
+    if forgers := find_forgers(solve.bids, roster.district, check):
         for site in forgers:
             findings.flag(site, Reason.BAD_SIGNATURE)
         bids = solve.bids.discard_vectors(forgers).contain_sites(forgers)
@@ -164,9 +173,15 @@ def _advance_progress(
     return replace(progress, phase=phase, price_mean=price_mean)
 
 
-def _admit_bids(solve: Solve, submissions: Sequence[Submission], roster: Roster, findings: Findings) -> Solve:
+def _admit_bids(
+    solve: Solve,
+    submissions: Sequence[Submission],
+    roster: Roster,
+    check: SignatureChecker,
+    findings: Findings,
+) -> Solve:
     if solve.checks_signatures:
-        submissions = reject_forgeries(submissions, roster.district, findings)
+        submissions = reject_forgeries(submissions, roster.district, check, findings)
     is_overdue = solve.progress.phase == Phase.OVERDUE and bool(solve.bids.accepted_rounds.any())
     admission = Admission(solve.bids, solve.round, is_overdue, roster.district, findings)
     rejection_count = len(findings.rejections)

@@ -13,25 +13,23 @@ A dishonest site and relay can therefore make a bid pass at some validators only
 from collections.abc import Iterable
 from contextlib import suppress
 from hmac import compare_digest
-from typing import Final
 
-from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.authenticators import TAG_SIZE, MacKey
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import Digest, PublicKey
-from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Bid
-
-# A reading and a bid, and as many again for check meters and entries that are slow to commit.
-VERIFIED_ENTRIES_PER_SITE: Final = 4
+from gridquorum.validator.signatures.cache import SignatureCache
 
 
 class BatchAuthenticator:
-    def __init__(self, key: SigningKey, district: Digest, sites: Iterable[SiteCard]) -> None:
+    def __init__(
+        self, key: SigningKey, district: Digest, sites: Iterable[SiteCard], signatures: SignatureCache
+    ) -> None:
         self._key = key
+        self._signatures = signatures
         self._district = district
         self._mac_keys: dict[PublicKey, MacKey] = {}
         self.set_sites(sites)
@@ -42,15 +40,12 @@ class BatchAuthenticator:
             # Such a site cannot sign either, and must not keep the validator from starting.
             with suppress(VerificationError):
                 self._mac_keys[key] = previous.get(key) or MacKey(self._key, key, self._district)
-        # During a stall, a client resends each entry through f + 1 relays.
-        capacity = VERIFIED_ENTRIES_PER_SITE * len(self._mac_keys)
-        self._verified_digests: BoundedMap[Digest, None] = BoundedMap(capacity)
 
     def is_authentic(self, batch: Batch, tags: bytes = b"") -> bool:
         """Whether exactly the entries that the relay declared as forged fail. Without tags, by signature."""
-        untagged_indexes = self._find_untagged(batch, tags)
+        untagged_indexes = self.find_untagged(batch, tags)
         forged_indexes = tuple(
-            index for index in untagged_indexes if not self._is_signed(batch.entries[index])
+            index for index in untagged_indexes if not self._signatures.is_valid(batch.entries[index])
         )
         return forged_indexes == batch.forged_indexes
 
@@ -58,28 +53,20 @@ class BatchAuthenticator:
         """Whether an entry that no MAC can excuse is forged. Such entries could make execution slow."""
         declared_indexes = set(batch.forged_indexes)
         return not all(
-            index in declared_indexes or isinstance(entry.payload, Bid) or self._is_signed(entry)
+            index in declared_indexes or isinstance(entry.payload, Bid) or self._signatures.is_valid(entry)
             for index, entry in enumerate(batch.entries)
         )
 
     def are_tagged_entries_signed(self, batch: Batch, tags: bytes) -> bool:
         """Complete the signature checks of a batch that was authentic with these tags."""
-        untagged_indexes = set(self._find_untagged(batch, tags))
+        untagged_indexes = set(self.find_untagged(batch, tags))
         return all(
-            self._is_signed(entry)
+            self._signatures.is_valid(entry)
             for index, entry in enumerate(batch.entries)
             if index not in untagged_indexes
         )
 
-    def _is_signed(self, entry: Entry) -> bool:
-        """The digest covers the key and the signature."""
-        if entry.digest not in self._verified_digests:
-            if not entry.is_signature_valid(self._district):
-                return False
-            self._verified_digests.put(entry.digest, None)
-        return True
-
-    def _find_untagged(self, batch: Batch, tags: bytes) -> list[int]:
+    def find_untagged(self, batch: Batch, tags: bytes) -> list[int]:
         """Return the indexes of the entries that do not pass by MAC. A short tag never matches."""
         return [
             index

@@ -16,6 +16,7 @@ from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
 from gridquorum.validator.limits import TICK_MS, Limits, get_entry_weight
+from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 
 # How long an entry waits for others to share its batch.
@@ -37,11 +38,11 @@ class RelayedBatch(NamedTuple):
 
 
 class Relay:
-    def __init__(self, index: int, district: Digest, limits: Limits) -> None:
+    def __init__(self, index: int, signatures: SignatureCache, limits: Limits) -> None:
         # The sites that use this validator as their relay.
         self.sites: set[int] = set()
         self._index = index
-        self._district = district
+        self._signatures = signatures
         self._limits = limits
         self._budget = limits.create_relay_budget(burst_factor=1)
         self._bids, self._others = FairQueue(index), FairQueue(index)
@@ -65,7 +66,7 @@ class Relay:
         queue = self._bids if isinstance(bid, Bid) else self._others
         if entry.digest in queue:
             return True
-        is_forged = not entry.is_signature_valid(self._district)
+        is_forged = not self._signatures.is_valid(entry)
         # Anyone can replay or garble an entry, which must not use up its signer's budget.
         is_own = entry.public_key == sender_key or (not is_forged and market.is_pending(state, entry))
         key = entry.public_key if is_own else sender_key

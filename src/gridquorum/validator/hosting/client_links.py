@@ -12,7 +12,7 @@ from gridquorum.protocol.access import may_read_blocks
 from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ServerMessage, Update
 from gridquorum.protocol.encoding import PublicKey, encode
 from gridquorum.validator.hosting.stepper import Stepper
-from gridquorum.validator.hosting.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttle
+from gridquorum.validator.hosting.throttle import CLIENT_CPU_SHARE, CPU_BURST_S, Throttle, measure_cpu_s
 from gridquorum.validator.node import Node
 
 CLIENT_LIMITS: Final = network.ConnectionLimits(
@@ -74,11 +74,11 @@ class ClientLinks:
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         if self._stepper.is_running and connection in self.connections:
             self._stepper.queue_step()
-            key, start_s, start_cpu_s = connection.remote_key, time.monotonic(), time.thread_time()
+            key, start_s, start_cpu_s = connection.remote_key, time.monotonic(), measure_cpu_s(self._node)
             self._receive(connection, frame)
             is_idle = self._node.dissemination.collection is None
             weight = 1 / IDLE_SHARE_FACTOR if is_idle and self._try_discount(connection, start_s) else 1
-            self._throttles[key].charge(connection, frame, start_cpu_s, weight)
+            self._throttles[key].charge(connection, frame, measure_cpu_s(self._node) - start_cpu_s, weight)
 
     def handle_disconnect(self, connection: Connection) -> None:
         self.connections.discard(connection)

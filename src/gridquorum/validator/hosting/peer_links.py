@@ -1,7 +1,6 @@
 """A validator's connections to its peers, and the limits on what each peer may send."""
 
 import logging
-import time
 from collections import Counter
 from collections.abc import Callable
 from typing import Final, NamedTuple
@@ -14,7 +13,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator import messages
 from gridquorum.validator.hosting.stepper import Stepper
-from gridquorum.validator.hosting.throttle import ALL_PEERS_CPU_SHARE, Throttle
+from gridquorum.validator.hosting.throttle import ALL_PEERS_CPU_SHARE, Throttle, measure_cpu_s
 from gridquorum.validator.node import Node
 
 PEER_BYTES_PER_SECOND: Final = 128 << 20
@@ -53,7 +52,8 @@ class PeerLinks:
         self._dialers: dict[int, network.Dialer] = {}
         self._compressor = network.Compressor(node.limits.relay_bytes_per_tick)
         self._owed_response_counts: Counter[int] = Counter()
-        self._throttles = [Throttle(ALL_PEERS_CPU_SHARE / committee.size) for _ in committee.cards]
+        cpu_share, site_count = ALL_PEERS_CPU_SHARE / committee.size, len(node.roster.sites) // committee.size
+        self._throttles = [Throttle(cpu_share, site_count) for _ in committee.cards]
         self._limits = network.ConnectionLimits(
             MAX_UNREQUESTED_FRAME_BYTES,
             PEER_BYTES_PER_SECOND,
@@ -134,13 +134,13 @@ class PeerLinks:
             return
         self._stepper.queue_step()
         node, is_owing = self._node, self._owed_response_counts[peer]
-        position, start_cpu_s = is_owing and (node.chain.height, node.store.get_gap()), time.thread_time()
+        position, start_cpu_s = is_owing and (node.chain.height, node.store.get_gap()), measure_cpu_s(node)
         try:
             self._receive(peer, frame)
         finally:
             # Executing the blocks that this validator asked for is not the peer's cost.
             if not is_owing or position == (node.chain.height, node.store.get_gap()):
-                self._throttles[peer].charge(connection, frame, start_cpu_s)
+                self._throttles[peer].charge(connection, frame, measure_cpu_s(node) - start_cpu_s)
 
     def _set_owed_count(self, peer: int, count: int) -> None:
         self._owed_response_counts[peer] = count

@@ -18,7 +18,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store
-from gridquorum.validator.effects import Effects, JobKind
+from gridquorum.validator.effects import Effects, Job, JobKind
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
 from gridquorum.validator.hosting.client_links import ClientLinks
 from gridquorum.validator.hosting.health import HealthTracker
@@ -26,6 +26,7 @@ from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
 from gridquorum.validator.hosting.runtime import tune_runtime
 from gridquorum.validator.hosting.stepper import Stepper
+from gridquorum.validator.hosting.workers import Workers, choose_worker_count
 from gridquorum.validator.messages import HistoryRequest, SyncRequest
 from gridquorum.validator.node import Node, NodeStatus
 from gridquorum.validator.peers import list_peers
@@ -70,7 +71,10 @@ class ValidatorProcess:
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
         store, nonce = Store.open(self._disk, genesis.fingerprint), os.urandom(DIGEST_SIZE)
-        self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier)
+        worker_count = choose_worker_count(len(genesis.sites))
+        self.workers = workers = Workers(worker_count) if worker_count else None
+        checker = workers.signature_pool.check_signatures if workers else None
+        self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, checker)
         self._roster = node.chain.tip.state.roster
         self._address = (listen_host, committee.cards[index].port)
         self._signing_key = signing_key
@@ -103,6 +107,8 @@ class ValidatorProcess:
             probe.cancel()
             listener.close()
             self.peer_links.close()
+            if self.workers:
+                self.workers.close()
             self._disk.close()
 
     def get_status(self) -> NodeStatus:
@@ -187,9 +193,18 @@ class ValidatorProcess:
         while effects := self.node.take_effects():
             self._send_messages(effects)
             for job in effects.jobs:
-                self.node.finish_job(job, job.run())
-                kinds.append(job.kind)
+                if self.workers:
+                    self.workers.start_job(job, self._finish_job)
+                else:
+                    self.node.finish_job(job, job.run())
+                    kinds.append(job.kind)
         return kinds
+
+    def _finish_job(self, job: Job, result: object) -> None:
+        if self._stepper.is_running:
+            self.node.finish_job(job, result)
+            self._perform_effects()
+            self._stepper.queue_step()
 
     def _send_messages(self, effects: Effects) -> None:
         for peer, messages in effects.peer_messages:

@@ -1,0 +1,42 @@
+"""Runs a node's jobs: on threads in a large district, and inline in a small one (journal/workers.md)."""
+
+import asyncio
+import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Final
+
+from gridquorum.config.process_settings import count_cores
+from gridquorum.validator.effects import Job
+from gridquorum.validator.hosting.signature_pool import SignaturePool
+
+# Below this, no job takes long enough to pay for the switches between threads.
+MIN_SITE_COUNT_FOR_WORKERS: Final = 2000
+MAX_SIGNATURE_WORKER_COUNT: Final = 4
+# A sync, an execution and four signature jobs, so that no job waits for a thread.
+MAX_JOB_COUNT: Final = 6
+# The event loop waits this long for the GIL after each system call while a block is being executed.
+SWITCH_INTERVAL_S: Final = 0.0002
+
+
+def choose_worker_count(site_count: int) -> int:
+    if site_count < MIN_SITE_COUNT_FOR_WORKERS:
+        return 0
+    return min(max(count_cores() - 1, 1), MAX_SIGNATURE_WORKER_COUNT)
+
+
+class Workers:
+    def __init__(self, worker_count: int) -> None:
+        sys.setswitchinterval(SWITCH_INTERVAL_S)
+        self.signature_pool = SignaturePool(worker_count)
+        self._threads = ThreadPoolExecutor(MAX_JOB_COUNT, "job")
+
+    def start_job(self, job: Job, finish: Callable[[Job, object], None]) -> None:
+        """`finish` is called on the event loop, whose exception handler gets an error of `job`."""
+        future = asyncio.get_running_loop().run_in_executor(self._threads, job.run)
+        future.add_done_callback(lambda _: finish(job, future.result()))
+
+    def close(self) -> None:
+        """Wait for the running jobs, since a sync uses the disk."""
+        self._threads.shutdown()
+        self.signature_pool.close()

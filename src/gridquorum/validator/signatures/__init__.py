@@ -1,0 +1,1 @@
+"""Checks the signatures of entries once each, and ahead of their use if there are workers."""
