@@ -45,9 +45,9 @@ def test_validator_sends_statuses_but_no_new_vote_while_a_job_hangs(create_clust
     cluster.scheduler.run_for(50)
     sent_statements, transmissions = set(cluster.votes.statements[1].values()), record_messages(cluster)
     cluster.scheduler.run_for(1000)
-    sent = [message for sender, _, message in transmissions if sender == host.index]
-    assert sum(isinstance(message, Status) for message in sent) >= 12
-    assert {message.statement for message in sent if isinstance(message, Vote)} <= sent_statements
+    sent = [(receiver.index, message) for sender, receiver, message in transmissions if sender is host]
+    assert {peer for peer, message in sent if isinstance(message, Status)} == {0, 2, 3}
+    assert {message.statement for _, message in sent if isinstance(message, Vote)} <= sent_statements
     monkeypatch.undo()
     finish_job(*held_calls.pop())
     check_progress(cluster)
