@@ -56,18 +56,33 @@ def craft_log(data, name, content, fingerprint):
     return b"".join(parts)
 
 
+@st.composite
+def mutate_stream(draw, stream):
+    """Change one of the parts of a stream, which may be compressed and nested."""
+
+    def mutate_part(value):
+        if isinstance(value, list) and value:
+            index = draw(st.integers(0, len(value) - 1))
+            return [*value[:index], mutate_part(value[index]), *value[index + 1 :]]
+        if isinstance(value, bytes) and value.startswith(zstandard.FRAME_HEADER):
+            return zstandard.compress(draw(mutate_bytes(zstandard.decompress(value))))
+        return draw(mutate_bytes(value)) if isinstance(value, bytes) else []
+
+    if stream.startswith(zstandard.FRAME_HEADER):
+        return zstandard.compress(draw(mutate(zstandard.decompress(stream))))
+    return msgspec.msgpack.encode(mutate_part(msgspec.msgpack.decode(stream)))
+
+
 def craft_archive(data, name, content, fingerprint):
     index_start = len(content) - 4 - int.from_bytes(content[-4:], "little")
     index, streams = unwrap_payload(content[index_start:-4], fingerprint, name), content[:index_start]
-    if (position := data.draw(st.integers(0, 3))) == 0:
+    if (position := data.draw(st.integers(0, 4))) == 0:
         index = data.draw(mutate(index))
     else:
         chunks = msgspec.msgpack.decode(index)
         offset, size, _ = chunks[0][position]
         stream = content[offset : offset + size]
-        stream = data.draw(
-            mutate_bytes(stream) | mutate(zstandard.decompress(stream)).map(zstandard.compress)
-        )
+        stream = data.draw(mutate_bytes(stream) | mutate_stream(stream))
         chunks[0][position] = [len(streams), len(stream), crc32(stream)]
         index, streams = msgspec.msgpack.encode(chunks), streams + stream
     index = wrap_payload(index, fingerprint)

@@ -25,12 +25,17 @@ def make_certificate(kind, view):
 
 @cache
 def make_finalized(height):
-    """Of view height. Some have no batches, some have documents, and every fifth has no certificate."""
+    """Of view height. Some have no batches, some have documents, and every fifth has no certificate.
+
+    The first four have rules version 1, so the archive has segments of both formats.
+    """
     rng = random.Random(height)
     context = Context(0, height, height, height - 1, b"p" * 32, height, False)
-    outcome = Outcome(bytes(8 * MARKET_COUNT * HORIZON), None, None, None, (), ())
+    outcome = Outcome(
+        bytes(8 * MARKET_COUNT * HORIZON), None, None, None, (), (), rules_version=1 + (height > 4)
+    )
     header = Header(context, b"b" * 32, b"e" * 32, b"r" * 32, False, (), encode(outcome))
-    entries = (b"k" * 32 + rng.randbytes(850), rng.randbytes(40))
+    entries = (b"k" * 32 + rng.randbytes(64) + encode((1, rng.randbytes(768), height)), rng.randbytes(40))
     batches = (Batch(1, height, entries, (1,)),) if height % 3 else ()
     documents = ((rng.randbytes(30), b""), ()) if height % 2 else ()
     certificate = make_certificate(VoteKind.FINALIZE, height) if height % 5 else None

@@ -14,7 +14,7 @@ from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.outcome import ScheduleReference
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.storage import archive, envelope
+from gridquorum.storage import chunks, envelope
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.height_set import HeightSet
 from gridquorum.storage.inspection import LedgerReader, MissingBlock, measure_disk_usage
@@ -221,7 +221,7 @@ def test_a_damaged_segment_is_not_moved():
 
 
 def test_a_segment_of_several_chunks_with_one_damaged(monkeypatch):
-    monkeypatch.setattr(archive, "MAX_CHUNK_BLOCK_COUNT", 3)
+    monkeypatch.setattr(chunks, "MAX_CHUNK_BLOCK_COUNT", 3)
     disk, store = create_store()
     run_rounds(store, 8)
     assert_complete(store, 8)

@@ -17,8 +17,8 @@ from gridquorum.protocol.merkle import hash_leaf
 from gridquorum.protocol.payloads import Payload
 
 MAX_ENTRY_SIZE: Final = 4096
-_SIGNATURE_OFFSET: Final = 32
-_PAYLOAD_OFFSET: Final = 96
+SIGNATURE_OFFSET: Final = 32
+PAYLOAD_OFFSET: Final = 96
 _decode_payload: Final = get_decoder(Payload)
 
 EntryBytes = Annotated[bytes, Meta(max_length=MAX_ENTRY_SIZE)]
@@ -33,7 +33,7 @@ class Entry(msgspec.Struct, frozen=True, gc=False):
     payload: Payload
 
     def is_signature_valid(self, district: Digest) -> bool:
-        signature, message = self.data[_SIGNATURE_OFFSET:_PAYLOAD_OFFSET], self.data[_PAYLOAD_OFFSET:]
+        signature, message = self.data[SIGNATURE_OFFSET:PAYLOAD_OFFSET], self.data[PAYLOAD_OFFSET:]
         return is_signature_valid(self.public_key, signature, district, Purpose.ENTRY, message)
 
 
@@ -54,4 +54,4 @@ def sign_entry(payload: Payload, key: SigningKey, district: Digest) -> Entry:
 def parse_entry(data: bytes) -> Entry:
     if len(data) > MAX_ENTRY_SIZE:
         raise DecodeError(f"entry has {len(data)} bytes; the limit is {MAX_ENTRY_SIZE}")
-    return Entry(data, hash_leaf(data), data[:_SIGNATURE_OFFSET], _decode_payload(data[_PAYLOAD_OFFSET:]))
+    return Entry(data, hash_leaf(data), data[:SIGNATURE_OFFSET], _decode_payload(data[PAYLOAD_OFFSET:]))

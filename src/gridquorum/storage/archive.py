@@ -1,46 +1,40 @@
 """Archive segments: compressed files of finalized blocks, each for a fixed range of heights.
 
 A file's name follows from a height, so nothing in memory grows with the history. A file holds chunks, then
-their index, then the index's size. A chunk holds the headers, the documents and the bodies of some blocks as
-three streams, so that each can be read without decompressing the others.
+the bases of their delta coding, their index, and the index's size. A chunk holds the headers, the documents
+and the bodies of some blocks as three streams, so that each can be read without decoding the others.
 """
 
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from typing import Final, NamedTuple, TypeVar
+from typing import Any, Final, NamedTuple, TypeVar
 from zlib import crc32
 
-import zstandard
-from msgspec import Raw
-
-from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header
-from gridquorum.protocol.encoding import Digest, Record, decode, encode
-from gridquorum.protocol.votes import Certificate
+from gridquorum.protocol.blocks import Batch, FinalizedBlock
+from gridquorum.protocol.encoding import Digest, decode, encode
+from gridquorum.protocol.rules import FIRST_RULES_VERSION
+from gridquorum.storage.chunks import (
+    BodyStream,
+    CertifiedHeader,
+    ChunkWriter,
+    Documents,
+    DocumentStream,
+    PlainStream,
+    decode_bases,
+)
+from gridquorum.storage.columns import Bases, UnpackedBases
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import unwrap_payload, wrap_payload
 from gridquorum.storage.errors import DamageError
 
 T = TypeVar("T")
-Documents = tuple[tuple[bytes, ...], ...]
+_Batches = tuple[Batch, ...]
 
-# Larger chunks compress better, but a read at a random height decompresses a whole one.
-MAX_CHUNK_BODY_BYTES: Final = 8 << 20
-# In a large district a chunk exceeds that size, since bids compress only against earlier rounds.
-MIN_CHUNK_BLOCK_COUNT: Final = 8
-MAX_CHUNK_BLOCK_COUNT: Final = 256
-COMPRESSION_LEVEL: Final = 3
-# The largest window that a decompressor accepts by default; it spans a whole chunk.
-WINDOW_LOG: Final = 27
 # A file with this suffix says that the operator has moved the segment to other storage.
 MOVED_SUFFIX: Final = ".moved"
 _TRAILER_SIZE: Final = 4
 _SEGMENT_NAME: Final = re.compile(rf"{ARCHIVE_DIRECTORY}/(\d+)-(\d+)\.blocks(\.moved)?")
-
-
-class CertifiedHeader(NamedTuple):
-    header: Header
-    certificate: Certificate | None
 
 
 class _Stream(NamedTuple):
@@ -49,11 +43,13 @@ class _Stream(NamedTuple):
     checksum: int
 
 
-class _Chunk(Record, frozen=True):
+class _Chunk(NamedTuple):
     heights: tuple[int, ...]
     headers: _Stream
     documents: _Stream
     bodies: _Stream
+    # The same for all columnar chunks of a file, and None for any other.
+    bases: _Stream | None = None
 
 
 def get_segment_heights(height: int, block_count: int) -> range:
@@ -73,46 +69,41 @@ def list_archive_segments(disk: Disk) -> list[range]:
 
 def write_segment(disk: Disk, name: str, fingerprint: Digest, blocks: Iterable[FinalizedBlock]) -> list[int]:
     """Write and sync a file of ascending blocks, and return their heights."""
-    parameters = zstandard.ZstdCompressionParameters.from_level(
-        COMPRESSION_LEVEL, window_log=WINDOW_LOG, enable_ldm=True
-    )
-    compressor = zstandard.ZstdCompressor(compression_params=parameters)
-    offset = 0
+    offset, bases = 0, Bases()
 
-    def write_stream(items: list[object]) -> _Stream:
+    def write_stream(data: bytes) -> _Stream:
         nonlocal offset
-        data = compressor.compress(encode(items))
         disk.write(name, offset, data)
         offset += len(data)
         return _Stream(offset - len(data), len(data), crc32(data))
 
     disk.remove(name)
-    chunks = [
-        _Chunk(
-            tuple(item.block.header.context.height for item in group),
-            write_stream([(item.block.header, item.certificate) for item in group]),
-            write_stream([item.documents for item in group]),
-            write_stream([item.block.batches for item in group]),
-        )
-        for group in _group_into_chunks(blocks)
-    ]
-    index = wrap_payload(encode(chunks), fingerprint)
+    chunks, columnar_indexes = list[_Chunk](), []
+    for writer in _fill_chunks(blocks, bases):
+        if writer.is_columnar:
+            columnar_indexes.append(len(chunks))
+        chunks.append(_Chunk(tuple(writer.heights), *map(write_stream, writer.encode_streams())))
+    bases_stream = write_stream(encode(bases.pack())) if columnar_indexes else None
+    for chunk_index in columnar_indexes:
+        chunks[chunk_index] = chunks[chunk_index]._replace(bases=bases_stream)
+    # Release 0.1.0 reads only chunks without the last field.
+    index = wrap_payload(encode([chunk if chunk.bases else chunk[:-1] for chunk in chunks]), fingerprint)
     disk.write(name, offset, index + len(index).to_bytes(_TRAILER_SIZE, "little"))
     disk.sync(name)
     return [height for chunk in chunks for height in chunk.heights]
 
 
-def _group_into_chunks(blocks: Iterable[FinalizedBlock]) -> Iterator[list[FinalizedBlock]]:
-    group, body_bytes = [], 0
+def _fill_chunks(blocks: Iterable[FinalizedBlock], bases: Bases) -> Iterator[ChunkWriter]:
+    writer = None
     for finalized in blocks:
-        group.append(finalized)
-        body_bytes += sum(batch.size for batch in finalized.block.batches)
-        is_full = body_bytes >= MAX_CHUNK_BODY_BYTES and len(group) >= MIN_CHUNK_BLOCK_COUNT
-        if is_full or len(group) >= MAX_CHUNK_BLOCK_COUNT:
-            yield group
-            group, body_bytes = [], 0
-    if group:
-        yield group
+        is_columnar = finalized.block.header.rules_version > FIRST_RULES_VERSION
+        if writer and (writer.is_full or writer.is_columnar != is_columnar):
+            yield writer
+            writer = None
+        writer = writer or ChunkWriter(bases, is_columnar)
+        writer.add_block(finalized)
+    if writer:
+        yield writer
 
 
 class ArchiveReader:
@@ -123,20 +114,20 @@ class ArchiveReader:
         self._fingerprint = fingerprint
         self.block_count = block_count
         self._index: tuple[str, list[_Chunk]] = ("", [])
-        # The last stream of each kind.
-        self._cache: dict[str, tuple[tuple[str, _Stream], list[Raw]]] = {}
+        # The last stream of each kind, decoded.
+        self._cache: dict[str, tuple[tuple[str, _Stream], Any]] = {}
 
     def is_moved(self, height: int) -> bool:
         return self._disk.get_size(self._get_name(height) + MOVED_SUFFIX) > 0
 
     def read_header(self, height: int) -> CertifiedHeader:
-        return self._read_item(height, "headers", CertifiedHeader)
+        return self._read_item(height, self._read_header)
 
     def read_documents(self, height: int) -> Documents:
-        return self._read_item(height, "documents", Documents)
+        return self._read_item(height, self._read_documents)
 
     def read_batches(self, height: int) -> tuple[Batch, ...]:
-        return self._read_item(height, "bodies", tuple[Batch, ...])
+        return self._read_item(height, self._read_batches)
 
     def read_last_height(self, heights: range) -> int:
         """A segment can be sealed before it is finished. Of an unreadable one, only the start is certain."""
@@ -151,34 +142,65 @@ class ArchiveReader:
         chunks = self._read_index(name)
         if [height for chunk in chunks for height in chunk.heights] != list(heights):
             raise DamageError(f"{name} lacks some of its heights")
-        for chunk in chunks:
-            for stream in (chunk.headers, chunk.documents, chunk.bodies):
-                self._read_stream(name, stream)
+        streams = {stream for chunk in chunks for stream in chunk[1:] if stream}
+        for stream in sorted(streams):
+            self._read_stream(name, stream)
 
     def _get_name(self, height: int) -> str:
         return get_segment_name(get_segment_heights(height, self.block_count))
 
-    def _read_item(self, height: int, kind: str, expected_type: type[T]) -> T:
+    def _read_item(self, height: int, read_item: Callable[[_Chunk, int], T]) -> T:
         name = self._get_name(height)
         if self._index[0] == name:
             # Fails if the file has been sealed again or moved since its index was read.
             with suppress(DamageError):
-                return self._read_indexed_item(height, kind, expected_type)
+                return read_item(*self._find_chunk(height))
         self._index = (name, self._read_index(name))
-        return self._read_indexed_item(height, kind, expected_type)
+        return read_item(*self._find_chunk(height))
 
-    def _read_indexed_item(self, height: int, kind: str, expected_type: type[T]) -> T:
+    def _find_chunk(self, height: int) -> tuple[_Chunk, int]:
         name, chunks = self._index
         chunk = next((item for item in chunks if item.heights[-1] >= height and height in item.heights), None)
         if chunk is None:
             raise DamageError(f"{name} lacks height {height}")
-        stream: _Stream = getattr(chunk, kind)
+        return chunk, chunk.heights.index(height)
+
+    def _read_header(self, chunk: _Chunk, index: int) -> CertifiedHeader:
+        return self._load_stream(
+            "headers", chunk.headers, lambda data: PlainStream(data, CertifiedHeader)
+        ).read_item(index)
+
+    def _read_documents(self, chunk: _Chunk, index: int) -> Documents:
+        def decode_stream(data: bytes) -> DocumentStream | PlainStream[Documents]:
+            return (
+                DocumentStream(data, self._load_bases(chunk.bases))
+                if chunk.bases
+                else PlainStream(data, Documents)
+            )
+
+        return self._load_stream("documents", chunk.documents, decode_stream).read_item(index)
+
+    def _read_batches(self, chunk: _Chunk, index: int) -> _Batches:
+        def decode_stream(data: bytes) -> BodyStream | PlainStream[_Batches]:
+            return (
+                BodyStream(data, self._load_bases(chunk.bases))
+                if chunk.bases
+                else PlainStream(data, _Batches)
+            )
+
+        return self._load_stream("bodies", chunk.bodies, decode_stream).read_item(index)
+
+    def _load_bases(self, stream: _Stream) -> UnpackedBases:
+        return self._load_stream("bases", stream, decode_bases)
+
+    def _load_stream(self, kind: str, stream: _Stream, decode_stream: Callable[[bytes], T]) -> T:
+        name = self._index[0]
         if kind not in self._cache or self._cache[kind][0] != (name, stream):
             # Freed first, so that two chunks are never in memory at once.
             self._cache.pop(kind, None)
-            items = decode(zstandard.decompress(self._read_stream(name, stream)), list[Raw])
-            self._cache[kind] = ((name, stream), items)
-        return decode(memoryview(self._cache[kind][1][chunk.heights.index(height)]), expected_type)
+            self._cache[kind] = ((name, stream), decode_stream(self._read_stream(name, stream)))
+        value: T = self._cache[kind][1]
+        return value
 
     def _read_stream(self, name: str, stream: _Stream) -> bytes:
         data = self._disk.read(name, stream.offset, stream.size)

@@ -6,7 +6,8 @@ from typing import NamedTuple, TypeVar
 from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header
 from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
-from gridquorum.storage.archive import ArchiveReader, CertifiedHeader, Documents
+from gridquorum.storage.archive import ArchiveReader
+from gridquorum.storage.chunks import CertifiedHeader, Documents
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.errors import DamageError
 from gridquorum.storage.frames import Location, Segment, read_payload

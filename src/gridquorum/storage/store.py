@@ -18,7 +18,8 @@ from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage import snapshots
-from gridquorum.storage.archive import Documents, list_archive_segments
+from gridquorum.storage.archive import list_archive_segments
+from gridquorum.storage.chunks import Documents
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import TEMPORARY_SUFFIX
 from gridquorum.storage.errors import DamageError, StorageError

@@ -12,7 +12,7 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
-from gridquorum.storage.archive import Documents
+from gridquorum.storage.chunks import Documents
 
 
 class Ledger(Protocol):
