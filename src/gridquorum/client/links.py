@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Collection
 from typing import Final, Protocol
 
-from gridquorum.common.round_variants import ROUND_VARIANTS
 from gridquorum.network import Connection, ConnectionLimits, Dialer, SystemClock
 from gridquorum.protocol.client_messages import ServerMessage
 from gridquorum.protocol.encoding import PublicKey, get_decoder
@@ -33,9 +32,6 @@ def create_validator_order(validator_count: int, key: PublicKey, first_validator
     """Each key has its own order, so the clients of a failed validator scatter."""
     order = random.Random(key).sample(range(validator_count), validator_count)
     if first_validator is not None:
-        for relay_count in (8, 16):
-            if f"relays-{relay_count}" in ROUND_VARIANTS:
-                first_validator = validator_count - 1 - first_validator % relay_count
         order.remove(first_validator)
         order.insert(0, first_validator)
     return order

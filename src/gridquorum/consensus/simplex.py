@@ -28,7 +28,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from gridquorum.common.round_variants import ROUND_VARIANTS
 from gridquorum.consensus.tally import Tally
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.errors import SafetyError
@@ -118,9 +117,7 @@ class Simplex:
         """Count a vote that came from its signer's own connection, or from this validator's synced log."""
         if not self._is_needed(vote.statement) or self.tally.contains(vote):
             return
-        # Unsafe: it shows the most that any cheaper authentication of notarize votes could gain.
-        is_trusted = "unchecked-notarize" in ROUND_VARIANTS and vote.statement.kind == VoteKind.NOTARIZE
-        if vote.signer != self._index and not is_trusted and not self.committee.is_vote_valid(vote):
+        if vote.signer != self._index and not self.committee.is_vote_valid(vote):
             return
         if earlier_vote := self.tally.find_conflict(vote):
             self._output.conflicts.append((earlier_vote, vote))

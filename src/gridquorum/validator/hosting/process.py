@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import Final, cast
 
 from gridquorum import network
-from gridquorum.common.round_variants import ROUND_VARIANTS
 from gridquorum.health.problems import Problem
 from gridquorum.network import Clock, Connection
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, StatusReport, StatusRequest
@@ -74,8 +73,6 @@ class ValidatorProcess:
         store, nonce = Store.open(self._disk, genesis.fingerprint), os.urandom(DIGEST_SIZE)
         worker_count = choose_worker_count(len(genesis.sites))
         self.workers = workers = Workers(worker_count) if worker_count else None
-        if "sync-thread" in ROUND_VARIANTS:
-            self._sync_workers = Workers(1)
         checker = workers.signature_pool.check_signatures if workers else None
         self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, checker)
         self._roster = node.chain.tip.state.roster
@@ -184,8 +181,6 @@ class ValidatorProcess:
         while kinds := self._perform_effects():
             # Input is read between a vote and the next decision, but not between an execution and its vote.
             wake_ms = self.node.step() if JobKind.EXECUTION in kinds else 0.0
-        if "coalesce" in ROUND_VARIANTS and wake_ms > self.node.clock.get_monotonic_ms():
-            time.sleep(0.001)
         if self._roster is not self.node.chain.tip.state.roster:
             self._roster = self.node.chain.tip.state.roster
             self.client_links.close_revoked_connections()
@@ -200,8 +195,6 @@ class ValidatorProcess:
             for job in effects.jobs:
                 if self.workers:
                     self.workers.start_job(job, self._finish_job)
-                elif "sync-thread" in ROUND_VARIANTS and job.kind == JobKind.SYNC:
-                    self._sync_workers.start_job(job, self._finish_job)
                 else:
                     self.node.finish_job(job, job.run())
                     kinds.append(job.kind)

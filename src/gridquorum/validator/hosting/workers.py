@@ -6,7 +6,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
-from gridquorum.common.round_variants import ROUND_VARIANTS
 from gridquorum.config.process_settings import count_cores
 from gridquorum.validator.effects import Job
 from gridquorum.validator.hosting.signature_pool import SignaturePool
@@ -21,7 +20,7 @@ SWITCH_INTERVAL_S: Final = 0.0002
 
 
 def choose_worker_count(site_count: int) -> int:
-    if site_count < MIN_SITE_COUNT_FOR_WORKERS or "no-workers" in ROUND_VARIANTS:
+    if site_count < MIN_SITE_COUNT_FOR_WORKERS:
         return 0
     return min(max(count_cores() - 1, 1), MAX_SIGNATURE_WORKER_COUNT)
 
