@@ -27,6 +27,16 @@ class Optimum:
     """The shadow prices per kWh, shaped (market, interval)."""
 
 
+def list_feeder_flows(scenario, inputs, models, feeder):
+    """Return the feeder's flow in each market."""
+    site_ids = [site.id for site in scenario.sites if site.feeder == feeder]
+    held_kw = sum((inputs.held_kw.get(site_id, 0) for site_id in site_ids), np.zeros((2, INTERVAL_COUNT)))
+    draws = [models[site_id].draw_kw for site_id in site_ids if site_id in models]
+    return [
+        sum_affines((draw[market] for draw in draws), INTERVAL_COUNT) + held_kw[market] for market in (0, 1)
+    ]
+
+
 def build_district(scenario, inputs):
     """Return a program without the balance, its models by site id, and each market's excess draw."""
     program = Program()
@@ -50,6 +60,9 @@ def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0
     inputs = inputs or PlanInputs(scenario.start_interval)
     program, models, excesses_kw = build_district(scenario, inputs)
     sites = [site for site in scenario.sites if site.id in models]
+    for feeder, limits_kw in inputs.feeder_limits_kw.items():
+        for market, flow_kw in enumerate(list_feeder_flows(scenario, inputs, models, feeder)):
+            program.require_between(flow_kw, *limits_kw[:, market])
     balance_rows = []
     for excess_kw, prices in zip(excesses_kw, imbalance_prices, strict=True):
         imbalance = program.add_variables(INTERVAL_COUNT, -imbalance_kw, imbalance_kw)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gridquorum.protocol.units import PRICE_SCALE
-from tests.oracle.central import SOLVER_TOLERANCE, build_district, solve_central
+from tests.oracle.central import SOLVER_TOLERANCE, build_district, list_feeder_flows, solve_central
 from tests.oracle.model import DT
 from tests.oracle.program import InfeasibleError
 from tests.oracle.site_fit import fit_site
@@ -45,7 +45,10 @@ def measure_schedule(driver):
     )
     optimal_cost = optimum.cost + DT * np.vdot(prices, sum(optimum.draw_kw.values()) - inputs.target_kw)
     imbalance_value = DT * np.vdot(prices, plan.power_w.sum(0) / 1000 - inputs.target_kw)
-    lost_opportunity = cost + imbalance_value - _compute_dual_bound(scenario, inputs, prices)
+    premiums = _get_premiums(driver)
+    for site, row_w in zip(scenario.sites, plan.power_w, strict=True):
+        imbalance_value += DT * np.sum(premiums.get(site.feeder, 0) * row_w / 1000)
+    lost_opportunity = cost + imbalance_value - _compute_dual_bound(scenario, inputs, prices, premiums)
     return Comparison(
         (cost - optimal_cost) / optimum.absolute_cost,
         lost_opportunity / optimum.absolute_cost,
@@ -70,14 +73,23 @@ def _get_prices(driver):
     return driver.state.schedule.plan.prices * driver.genesis.parameters.account_unit.value / PRICE_SCALE
 
 
+def _get_premiums(driver):
+    scale = driver.genesis.parameters.account_unit.value / PRICE_SCALE
+    premiums = driver.state.schedule.plan.premiums
+    return {driver.genesis.feeders[feeder].feeder: premium * scale for feeder, premium in premiums}
+
+
 def _compare_prices(driver, optimum):
     min_price = MIN_REFERENCE_PRICE * driver.genesis.parameters.account_unit.value
     return np.abs(_get_prices(driver) - optimum.prices) / np.maximum(np.abs(optimum.prices), min_price)
 
 
-def _compute_dual_bound(scenario, inputs, prices):
+def _compute_dual_bound(scenario, inputs, prices, premiums):
     """Return the cost of the sites' best responses to `prices`, with their net payments."""
     program, models, excesses_kw = build_district(scenario, inputs)
+    for feeder, premium in premiums.items():
+        excesses_kw += list_feeder_flows(scenario, inputs, models, feeder)
+        prices = np.concatenate((prices, premium))
     for excess_kw, market_prices in zip(excesses_kw, prices, strict=True):
         program.add_cost(excess_kw, DT * market_prices)
     solution = program.solve(SOLVER_TOLERANCE)

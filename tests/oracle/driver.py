@@ -11,8 +11,10 @@ from msgspec import structs
 
 from gridquorum import market
 from gridquorum.market.solve_lifecycle import start_solve
-from gridquorum.protocol.encoding import decode, decode_power_vector, decode_vector64, encode_power_vector
+from gridquorum.protocol.changes import FeederLimits
+from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Request, Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid, Fallback
@@ -67,6 +69,7 @@ class Driver:
         self.shift_w = np.zeros(VECTOR_SHAPE, np.int64)
         # The site index and device type of each outage.
         self.outages = set()
+        self.feeder_limits_kw = {}
         self.state = market.create_state(self.genesis)
         self.height, self.time_ms = 0, 0
         self.problems, self.previous_w, self.solve_end = [], None, None
@@ -122,6 +125,13 @@ class Driver:
         self.outages ^= {(site, device_type)}
         set_outage(self.planners[site], device_type, self.interval, (site, device_type) in self.outages)
 
+    def limit_feeder(self, feeder, limit_kw):
+        """Limit its electricity in both directions."""
+        name, limit_w = self.genesis.feeders[feeder].feeder, round(1000 * limit_kw)
+        self.feeder_limits_kw[name] = np.array([[[-limit_w / 1000], [-1e9]], [[limit_w / 1000], [1e9]]])
+        limits = FeederLimits(feeder, 0, (Bounds(limit_w, limit_w), None))
+        self.state.roster.members.feeder_limits[feeder] = [limits]
+
     def set_forecast(self, forecast):
         self.scenario = structs.replace(self.scenario, forecast=forecast)
         for planner in self.planners:
@@ -129,7 +139,7 @@ class Driver:
 
     def describe_inputs(self):
         """Return the current plan's inputs in the oracle's terms."""
-        inputs = PlanInputs(self.interval, self.shift_w / 1000)
+        inputs = PlanInputs(self.interval, self.shift_w / 1000, feeder_limits_kw=self.feeder_limits_kw)
         for index, site in enumerate(self.scenario.sites):
             inputs.states[site.id] = self._describe_states(index)
             if self.previous_w is not None:
@@ -151,11 +161,12 @@ class Driver:
         histories = [SolveHistory(outcome.open_solve.solve, problem) for problem in self.problems]
         busy_until = np.zeros(len(self.keys), np.int64)
         while outcome.solve_end is None:
-            solve, prices = outcome.open_solve, decode_vector64(outcome.prices)
+            solve = outcome.open_solve
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
                 request = decode(market.get_requests(self.state).leaves[site], Request)
                 vectors = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
+                prices = request.decode_prices(outcome)
                 plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)
                 # Like an agent, withhold a vector that the local solver's inaccuracy has made non-convex.
                 step = StepInput(*vectors, prices)

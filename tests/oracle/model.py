@@ -25,6 +25,8 @@ class PlanInputs:
     held_kw: dict = field(default_factory=dict)
     previous_kw: dict = field(default_factory=dict)
     """Site id to its row of the schedule in force, aligned with this plan; NaN where that has ended."""
+    feeder_limits_kw: dict = field(default_factory=dict)
+    """Feeder id to its lowest and its highest flow."""
 
 
 class SiteModel:
