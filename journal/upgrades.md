@@ -106,6 +106,7 @@ from other work. The pause is the time between the last block of 0.1.0 and the f
 | 8 agent processes, 30 forced rounds | 16.9 s | Rounds took 1.4 s before the upgrade and 3 s while the agents restarted, so the first solve timed out. The run hit its time limit. |
 | 16 agent processes, 10 forced rounds | 7.2 s | The next schedule came 24 s after the stop. One block of 0.1.0 was finalized after the stop. |
 | The same, with more load | 17.3 s | All 5,600 readings were accepted. |
+| The same again | 14.0 s | All 4,000 readings were accepted. |
 
 A wrong guess: a test with blocks in flight took 65 s per case, and the cause was not consensus. A validator without
 the earlier installation needs a snapshot, peers write those only between solves, and a solve without agents lasts
