@@ -63,8 +63,14 @@ def test_congested_feeder_pays_more_and_an_impossible_limit_is_named():
     assert np.abs(flow_w).max() <= limit_w
     assert (flow_w * np.sign(premium[ELECTRICITY]))[premium[ELECTRICITY] != 0].min() > 0.95 * limit_w
 
-    driver = Driver(*load_district("60:summer:22"))
-    driver.limit_feeder(1, 1)
+    driver = Driver(*load_district("160:summer:22"))
+    # A feeder without a generator cannot serve its loads through 1 kW.
+    types_by_feeder = [
+        {device.type_name for site in sites for device in driver.scenario.sites[site].devices}
+        for sites in driver.state.roster.topology.feeder_sites
+    ]
+    feeder = next(index for index, types in enumerate(types_by_feeder) if "generator" not in types)
+    driver.limit_feeder(feeder, 1)
     assert not driver.run_step("c").is_published
     failure = driver.solve_end.failure
-    assert (failure.cause, failure.feeder, failure.market) == (FailureCause.INFEASIBLE, 1, ELECTRICITY)
+    assert (failure.cause, failure.feeder, failure.market) == (FailureCause.INFEASIBLE, feeder, ELECTRICITY)
