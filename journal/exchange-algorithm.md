@@ -1,5 +1,7 @@
 # The exchange algorithm
 
+The rules for closing and for infeasibility on this page are those of 0.1.0. [solve-phases.md](solve-phases.md) replaced them.
+
 ## Problem
 Rounds are sequential, so a re-solve takes rounds x round latency. A schedule must balance within 10 kW in
 all 192 entries and cost within 0.1% of the central optimum. Costs are mostly linear, which is the slow case
