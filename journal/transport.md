@@ -53,3 +53,23 @@ Medians of 100 rounds, in three runs, for a site with one curtailable load, 400 
 | Send | 14-28 us |
 
 The dot product's figure is its best case: the site's vector did not change between rounds.
+
+## What one connection can cause
+
+A partial KeyUpdate record left OpenSSL in the middle of a handshake message. The next `write` raised, outside any handler, and
+the process ended. Catching that error fixes the instance. The audit of the kind found more:
+
+| Finding | Change |
+| --- | --- |
+| Any exception of a frame's handler ended the process. | Errors that an unchecked field raises close the connection and are logged. Those of the disk, and a fork, still end it. Tests turn this off, so that they see every error. |
+| A whole KeyUpdate is 27 bytes and takes 31 us, and OpenSSL handles all that it has in one `read`. A stranger's 256 kB would have stalled a validator for 0.3 s, since the handshake's size was checked afterwards. | Records go to OpenSSL one at a time, and one without data closes the connection. |
+| A record with one byte takes 1.9 us and is no frame, so no throttle saw it. | Records that are not full have the frames' rate limit. |
+| 2,048 strangers could use up a low limit on file descriptors, and a failed `open` ends a validator. | They get a quarter at most. |
+| A follower executed a proposed or announced block before it checked the block's time, so a leader could run the market at 2^60 ms. | It checks first. |
+
+My first rule estimated the number of records from their overhead (9233b4a). That bounded the rate but not the burst, and
+I saw the cost of a key update only when I measured it afterwards. With the separate records and `TokenBucket`, a frame of 900 B
+takes 17.3, 18.3 and 25.9 us, against 14.8, 15.4 and 17.7 us before (`benchmarks/transport.py`, alternating, on a busy machine).
+
+The first leader that predicted digests passed with the endless loop planted again: its own honest proposal ended the term before
+the pool overflowed. It now withholds that proposal, and the planted loop hangs the test.
