@@ -29,6 +29,10 @@ class Settings:
     # Of each clock from true time, unless a fault sets more.
     max_clock_skew_ms: int = 0
     latency_ms: float = 5.0
+    # The share of messages that TCP has to retransmit.
+    loss_share: float = 0.0
+    # In the timing model, the district's size as a multiple of 400 sites that share the machines.
+    site_factor: float = 1.0
     # How often a real client checks and redials its virtual connections.
     redial_interval_ms: float = 50.0
     # From an input until the node steps.
@@ -61,7 +65,7 @@ class Cluster:
         # As the finalized headers have shown them.
         self.epochs = Epochs.from_genesis(self.genesis)
         self.scheduler = Scheduler(START_TIME_MS)
-        self.network = Network(self.scheduler, random, settings.latency_ms)
+        self.network = Network(self.scheduler, random, settings.latency_ms, settings.loss_share)
         self.votes = VoteChecker(self)
         self.ledger = LedgerChecker(self)
         self.sites = [settings.site_class(self, index) for index in range(settings.site_count)]

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from itertools import combinations
 
 MAX_RECONNECT_DELAY_MS = 200.0
+MIN_RETRANSMISSION_TIMEOUT_MS = 200.0
 
 
 @dataclass(eq=False, slots=True)
@@ -20,7 +21,7 @@ class Link:
 
 
 class Network:
-    def __init__(self, scheduler, random, latency_ms):
+    def __init__(self, scheduler, random, latency_ms, loss_share):
         self.hosts = []
         # Functions of (sender, receiver, message) that return an extra delay in ms, or None for a loss.
         self.conditions = []
@@ -30,9 +31,14 @@ class Network:
         self._scheduler = scheduler
         self._random = random
         self._latency_ms = latency_ms
+        self._loss_share = loss_share
 
     def draw_latency_ms(self):
-        return self._latency_ms * (0.5 + self._random.random())
+        latency_ms = self._latency_ms * (0.5 + self._random.random())
+        if self._loss_share and self._random.random() < self._loss_share:
+            # A later segment or a probe reveals the loss; otherwise the retransmission timeout does.
+            latency_ms += self._random.choice((4 * self._latency_ms, MIN_RETRANSMISSION_TIMEOUT_MS))
+        return latency_ms
 
     def is_reachable(self, first, second):
         """Each is a host or a client."""

@@ -8,6 +8,7 @@ from multiprocessing import Pool
 from tests.simulator.__main__ import parse_seeds
 from tests.simulator.checkers import CheckError
 from tests.simulator.timing.run import MODES, time_solves
+from tests.simulator.timing.timed_host import FITTED_SITE_COUNT
 
 
 def describe_run(task):
@@ -23,6 +24,8 @@ def describe_run(task):
             arguments.solves,
             arguments.latency_ms,
             arguments.max_cost_factor,
+            loss_share=arguments.loss_percent / 100,
+            site_factor=arguments.sites / FITTED_SITE_COUNT,
         )
     except CheckError as error:
         return f"{mode:16}seed {seed}: {str(error).splitlines()[0]}", False
@@ -41,6 +44,8 @@ def main():
     parser.add_argument("--rounds", type=int, default=12, help="the least number of rounds per solve")
     parser.add_argument("--solves", type=int, default=2)
     parser.add_argument("--latency-ms", type=float, default=0.5, help="of one message")
+    parser.add_argument("--loss-percent", type=float, default=0.0, help="of all messages")
+    parser.add_argument("--sites", type=int, default=FITTED_SITE_COUNT, help="scales the costs per site")
     parser.add_argument(
         "--max-cost-factor", type=float, default=1.0, help="the slowest machine against the fastest"
     )

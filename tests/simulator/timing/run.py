@@ -97,9 +97,11 @@ def time_solve(cluster, mode="none"):
     end = next(header for header in reversed(ledger.headers.values()) if header.outcome.solve_end)
     clients = [site.client for site in cluster.sites]
     run_until(
-        "every site holds its row",
+        "every site holds its row, and knows from when it binds",
         lambda: all(
-            client.row.header.outcome.schedule.solve == end.outcome.solve_end.solve for client in clients
+            client.row.header.outcome.schedule.solve == end.outcome.solve_end.solve
+            and client.row.binding_interval is not None
+            for client in clients
         ),
     )
     solve_time = SolveTime(
@@ -113,9 +115,19 @@ def time_solve(cluster, mode="none"):
 
 
 def time_solves(
-    mode, seed, validator_count=31, round_count=12, solve_count=2, latency_ms=0.5, max_cost_factor=1.0
+    mode,
+    seed,
+    validator_count=31,
+    round_count=12,
+    solve_count=2,
+    latency_ms=0.5,
+    max_cost_factor=1.0,
+    **overrides,
 ):
-    """The fault starts in the first of the timed solves, and lasts. Validator 0 has the slowest machine."""
+    """The fault starts in the first of the timed solves, and lasts. Validator 0 has the slowest machine.
+
+    `overrides` are further fields of `Settings`.
+    """
     settings = Settings(
         validator_count=validator_count,
         site_count=SITES_PER_VALIDATOR * validator_count,
@@ -125,6 +137,7 @@ def time_solves(
         district_name=f"timing {seed}",
         host_class=TimedHost,
         site_class=TimedSite,
+        **overrides,
     )
     with start_cluster(settings, Random(seed)) as cluster, connect_sites(cluster):
         for host in cluster.hosts:

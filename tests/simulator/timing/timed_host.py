@@ -12,13 +12,16 @@ from gridquorum.validator.messages import BatchMessage, BlockProposal, PeerMessa
 from tests.simulator.host import Host
 from tests.simulator.timing.faults import FAULTS
 
-# Fitted to 400 sites on one saturated machine. A message to or from a site stands for those of several.
+# The costs are fitted on one saturated machine. A message to or from a site stands for those of several.
+FITTED_SITE_COUNT = 400
 EXECUTION_MS = 16.0
 SYNC_MS = 4.0
 SEND_MS = 0.05
 CLIENT_MESSAGE_MS = 0.6
 RECEIVE_MS = 0.08
 RECEIVE_MS_BY_TYPE = {Vote: 0.18, BatchMessage: 0.4, Certificate: 0.3, SyncResponse: 8.0}
+# These costs grow with the sites, like those of an execution and of a client's message.
+SITE_DEPENDENT_TYPES = (BatchMessage, SyncResponse)
 NOISE_SIGMA = 0.4
 # The chance that a host is preempted before it reads its input, and the mean duration.
 PREEMPTION_PROBABILITY = 0.05
@@ -32,6 +35,7 @@ class TimedHost(Host):
         self.cost_factor = 1.0
         # If set, the host pauses when its next proposal has reached half of its peers.
         self.pauses_when_leading = False
+        self._site_factor = cluster.settings.site_factor
         self._fault = None
         self._inbox = deque()
         self._busy_until_ms = 0.0
@@ -44,7 +48,7 @@ class TimedHost(Host):
     def create_node(self):
         super().create_node()
         self._fault = MessageFault(SimpleNamespace(validator=self))
-        self._add_cost(self.node.chain, "execute", EXECUTION_MS)
+        self._add_cost(self.node.chain, "execute", self._site_factor * EXECUTION_MS)
         self._add_cost(self.node.store, "sync", SYNC_MS)
 
     def run_job(self, job):
@@ -60,7 +64,7 @@ class TimedHost(Host):
             self._send_frame(peer, passed)
 
     def send_to_client(self, session, message):
-        self._spend(CLIENT_MESSAGE_MS)
+        self._spend(self._site_factor * CLIENT_MESSAGE_MS)
         for passed in self._fault.filter_to_client(session, message):
             session.send_to_client(encode(passed))
 
@@ -72,11 +76,13 @@ class TimedHost(Host):
 
     def _receive_from_peer(self, peer, link, frame):
         for passed in self._fault.filter_from_peer(peer, frame):
-            self._spend(RECEIVE_MS_BY_TYPE.get(type(decode_union(passed, PeerMessage)), RECEIVE_MS))
+            message_type = type(decode_union(passed, PeerMessage))
+            factor = self._site_factor if message_type in SITE_DEPENDENT_TYPES else 1.0
+            self._spend(factor * RECEIVE_MS_BY_TYPE.get(message_type, RECEIVE_MS))
             super().receive_from_peer(peer, link, passed)
 
     def _receive_from_client(self, session, frame):
-        self._spend(CLIENT_MESSAGE_MS)
+        self._spend(self._site_factor * CLIENT_MESSAGE_MS)
         for passed in self._fault.filter_from_client(session, frame):
             super().receive_from_client(session, passed)
 

@@ -59,7 +59,7 @@ class TimedSite:
         self.client = None
         self._cluster = cluster
         self._index = index
-        self._step_ms = cluster.random.uniform(MIN_STEP_MS, MAX_STEP_MS)
+        self._step_ms = cluster.random.uniform(MIN_STEP_MS, cluster.settings.site_factor * MAX_STEP_MS)
         self._answered_request = None
 
     def connect(self, verifier):
