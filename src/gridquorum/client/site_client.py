@@ -1,6 +1,6 @@
 """A site's client: it follows the rounds through a relay and f standbys."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple
 
 from gridquorum.client.client import Client
@@ -75,6 +75,9 @@ class SiteClient(Client):
         # Set while `request` awaits the monitor's decision.
         self._request_arrival_ms: float | None = None
         self._bid_frame: bytes | None = None
+        # The standbys that have asked for a copy of the open round's bid.
+        self._acting_relays: set[int] = set()
+        self._subscriptions: dict[int, Subscribe] = {}
         self._tracked_bids: BoundedMap[Digest, Entry] = BoundedMap(MAX_TRACKED_BID_COUNT)
         self._is_broadcast_due = self._is_notification_due = False
 
@@ -89,7 +92,7 @@ class SiteClient(Client):
             for connection in self.links.get_connections():
                 connection.send(frame)
         else:
-            self._send_to_relay(frame)
+            self._send_bid(frame, {self.links.relay, *self._acting_relays})
         self._monitor.record_bid((bid.solve, bid.round), self._clock.get_monotonic_ms())
         if (bid.solve, bid.round) == self._open_round_id:
             self._bid_frame = frame
@@ -97,11 +100,11 @@ class SiteClient(Client):
             self._tracked_bids.put(entry.digest, entry)
 
     def handle_connect(self, validator: int) -> None:
-        if validator != self.links.relay:
-            self._subscribe(validator)
+        self._update_subscriptions()
         super().handle_connect(validator)
 
     def handle_disconnect(self, validator: int) -> None:
+        self._subscriptions.pop(validator, None)
         if not self.links.connections:
             # No relay is to blame. Demoting each in turn would gather the sites on a few validators.
             self.links.restore_order()
@@ -113,11 +116,9 @@ class SiteClient(Client):
 
     def handle_relay_change(self, previous_relay: int | None) -> None:
         self._monitor.record_relay_change()
-        for validator in (previous_relay, self.links.relay):
-            if validator in self.links.connections:
-                self._subscribe(validator)
+        self._update_subscriptions()
         if self._bid_frame is not None:
-            self._send_to_relay(self._bid_frame)
+            self._send_bid(self._bid_frame, {self.links.relay} - self._acting_relays)
 
     def handle_update(self, validator: int, update: Update) -> None:
         if update.proof.header.context.height < self.height - MAX_UPDATE_LAG and not self._is_useful(update):
@@ -132,6 +133,8 @@ class SiteClient(Client):
         self._confirm_row()
         if update.request is not None:
             self._accept_request(header, update.request, validator == self.links.relay)
+            if update.is_acting_relay and header.context.height == self.height:
+                self._add_acting_relay(validator)
         if update.receipts:
             self.outbox.handle_receipts(update.receipts, header)
         for receipt in update.receipts:
@@ -165,6 +168,13 @@ class SiteClient(Client):
         if round_id != self._open_round_id:
             self._open_round_id = round_id
             self.request = self._request_arrival_ms = self._bid_frame = None
+            self._acting_relays.clear()
+
+    def _add_acting_relay(self, validator: int) -> None:
+        """The relay gets the bid too, so a standby that lies gains only a copy."""
+        if self._bid_frame is not None:
+            self._send_bid(self._bid_frame, {validator} - {self.links.relay, *self._acting_relays})
+        self._acting_relays.add(validator)
 
     def _accept_request(self, header: Header, inclusion: Inclusion, is_from_relay: bool) -> None:
         if (solve := header.outcome.open_solve) is None:
@@ -217,9 +227,15 @@ class SiteClient(Client):
                 self.links.demote_relay()
         self._on_change()
 
-    def _subscribe(self, validator: int) -> None:
-        self.links.connections[validator].send(encode(Subscribe(self.site, validator == self.links.relay)))
+    def _update_subscriptions(self) -> None:
+        links = self.links
+        for index, validator in enumerate(links.order[: links.width]):
+            subscription = Subscribe(self.site, validator == links.relay, tuple(links.order[:index]))
+            if validator in links.connections and self._subscriptions.get(validator) != subscription:
+                self._subscriptions[validator] = subscription
+                links.connections[validator].send(encode(subscription))
 
-    def _send_to_relay(self, frame: bytes) -> None:
-        if self.links.relay is not None:
-            self.links.connections[self.links.relay].send(frame)
+    def _send_bid(self, frame: bytes, validators: Iterable[int | None]) -> None:
+        for validator in validators:
+            if validator is not None and (connection := self.links.connections.get(validator)):
+                connection.send(frame)

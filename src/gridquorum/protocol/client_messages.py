@@ -13,6 +13,7 @@ from gridquorum.protocol.epochs import Handovers
 from gridquorum.protocol.merkle import Inclusion, Path
 from gridquorum.protocol.outcome import SolveEnd
 from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
 
 MAX_CLIENT_MESSAGE_SIZE: Final = 16 * 1024
 HEADER_PAGE_SIZE: Final = 64
@@ -21,7 +22,7 @@ MAX_PROBLEM_COUNT: Final = 32
 
 
 class Subscribe(Record, frozen=True, tag=1):
-    """Ask for a site's updates; answered at once with the latest one.
+    """Ask for a site's updates; answered at once with the latest one, unless it only updates a standby.
 
     A relay pushes every update. A standby pushes one only if the site seems not to have got it.
     """
@@ -29,6 +30,8 @@ class Subscribe(Record, frozen=True, tag=1):
     # None for an observer, which gets every block's update without a request or a row.
     site: Index | None
     is_relay: bool
+    # The validators that the site would use before this standby, which acts as the relay while all are down.
+    preferred_validators: Annotated[tuple[Index, ...], Meta(max_length=MAX_VALIDATOR_COUNT)] = ()
 
 
 class Submit(Record, frozen=True, tag=2):
@@ -87,6 +90,8 @@ class Update(Record, frozen=True, tag=1):
     receipts: tuple[Receipt, ...]
     # Sent once per connection and epoch.
     handovers: Handovers = ()
+    # From a standby that finds all preferred validators down. It asks for a copy of the round's bid.
+    is_acting_relay: bool = False
 
 
 class Refusal(Record, frozen=True, tag=2):

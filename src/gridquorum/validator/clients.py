@@ -1,7 +1,8 @@
 """Serves clients: takes their entries, pushes finalized results, and answers reads."""
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
+from math import inf
 from typing import Final
 
 from gridquorum import market
@@ -16,7 +17,7 @@ from gridquorum.protocol.client_messages import (
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.proofs import Proof
-from gridquorum.protocol.votes import Certificate
+from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT, Certificate
 from gridquorum.storage.store import Store
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.chain import Chain
@@ -26,25 +27,34 @@ from gridquorum.validator.reads import answer_read
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.updates import Session, UpdateBuilder
 
-# A standby gives a site's relay this long to deliver a schedule.
-STANDBY_DELAY_MS: Final = 150.0
+# Ranking all sessions takes milliseconds in a large district, and a faulty peer can go down at any rate.
+MIN_RANKING_INTERVAL_MS: Final = 50.0
+# Only the first standby serves a site after one missed round: f more updates would amplify an overload.
+FIRST_STANDBY_RANK: Final = 1
+UNBOUND_SCHEDULE_DELAY_FACTOR: Final = 4
 # A site that has missed more rounds than it takes to change relay is silent, and gets fewer updates.
 FAILOVER_ROUND_COUNT: Final = 16
 SILENT_SITE_UPDATE_SPACING: Final = 4
 
 
-def _find_unserved_sites(executed: ExecutedBlock) -> set[int]:
-    """Return the sites whose relay may be withholding the requests, so that their standbys step in."""
+def _find_unserved_sites(executed: ExecutedBlock) -> dict[int, float]:
+    """Return the sites whose relay may be withholding the requests, with the highest rank that steps in."""
     solve = executed.header.outcome.open_solve
     if solve is None:
-        return set()
+        return {}
     return {
-        site
+        site: FIRST_STANDBY_RANK if missed_count == 1 else inf
         for site, heard_round in enumerate(market.get_heard_rounds(executed.state))
-        # One late bid is no sign of that, and f more updates for each would amplify an overload.
-        if ((missed_count := solve.round - 1 - heard_round) > 1 or heard_round == 0)
+        if (missed_count := solve.round - 1 - heard_round) > 0
         and (missed_count <= FAILOVER_ROUND_COUNT or missed_count % SILENT_SITE_UPDATE_SPACING == 0)
     }
+
+
+def _compute_rank(subscription: Subscribe | None, down_validators: Set[int]) -> int:
+    if subscription is None or subscription.is_relay:
+        return 0
+    preferred = subscription.preferred_validators
+    return sum(item not in down_validators for item in preferred) if preferred else MAX_VALIDATOR_COUNT
 
 
 def _has_schedule_news(executed: ExecutedBlock) -> bool:
@@ -64,6 +74,8 @@ class ClientService:
         self._relay_session_counts: Counter[int] = Counter()
         self._updates = UpdateBuilder(chain, store)
         self._standby_deadline_ms: float | None = None
+        self._down_validators: Set[int] = frozenset()
+        self._next_ranking_ms = -inf
 
     def receive(self, client: Client, message: ClientMessage) -> None:
         """Raises DecodeError for a message that no correct client sends."""
@@ -73,8 +85,10 @@ class ClientService:
                 # Not the site's meter: a request reveals the site's previous bid.
                 if message.site not in (None, find_own_site(client.remote_key, state.roster.sites)):
                     raise DecodeError(f"the connection's key does not belong to site {message.site}")
+                is_first = session.subscription is None
                 self._set_subscription(session, message)
-                self._push_tip([client])
+                if is_first or session.rank == 0:
+                    self._push_tip([client])
             case Read():
                 self._outbox.send_to_client(
                     client, answer_read(message, client.remote_key, self._store, state.roster)
@@ -98,15 +112,29 @@ class ClientService:
             if not self._chain.tip.state.roster.is_member(client.remote_key):
                 self._set_subscription(session, None)
 
-    def announce(self, blocks: Sequence[ExecutedBlock], finalization: Certificate, now_ms: float) -> None:
-        """Push newly finalized blocks."""
+    def announce(
+        self,
+        blocks: Sequence[ExecutedBlock],
+        finalization: Certificate,
+        down_validators: Set[int],
+        now_ms: float,
+        standby_delay_ms: float,
+    ) -> None:
+        """Push newly finalized blocks. A site's relay gets `standby_delay_ms` to deliver a schedule."""
+        self._rank_sessions(down_validators, now_ms)
         for index, executed in enumerate(blocks if self._sessions else ()):
             proof = Proof(tuple(descendant.header for descendant in blocks[index:]), finalization)
             self._announce_block(executed, proof)
-            if _has_schedule_news(executed) and self._standby_deadline_ms is None:
-                self._standby_deadline_ms = now_ms + STANDBY_DELAY_MS
+            # The block that binds a schedule follows at once, and one update then serves for both.
+            if (schedule := executed.header.outcome.schedule) and _has_schedule_news(executed):
+                factor = 1 if schedule.binding_interval is not None else UNBOUND_SCHEDULE_DELAY_FACTOR
+                self._standby_deadline_ms = now_ms + factor * standby_delay_ms
 
-    def step(self, timer: Timer) -> None:
+    def step(self, down_validators: Set[int], timer: Timer) -> None:
+        if down_validators != self._down_validators and timer.has_passed(self._next_ranking_ms):
+            tip, clients = self._chain.tip, self._rank_sessions(down_validators, timer.now_ms)
+            if tip.header.outcome.open_solve or _has_schedule_news(tip):
+                self._push_tip(clients)
         if self._standby_deadline_ms is not None and timer.has_passed(self._standby_deadline_ms):
             self._standby_deadline_ms = None
             schedule = self._chain.tip.header.outcome.schedule
@@ -114,19 +142,30 @@ class ClientService:
                 [client for client, item in self._sessions.items() if item.lacks_schedule(schedule)]
             )
 
+    def _rank_sessions(self, down_validators: Set[int], now_ms: float) -> list[Client]:
+        """Return the clients for which this validator starts to act as the relay."""
+        if down_validators == self._down_validators or now_ms < self._next_ranking_ms:
+            return []
+        self._down_validators, self._next_ranking_ms = down_validators, now_ms + MIN_RANKING_INTERVAL_MS
+        standbys = [(client, session) for client, session in self._sessions.items() if session.rank]
+        for session in self._sessions.values():
+            self._set_subscription(session, session.subscription)
+        return [client for client, session in standbys if session.rank == 0]
+
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
         outcome, closes_round = executed.header.outcome, executed.context.closes_round
         is_news = bool(closes_round or outcome.solve_end or outcome.open_solve) or _has_schedule_news(
             executed
         )
-        unserved_sites = _find_unserved_sites(executed) if closes_round else set()
+        unserved_sites = _find_unserved_sites(executed) if closes_round else {}
         for client, session in list(self._sessions.items()):
             receipts = session.take_receipts(executed.block) if session.awaited_digests else ()
             subscription = session.subscription
             is_due = subscription is not None and (
                 (is_news or subscription.site is None)
-                if subscription.is_relay
-                else subscription.site in unserved_sites
+                if session.rank == 0
+                else subscription.site is not None
+                and session.rank <= unserved_sites.get(subscription.site, 0)
             )
             if receipts or is_due:
                 self._push(client, executed, proof, receipts)
@@ -143,11 +182,12 @@ class ClientService:
             self._outbox.send_to_client(client, update)
 
     def _set_subscription(self, session: Session, subscription: Subscribe | None) -> None:
-        for item, change in ((session.subscription, -1), (subscription, 1)):
-            if item and item.is_relay and item.site is not None:
+        rank = _compute_rank(subscription, self._down_validators)
+        for item, item_rank, change in ((session.subscription, session.rank, -1), (subscription, rank, 1)):
+            if item and item_rank == 0 and item.site is not None:
                 self._relay_session_counts[item.site] += change
                 if self._relay_session_counts[item.site]:
                     self._relay.sites.add(item.site)
                 else:
                     self._relay.sites.remove(item.site)
-        session.subscription = subscription
+        session.subscription, session.rank = subscription, rank

@@ -116,6 +116,7 @@ class Node:
         self._key = key
         self._clock = clock
         self._commit_count = 0
+        self._absence_cutoff_ms = float("-inf")
         self._complaint_term: int | None = None
         self._term = simplex.term
         self._accused_validators: set[int] = set()
@@ -242,6 +243,7 @@ class Node:
 
     def _take_decisions(self, timer: Timer) -> None:
         self._follow_roster()
+        self.leader_monitor.detect_down_peers(timer)
         if self.dissemination.has_fetched_batches:
             self.dissemination.add_fetched(self.chain.tip.state, timer.now_ms)
             self.stage_times.record_work(Work.FETCH, timer.now_ms)
@@ -276,7 +278,7 @@ class Node:
             self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
             self._backfill.step(timer)
-        self.clients.step(timer)
+        self.clients.step(self.peers.find_silent(self._absence_cutoff_ms), timer)
 
     def _follow_certificates(self) -> None:
         simplex = self.simplex
@@ -296,7 +298,11 @@ class Node:
         now_ms = self._clock.get_monotonic_ms()
         self._follow_roster()
         if blocks:
-            self.clients.announce(blocks, finalization, now_ms)
+            # A relay that has sent nothing during a whole round will not serve the next one either.
+            if collection := self.dissemination.collection:
+                self._absence_cutoff_ms = collection.opened_ms
+            absent_peers = self.peers.find_silent(self._absence_cutoff_ms)
+            self.clients.announce(blocks, finalization, absent_peers, now_ms, self.pacemaker.allowance_ms)
             if self.offloader:
                 self.offloader.record_state(self.chain.tip.state)
             closes_round = blocks[-1].context.closes_round

@@ -41,6 +41,10 @@ class Peers:
     def __init__(self, committee: Committee, index: int) -> None:
         self._committee = committee
         self.by_index = {peer: Peer() for peer in range(committee.size) if peer != index}
+        # Disconnected, or silent since `_silence_cutoff_ms`.
+        self.down_indexes: frozenset[int] = frozenset()
+        # It never decreases, so a peer stays down until it is heard.
+        self._silence_cutoff_ms = float("-inf")
 
     def list_connected(self) -> list[int]:
         return [index for index, peer in self.by_index.items() if peer.is_connected]
@@ -82,16 +86,19 @@ class Peers:
         round_trips_ms = sorted(peer.round_trip_ms for peer in self.by_index.values() if peer.is_connected)
         return max(round_trips_ms[: self._committee.quorum - 1], default=0.0)
 
-    def is_down(self, index: int, timeout_ms: float, now_ms: float) -> bool:
-        """Whether a peer is unreachable although a quorum is, so that the fault is not this validator's."""
-        heard_after_ms = now_ms - STATUS_INTERVAL_MS - timeout_ms
+    def update_down_indexes(self, max_silence_ms: float, now_ms: float) -> None:
+        self._silence_cutoff_ms = max(self._silence_cutoff_ms, now_ms - max_silence_ms)
+        self.down_indexes = self.find_silent(self._silence_cutoff_ms)
 
-        def is_up(peer: Peer) -> bool:
-            return peer.is_connected and peer.heard_ms > heard_after_ms
-
-        if is_up(self.by_index[index]):
-            return False
-        return sum(map(is_up, self.by_index.values())) >= self._committee.quorum - 1
+    def find_silent(self, since_ms: float) -> frozenset[int]:
+        """Return the peers that are down or silent `since_ms`; none if the majority is, which is a local fault."""
+        cutoff_ms = max(since_ms, self._silence_cutoff_ms)
+        indexes = [
+            index
+            for index, peer in self.by_index.items()
+            if peer.heard_ms <= cutoff_ms or not peer.is_connected
+        ]
+        return frozenset(indexes if 2 * len(indexes) < self._committee.size else ())
 
     def list_ahead(self, height: int, view: float = float("inf")) -> list[int]:
         return [

@@ -22,6 +22,8 @@ MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
 @dataclass(slots=True)
 class Session:
     subscription: Subscribe | None = None
+    # The validators that are up and that the client would use before this one. At 0 it is served as by a relay.
+    rank: int = 0
     # The height of the last schedule whose row this client was sent.
     schedule_height: int = 0
     # The same, for a header that also says from which interval that schedule binds.
@@ -31,6 +33,10 @@ class Session:
     awaited_digests: BoundedMap[Digest, None] = field(
         default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
     )
+
+    @property
+    def is_acting_relay(self) -> bool:
+        return self.rank == 0 and self.subscription is not None and not self.subscription.is_relay
 
     def lacks_schedule(self, schedule: ScheduleReference | None) -> bool:
         """Whether the client's site has yet to be sent its row, or the row's binding interval."""
@@ -74,7 +80,7 @@ class UpdateBuilder:
             row = self._take_schedule_row(session, site, executed)
             if (schedule := executed.header.outcome.schedule) and schedule.binding_interval is not None:
                 session.binding_schedule_height = session.schedule_height
-        return Update(proof, request, row, receipts, handovers)
+        return Update(proof, request, row, receipts, handovers, session.is_acting_relay)
 
     def _take_handovers(self, session: Session) -> tuple[Proof, ...]:
         epochs = self._chain.epochs

@@ -15,7 +15,7 @@ from gridquorum.protocol.votes import Committee, VoteKind
 from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.chain import Chain
-from gridquorum.validator.peers import Peers
+from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.postponement import PostponementMonitor
 from gridquorum.validator.voting.proposals import Proposer
@@ -96,10 +96,13 @@ class LeaderMonitor:
         estimate_ms = collection.end_ms - collection.opened_ms + self._pacemaker.allowance_ms
         return self.pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms)
 
+    def detect_down_peers(self, timer: Timer) -> None:
+        self._peers.update_down_indexes(STATUS_INTERVAL_MS + self._pacemaker.timeout_ms, timer.now_ms)
+
     def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
         simplex, pacemaker = self._simplex, self._pacemaker
         if simplex.term != self._term:
-            self._end_term(timer)
+            self._end_term()
         is_leader, self._is_leader_failing = simplex.leader == self._index, False
         if voting_floor is None or voting_floor > simplex.view:
             return is_leader
@@ -118,27 +121,22 @@ class LeaderMonitor:
         )
         # An honest leader can be slow, so that costs it no reputation.
         is_slow = self.pace.lateness_ms > pacemaker.timeout_ms
-        return self._is_leader_failing or is_slow or self._is_leader_down(timer)
+        return self._is_leader_failing or is_slow or self._leader in self._peers.down_indexes
 
-    def _end_term(self, timer: Timer) -> None:
+    def _end_term(self) -> None:
         simplex, collection = self._simplex, self._dissemination.collection
         self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
         self.pace.end_term(self._leader)
         self._postponement.end_term(self._leader)
         solve = collection.round_id[0] if collection else None
         was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
-        if was_removed and not self._is_leader_down(timer):
+        if was_removed and self._leader not in self._peers.down_indexes:
             self._disrupted_solve = solve
         self._term, self._leader = simplex.term, simplex.leader
         self._is_term_sampled = (
             solve is None
             or solve != self._disrupted_solve
             or is_term_sampled(simplex.committee, solve, self._term)
-        )
-
-    def _is_leader_down(self, timer: Timer) -> bool:
-        return self._leader != self._index and self._peers.is_down(
-            self._leader, self._pacemaker.timeout_ms, timer.now_ms
         )
 
     def _is_leader_skipped(self) -> bool:
