@@ -70,9 +70,11 @@ class Transcript:
         self.simplex.add_certificate(sign_certificate(line))
         return self.flush_output()
 
-    def receive_complaints(self, term, *validators):
+    def receive_complaints(self, term, *validators, term_count=1):
         for validator in validators:
-            self.simplex.set_complaint(validator, term)
+            self.simplex.set_complaint(
+                validator, range(0) if term is None else range(term, term + term_count)
+            )
         return self.flush_output()
 
     def notarize_block(self, block, parent):

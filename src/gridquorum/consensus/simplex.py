@@ -71,7 +71,8 @@ class Simplex:
         self._index = index
         self._key = key
         self._voting_floor: int | None = None
-        self._complaints: dict[int, int] = {}
+        # By validator, the consecutive terms that it wants ended.
+        self._complaints: dict[int, range] = {}
         self._output = Output()
         self._restore(stored_records)
 
@@ -138,11 +139,9 @@ class Simplex:
         if self._is_needed(certificate.statement):
             self._accept_certificate(certificate)
 
-    def set_complaint(self, validator: int, term: int | None) -> None:
-        if term is None:
-            self._complaints.pop(validator, None)
-        else:
-            self._complaints[validator] = term
+    def set_complaint(self, validator: int, terms: range) -> None:
+        """A complaint about later terms too lets each of them end one message delay after it begins."""
+        self._complaints[validator] = terms
 
     # Inputs from the caller, which holds the blocks.
 
@@ -217,7 +216,7 @@ class Simplex:
     def _is_term_rejected(self) -> bool:
         term = self.term
         objectors = self.tally.get_nullifiers(term)
-        objectors.update(validator for validator, value in self._complaints.items() if value == term)
+        objectors.update(validator for validator, terms in self._complaints.items() if term in terms)
         return self.leader in objectors or len(objectors) > self.committee.max_faulty
 
     def _is_needed(self, statement: Statement) -> bool:

@@ -41,10 +41,12 @@ class Heartbeat:
         self._pacemaker = pacemaker
         self._clock = clock
         self._outbox = outbox
-        self._complaint_term: int | None = None
+        self._complaint_terms = range(0)
         self._deadline_ms = 0.0
         self._clock_offset_ms = clock.local.get_time_ms() - clock.get_monotonic_ms()
-        self._period_count = self._previous_height = 0
+        self._period_count = 0
+        self._own_votes: list[Vote] = []
+        self._vote_ms = float("-inf")
         self._previous_votes: list[Vote] = []
 
     def greet(self, peer: int, now_ms: float) -> None:
@@ -53,22 +55,29 @@ class Heartbeat:
         for vote in self._list_unsettled_votes():
             self._outbox.send(peer, vote)
 
-    def step(self, complaint_term: int | None, timer: Timer) -> None:
+    def step(self, complaint_terms: range, timer: Timer) -> None:
         is_periodic = timer.has_passed(self._deadline_ms)
         # A complaint about a past term needs no withdrawal.
-        terms = (complaint_term, self._complaint_term)
-        is_changed = complaint_term != self._complaint_term and self._simplex.term in terms
-        self._complaint_term = complaint_term
+        term, previous = self._simplex.term, self._complaint_terms
+        is_changed = max(complaint_terms.stop, term) != max(previous.stop, term)
+        self._complaint_terms = complaint_terms
+        if (own_votes := list(self._simplex.own_votes.values())) != self._own_votes:
+            self._own_votes, self._vote_ms = own_votes, timer.now_ms
         # The median follows a step of all clocks as soon as the peers have reported theirs.
         offset_ms = self._clock.local.get_time_ms() - self._clock.get_monotonic_ms()
         is_changed |= abs(offset_ms - self._clock_offset_ms) > CLOCK_TOLERANCE_MS / 2
         self._clock_offset_ms = offset_ms
+        # A vote shows that this validator is up, like a status. No peer goes without both for an interval.
+        has_voted = self._vote_ms + STATUS_INTERVAL_MS > timer.now_ms
+        is_spaced = (
+            has_voted and self._chain.tip.state.solve is not None and not (complaint_terms or is_changed)
+        )
         if is_periodic or is_changed:
             peers = self._peers.list_connected()
-            for peer in peers if is_changed else self._select_receivers(peers):
+            for peer in self._select_receivers(peers) if is_spaced else peers:
                 self._send_status(peer, timer.now_ms)
         if is_periodic:
-            self._deadline_ms = timer.now_ms + STATUS_INTERVAL_MS
+            self._deadline_ms = (self._vote_ms if is_spaced else timer.now_ms) + STATUS_INTERVAL_MS
             timer.request_wake(self._deadline_ms)
             self._pacemaker.round_trip_ms = self._peers.get_quorum_round_trip_ms()
             votes = self._list_unsettled_votes()
@@ -80,11 +89,7 @@ class Heartbeat:
     def _select_receivers(self, peers: list[int]) -> list[int]:
         """Leave out most peers that keep pace with the rounds: they need no status to know that."""
         tip = self._chain.tip
-        is_advancing = self._previous_height < tip.context.height and tip.state.solve is not None
-        self._previous_height = tip.context.height
         self._period_count += 1
-        if not (is_advancing and self._simplex.is_voting and self._complaint_term is None):
-            return peers
         return [
             peer
             for peer in peers
@@ -105,7 +110,7 @@ class Heartbeat:
         status = Status(
             self._chain.height,
             self._simplex.view,
-            self._complaint_term,
+            min(self._complaint_terms, default=None),
             self._store.voting_floor or 0,
             int(now_ms * 1000),
             self._peers.get_echo_us(peer, now_ms),
@@ -115,5 +120,6 @@ class Heartbeat:
             receiver.is_duplicated(now_ms),
             receiver.is_port_unreachable,
             len(self._chain.tip.state.roster.sites),
+            max(len(self._complaint_terms) - 1, 0),
         )
         self._outbox.send(peer, status)

@@ -16,7 +16,7 @@ from gridquorum.protocol.blocks import (
 )
 from gridquorum.protocol.encoding import Counter, Digest, Record, encode
 from gridquorum.protocol.epochs import Handovers
-from gridquorum.protocol.votes import Certificate, Vote
+from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT, Certificate, Vote
 
 MAX_SYNC_BLOCK_COUNT: Final = 1024
 MAX_SYNC_CERTIFICATE_COUNT: Final = 64
@@ -52,6 +52,13 @@ class Status(Record, frozen=True, tag=11):
     is_receiver_port_unreachable: bool = False
     # It bounds the size of the sender's snapshot.
     site_count: Counter = 0
+    # How many terms after `complaint_term` the complaint covers too.
+    skipped_term_count: Annotated[int, Meta(ge=0, le=MAX_VALIDATOR_COUNT)] = 0
+
+    @property
+    def complaint_terms(self) -> range:
+        term = self.complaint_term
+        return range(0) if term is None else range(term, term + 1 + self.skipped_term_count)
 
 
 class BatchMessage(Record, frozen=True, tag=12):

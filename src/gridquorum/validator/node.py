@@ -117,7 +117,7 @@ class Node:
         self._clock = clock
         self._commit_count = 0
         self._absence_cutoff_ms = float("-inf")
-        self._complaint_term: int | None = None
+        self._complaint_terms = range(0)
         self._term = simplex.term
         self._accused_validators: set[int] = set()
         dissemination.open_round(market.get_open_round(chain.tip.state), clock.get_monotonic_ms())
@@ -175,7 +175,7 @@ class Node:
             case messages.Status():
                 self.peers.record_status(peer, message, now_ms)
                 self.clock.record_status(peer, message, now_ms)
-                self.simplex.set_complaint(peer, message.complaint_term)
+                self.simplex.set_complaint(peer, message.complaint_terms)
                 self.leader_monitor.record_voting_floor(peer, message.voting_floor, now_ms)
             case messages.Omission():
                 self.dissemination.record_omissions(peer, pool.select_unincluded(message.digests))
@@ -264,7 +264,7 @@ class Node:
         # A complaint waits for the vote on the block that is being executed.
         if not self.executor.is_busy:
             self._update_complaint(timer)
-        self._heartbeat.step(self._complaint_term, timer)
+        self._heartbeat.step(self._complaint_terms, timer)
         if has_executed:
             # If a quorum was faster, both votes share one sync, and one write to each peer.
             self._follow_certificates()
@@ -396,11 +396,10 @@ class Node:
         self.relay.submit(entry, self._key.public_key, self.chain.tip.state, now_ms, self._get_tick(now_ms))
 
     def _update_complaint(self, timer: Timer) -> None:
-        has_complaint = self.leader_monitor.has_complaint(
+        self._complaint_terms = self.leader_monitor.find_complaint_terms(
             self.voter.faulty_term, self.store.voting_floor, timer
         )
-        self._complaint_term = self.simplex.term if has_complaint else None
-        self.simplex.set_complaint(self.index, self._complaint_term)
+        self.simplex.set_complaint(self.index, self._complaint_terms)
 
     def _get_tick(self, now_ms: float) -> float:
         return self._commit_count + now_ms / TICK_MS

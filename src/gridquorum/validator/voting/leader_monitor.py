@@ -23,6 +23,8 @@ from gridquorum.validator.voting.proposals import Proposer
 # A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
 REJOIN_INTERVAL_MS: Final = 600_000
 REJOIN_BURST: Final = 8
+# During a solve, a peer is down once its status is overdue by an allowance, and at least by this.
+MIN_SILENCE_MARGIN_MS: Final = 100.0
 
 
 def is_term_sampled(committee: Committee, solve: int, term: int) -> bool:
@@ -63,7 +65,7 @@ class LeaderMonitor:
         self._is_leader_failing = False
         # The solve in which a leader that was up has been removed.
         self._disrupted_solve: int | None = None
-        self._is_term_sampled = True
+        self._is_term_skipped = False
 
     def record_voting_floor(self, peer: int, view: int, now_ms: float) -> None:
         simplex = self._simplex
@@ -97,9 +99,25 @@ class LeaderMonitor:
         return self.pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms)
 
     def detect_down_peers(self, timer: Timer) -> None:
-        self._peers.update_down_indexes(STATUS_INTERVAL_MS + self._pacemaker.timeout_ms, timer.now_ms)
+        """Between solves little is sent, so a lost segment takes longer to repair, and a delay matters less."""
+        pacemaker, is_idle = self._pacemaker, self._dissemination.collection is None
+        margin_ms = pacemaker.timeout_ms if is_idle else max(pacemaker.allowance_ms, MIN_SILENCE_MARGIN_MS)
+        self._peers.update_down_indexes(STATUS_INTERVAL_MS + margin_ms, timer.now_ms)
+        if leader := self._peers.by_index.get(self._simplex.leader):
+            timer.has_passed(leader.heard_ms + STATUS_INTERVAL_MS + margin_ms)
 
-    def has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
+    def find_complaint_terms(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> range:
+        """Return nothing, or the current term and those after it that would be ended as soon as they begin."""
+        if not self._has_complaint(faulty_term, voting_floor, timer):
+            return range(0)
+        terms = range(self._term, self._term + self._simplex.committee.size)
+        is_disrupted = self._is_disrupted or (self._is_leader_failing and not self._is_leader_down)
+        return range(
+            self._term,
+            next((term for term in terms[1:] if self._is_term_tried(term, is_disrupted)), terms.stop),
+        )
+
+    def _has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
         simplex, pacemaker = self._simplex, self._pacemaker
         if simplex.term != self._term:
             self._end_term()
@@ -108,7 +126,9 @@ class LeaderMonitor:
             return is_leader
         if simplex.finalized.view <= self._chain.tip.context.view:
             self._watch_progress(timer)
-        if simplex.term == self._rejoin_term or self._is_rotation_due() or self._is_leader_skipped():
+        # A complaint that few others share must not stand for a whole term.
+        is_skipped = self._is_term_skipped and not self._is_term_healthy()
+        if is_skipped or simplex.term == self._rejoin_term or self._is_rotation_due():
             return True
         if is_leader:
             return False
@@ -121,28 +141,38 @@ class LeaderMonitor:
         )
         # An honest leader can be slow, so that costs it no reputation.
         is_slow = self.pace.lateness_ms > pacemaker.timeout_ms
-        return self._is_leader_failing or is_slow or self._leader in self._peers.down_indexes
+        return self._is_leader_failing or is_slow or self._is_leader_down
 
     def _end_term(self) -> None:
         simplex, collection = self._simplex, self._dissemination.collection
         self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
         self.pace.end_term(self._leader)
         self._postponement.end_term(self._leader)
-        solve = collection.round_id[0] if collection else None
         was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
-        if was_removed and self._leader not in self._peers.down_indexes:
-            self._disrupted_solve = solve
+        if collection and was_removed and not self._is_leader_down:
+            self._disrupted_solve = collection.round_id[0]
         self._term, self._leader = simplex.term, simplex.leader
-        self._is_term_sampled = (
-            solve is None
-            or solve != self._disrupted_solve
-            or is_term_sampled(simplex.committee, solve, self._term)
-        )
+        self._is_term_skipped = self._is_skipped(self._term, self._is_disrupted)
 
-    def _is_leader_skipped(self) -> bool:
-        """A complaint that few others share must not stand for a whole term."""
-        is_skipped = not self._is_term_sampled or self._reputation.is_skipped(self._leader, self._term)
-        return is_skipped and not self._is_term_healthy()
+    @property
+    def _is_leader_down(self) -> bool:
+        return self._leader in self._peers.down_indexes
+
+    @property
+    def _is_disrupted(self) -> bool:
+        collection = self._dissemination.collection
+        return collection is not None and collection.round_id[0] == self._disrupted_solve
+
+    def _is_term_tried(self, term: int, is_disrupted: bool) -> bool:
+        committee = self._simplex.committee
+        is_down = committee.get_leader(committee.get_term_start(term)) in self._peers.down_indexes
+        return not (is_down or self._is_skipped(term, is_disrupted))
+
+    def _is_skipped(self, term: int, is_disrupted: bool) -> bool:
+        committee, collection = self._simplex.committee, self._dissemination.collection
+        if is_disrupted and collection and not is_term_sampled(committee, collection.round_id[0], term):
+            return True
+        return self._reputation.is_skipped(committee.get_leader(committee.get_term_start(term)), term)
 
     def _is_term_healthy(self) -> bool:
         first_view = self._simplex.committee.get_term_start(self._term)
