@@ -65,6 +65,13 @@ def test_nullify_needs_f_plus_one_complaints_at_the_same_time(node):
     assert node.receive_complaints(0, 2) == ["nullify 1"]
 
 
+def test_complaints_about_several_terms_end_each_as_it_begins(node):
+    assert node.receive_complaints(0, 3, term_count=4) == []
+    assert node.receive_complaints(0, 1, term_count=2) == ["nullify 1"]
+    assert node.receive_votes("nullify 1", 1, 2) == ["nullification 1", "nullify 10"]
+    assert node.receive_votes("nullify 10", 1, 2) == ["nullification 10"]
+
+
 def test_leader_ends_its_term_alone(node):
     assert node.receive_complaints(0, 0) == ["nullify 1"]
     assert node.receive_votes("nullify 1", 0, 1) == ["nullification 1"]

@@ -1,7 +1,7 @@
-"""Decides when a leader that meets every timeout makes a long solve's rounds too long.
+"""How long a round of a long solve is expected to take. The excess is charged to the leader's budget.
 
-The pacemaker's deadlines assume the slowest collection of bids, and a leader can always use that time.
-Here a round's excess over the lower of two references adds up over the leader's rounds in one solve:
+The pacemaker's own expectation assumes the slowest collection of bids, and a leader can always use that time.
+A long solve expects the lower of two references:
 
 - The pace: the shortest rounds that this leader or any of the last f + 1 has sustained.
 - The caller's estimate, since a faulty leader may be the only one whose pace is known.
@@ -17,9 +17,8 @@ from typing import Final, NamedTuple
 PACE_TOLERANCE: Final = 1.25
 # A leader's pace is the median of this many consecutive rounds, or of all if it was replaced earlier.
 PACE_ROUND_COUNT: Final = 16
-# It takes this many rounds to exceed the limit on lateness, so every slow leader has a pace.
+# It takes this many rounds to exhaust the budget, so every slow leader has a pace.
 MIN_PACE_ROUND_COUNT: Final = 3
-_MAX_ROUND_EXCESS_SHARE: Final = 0.4
 # Keeps the noise in a short round trip from counting as load.
 _ROUND_TRIP_OFFSET_MS: Final = 5.0
 
@@ -36,7 +35,6 @@ class RoundTiming(NamedTuple):
 
 class PaceMonitor:
     def __init__(self, max_faulty: int) -> None:
-        self.lateness_ms = 0.0
         self._max_faulty = max_faulty
         # Of the last f + 1 leaders before the current term, oldest first.
         self._paces: dict[int, RoundTiming] = {}
@@ -49,15 +47,10 @@ class PaceMonitor:
         durations_ms = [PACE_TOLERANCE * pace.scale_duration_ms(round_trip_ms) for pace in paces]
         return min(durations_ms if len(self._paces) > self._max_faulty else [estimate_ms, *durations_ms])
 
-    def record_round(self, timing: RoundTiming, expected_ms: float, max_lateness_ms: float) -> None:
-        excess_ms = min(timing.duration_ms - expected_ms, _MAX_ROUND_EXCESS_SHARE * max_lateness_ms)
-        self.lateness_ms = min(max(self.lateness_ms + excess_ms, 0.0), 2 * max_lateness_ms)
+    def record_round(self, timing: RoundTiming) -> None:
         self._term_rounds.append(timing)
         if len(self._term_rounds) == PACE_ROUND_COUNT:
             self._term_pace = self._compute_term_pace()
-
-    def end_solve(self) -> None:
-        self.lateness_ms = 0.0
 
     def end_term(self, leader: int) -> None:
         if len(self._term_rounds) >= MIN_PACE_ROUND_COUNT:
@@ -65,7 +58,7 @@ class PaceMonitor:
             self._paces[leader] = self._compute_term_pace()
             self._paces = dict(list(self._paces.items())[-self._max_faulty - 1 :])
         self._term_rounds.clear()
-        self._term_pace, self.lateness_ms = None, 0.0
+        self._term_pace = None
 
     def _compute_term_pace(self) -> RoundTiming:
         pace = RoundTiming(*map(median, zip(*self._term_rounds, strict=True)))

@@ -133,7 +133,7 @@ class ClientService:
     def step(self, down_validators: Set[int], timer: Timer) -> None:
         if down_validators != self._down_validators and timer.has_passed(self._next_ranking_ms):
             tip, clients = self._chain.tip, self._rank_sessions(down_validators, timer.now_ms)
-            if tip.header.outcome.open_solve or _has_schedule_news(tip):
+            if clients and self._chain.height and (tip.header.outcome.open_solve or _has_schedule_news(tip)):
                 self._push_tip(clients)
         if self._standby_deadline_ms is not None and timer.has_passed(self._standby_deadline_ms):
             self._standby_deadline_ms = None

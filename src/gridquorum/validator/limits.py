@@ -9,6 +9,7 @@ from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import VoteEvidence
 from gridquorum.protocol.votes import compute_max_faulty
+from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 
 # Budgets refill by one tick per finalized block and per TICK_MS, so they follow the pace of the rounds.
 TICK_MS: Final = 100
@@ -16,6 +17,7 @@ MAX_BATCHES_PER_RELAY: Final = 128
 MAX_WINDOW_BATCH_COUNT: Final = 16
 _MIN_IDLE_BLOCK_WEIGHT: Final = 2048
 _MIN_ROUND_WINDOW_WEIGHT: Final = 4
+_EXECUTED_SITES_PER_MS: Final = 8
 # A bid's entry, rounded up.
 _BID_BYTES: Final = 1024
 # Executing these entries checks signatures, which takes as long as this many other entries.
@@ -86,6 +88,8 @@ class Limits:
         self.max_pool_batches_per_relay = min(
             MAX_BATCHES_PER_RELAY, (MAX_BLOCK_BATCH_COUNT - 2 * validator_count) // max_faulty
         )
+        # A vote follows the block's execution, which can check a signature of every site.
+        self.max_block_age_ms = MAX_CLOCK_SKEW_MS + site_count // _EXECUTED_SITES_PER_MS
         self.max_peer_frame_bytes = compute_max_peer_frame_bytes(site_count)
         for bucket, get_limits in self._buckets:
             bucket.set_limits(*get_limits())

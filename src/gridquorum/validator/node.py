@@ -302,13 +302,13 @@ class Node:
             if collection := self.dissemination.collection:
                 self._absence_cutoff_ms = collection.opened_ms
             absent_peers = self.peers.find_silent(self._absence_cutoff_ms)
-            self.clients.announce(blocks, finalization, absent_peers, now_ms, self.pacemaker.allowance_ms)
+            self.clients.announce(
+                blocks, finalization, absent_peers, now_ms, self.pacemaker.peak_allowance_ms
+            )
+            work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
+            self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)
             if self.offloader:
                 self.offloader.record_state(self.chain.tip.state)
-            closes_round = blocks[-1].context.closes_round
-            self.pacemaker.record_block(now_ms, self.stage_times.finish_block(closes_round), closes_round)
-        if len(blocks) == 1:
-            self.leader_monitor.record_block(blocks[0].block, now_ms)
         for executed in blocks:
             self._commit_count += 1
             context, batches = executed.context, executed.block.batches
@@ -396,6 +396,7 @@ class Node:
         self.relay.submit(entry, self._key.public_key, self.chain.tip.state, now_ms, self._get_tick(now_ms))
 
     def _update_complaint(self, timer: Timer) -> None:
+        self.pacemaker.record_pending_work(self.stage_times.work_ms)
         self._complaint_terms = self.leader_monitor.find_complaint_terms(
             self.voter.faulty_term, self.store.voting_floor, timer
         )

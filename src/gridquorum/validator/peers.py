@@ -91,7 +91,7 @@ class Peers:
         self.down_indexes = self.find_silent(self._silence_cutoff_ms)
 
     def find_silent(self, since_ms: float) -> frozenset[int]:
-        """Return the peers that are down or silent `since_ms`; none if the majority is, which is a local fault."""
+        """Return the peers that are down or silent `since_ms`. A silent majority means a local fault."""
         cutoff_ms = max(since_ms, self._silence_cutoff_ms)
         indexes = [
             index

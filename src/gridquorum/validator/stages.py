@@ -34,6 +34,11 @@ class StageTimes:
         self._marks_ms: dict[Stage, float] = {}
         self._work_ms = dict.fromkeys(Work, 0.0)
 
+    @property
+    def work_ms(self) -> float:
+        """One fetch, one execution and two syncs; a sum would count every failed view as well."""
+        return self._work_ms[Work.FETCH] + self._work_ms[Work.EXECUTION] + 2 * self._work_ms[Work.SYNC]
+
     def mark(self, stage: Stage) -> None:
         """Ignore a late batch, and a collection that has been marked."""
         is_collecting = Stage.COLLECTION not in self._marks_ms and Stage.PROPOSAL not in self._marks_ms
@@ -54,7 +59,5 @@ class StageTimes:
                 self.totals_ms[stage] += mark_ms - previous_ms
                 previous_ms = mark_ms
         self._marks_ms.clear()
-        # One fetch, one execution and two syncs; a sum would count every failed view as well.
-        work_ms = self._work_ms[Work.FETCH] + self._work_ms[Work.EXECUTION] + 2 * self._work_ms[Work.SYNC]
-        self._work_ms = dict.fromkeys(Work, 0.0)
+        work_ms, self._work_ms = self.work_ms, dict.fromkeys(Work, 0.0)
         return work_ms

@@ -22,7 +22,7 @@ MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
 @dataclass(slots=True)
 class Session:
     subscription: Subscribe | None = None
-    # The validators that are up and that the client would use before this one. At 0 it is served as by a relay.
+    # How many validators that are up the client would use before this one. 0 makes this one its relay.
     rank: int = 0
     # The height of the last schedule whose row this client was sent.
     schedule_height: int = 0

@@ -18,10 +18,8 @@ from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.messages import BlockProposal, PeerMessage
 from gridquorum.validator.timer import Timer
 
-# The share of the timeout up to which the leader lets its lateness grow; the rest covers noise.
+# The share of the budget up to which the leader lets its lateness grow; the rest covers noise.
 LATENESS_SHARE: Final = 0.5
-# The share of one block's timeout that it uses at most.
-TIMEOUT_SHARE: Final = 0.7
 # A batch leaves this share of the way through the collection window.
 WINDOW_SHARE: Final = 0.85
 READ_DELAY_S: Final = 0.5
@@ -55,9 +53,13 @@ class Delayer(Colluder):
 
     def get_paced_deadline_ms(self, collection: Collection) -> float:
         """Return the latest finalization that keeps the lateness of the rounds within its share."""
-        leader_monitor = self.node.leader_monitor
-        credit_ms = LATENESS_SHARE * self.node.pacemaker.timeout_ms - leader_monitor.pace.lateness_ms
-        return collection.opened_ms + leader_monitor.get_expected_round_ms(collection) + credit_ms / 2
+        expected_ms = self.node.leader_monitor.get_expected_round_ms(collection)
+        return collection.opened_ms + expected_ms + self._get_credit_ms()
+
+    def _get_credit_ms(self) -> float:
+        """Return the lateness that the next block may add."""
+        pacemaker = self.node.pacemaker
+        return (LATENESS_SHARE * pacemaker.budget_ms - pacemaker.lateness_ms) / 2
 
     def _create_proposal(self, timer: Timer) -> BlockProposal | None:
         pacemaker = self.node.pacemaker
@@ -65,12 +67,9 @@ class Delayer(Colluder):
             self._latency_ms += _LATENCY_WEIGHT * (timer.now_ms - self._last_proposal[1] - self._latency_ms)
             self._last_proposal = None
         if collection := self.node.dissemination.collection:
-            credit_ms = LATENESS_SHARE * pacemaker.timeout_ms - pacemaker.lateness_ms
             due_ms = max(collection.due_ms, self.node.proposer.term_start_ms)
-            delay_ms = min(
-                pacemaker.allowance_ms + credit_ms / 2, TIMEOUT_SHARE * pacemaker.leader_timeout_ms
-            )
-            deadline_ms = min(due_ms + delay_ms, self.get_paced_deadline_ms(collection))
+            latest_ms = due_ms + pacemaker.allowance_ms + self._get_credit_ms()
+            deadline_ms = min(latest_ms, self.get_paced_deadline_ms(collection))
             if not timer.has_passed(deadline_ms - self._latency_ms):
                 return None
         if proposal := self._propose_honestly(timer):

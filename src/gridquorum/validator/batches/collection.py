@@ -30,12 +30,7 @@ class _Arrival(NamedTuple):
 
 # Covers a relay's batching delay, and scheduling noise in a fast round.
 SLACK_MS: Final = 20.0
-# Faulty relays can hold more than half of the bids, but a quick minority must not set the pace of the rest.
-_WINDOW_RULES: Final = (
-    _WindowRule(0.25, 1.5, 500.0),
-    _WindowRule(0.5, 1.5, SLACK_MS),
-    _WindowRule(0.85, 0.75, SLACK_MS),
-)
+_WINDOW_RULES: Final = (_WindowRule(0.5, 1.5, SLACK_MS), _WindowRule(0.85, 0.75, SLACK_MS))
 # Honest relays serve two thirds of the sites.
 _SHORT_WINDOW_RULE: Final = _WindowRule(0.65, 0.5, SLACK_MS / 2)
 # Re-solves end well before this round, and cold solves near it. Until then the pace is not enforced.
@@ -43,8 +38,9 @@ LONG_SOLVE_ROUND: Final = 32
 # In short windows; for a solve, and the most that one round is charged.
 MAX_EXCESS_WAIT: Final = 3.0
 _MAX_ROUND_EXCESS_WAIT: Final = 0.5
-# Applies when most sites are silent.
+# Applies when most sites are silent. Receiving and relaying the bids takes time per awaited site.
 MAX_WINDOW_MS: Final = 2000.0
+MAX_WINDOW_MS_PER_SITE: Final = 0.1
 # A bid that reaches one validator within this share of its window reaches the others within theirs.
 TIMELY_WINDOW_SHARE: Final = 2 / 3
 
@@ -62,7 +58,10 @@ class Collection:
             self._excess_wait = previous._sum_excess_wait()
         self.is_long_solve = open_round.round >= LONG_SOLVE_ROUND
         self._is_short = self.is_long_solve and self._excess_wait > MAX_EXCESS_WAIT
-        self._full_end_ms = self._short_end_ms = now_ms + (MAX_WINDOW_MS if self.missing_sites else SLACK_MS)
+        max_window_ms = MAX_WINDOW_MS + MAX_WINDOW_MS_PER_SITE * len(self.awaited_sites)
+        self._full_end_ms = self._short_end_ms = now_ms + (max_window_ms if self.missing_sites else SLACK_MS)
+        # Faulty relays can hold over half of the bids, but a quick minority must not set the others' pace.
+        self._rules = (_WindowRule(0.25, 1.5, max_window_ms / 4), *_WINDOW_RULES)
         self._arrivals: list[_Arrival] = []
 
     @property
@@ -94,7 +93,7 @@ class Collection:
         now_ms = max(now_ms, self.opened_ms)
         self.missing_sites -= sites
         self._arrivals.append(_Arrival(now_ms, pooled.batch.relay, sites))
-        for rule in _WINDOW_RULES:
+        for rule in self._rules:
             self._full_end_ms = self._apply_rule(rule, self._full_end_ms, now_ms)
         self._short_end_ms = min(
             self._apply_rule(_SHORT_WINDOW_RULE, self._short_end_ms, now_ms), self._full_end_ms

@@ -1,7 +1,8 @@
 """Decides whether this validator wants the current leader replaced."""
 
 from collections import defaultdict
-from math import isqrt
+from collections.abc import Sequence
+from math import inf, isqrt
 from typing import Final
 
 from gridquorum.common.token_bucket import TokenBucket
@@ -17,7 +18,7 @@ from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.peers import STATUS_INTERVAL_MS, Peers
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.voting.postponement import PostponementMonitor
+from gridquorum.validator.voting.postponement import POSTPONEMENT_CHARGE_SHARE, PostponementMonitor
 from gridquorum.validator.voting.proposals import Proposer
 
 # A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
@@ -47,7 +48,7 @@ class LeaderMonitor:
         pacemaker: Pacemaker,
         proposer: Proposer,
     ) -> None:
-        self.pace = PaceMonitor(simplex.committee.max_faulty)
+        self._pace = PaceMonitor(simplex.committee.max_faulty)
         self._postponement = PostponementMonitor(simplex.committee.max_faulty)
         self._index = index
         self._simplex = simplex
@@ -77,37 +78,50 @@ class LeaderMonitor:
         ):
             self._rejoin_term = simplex.term
 
-    def record_block(self, block: Block, now_ms: float) -> None:
-        """Call before the batches of the finalized `block` leave the pool, and the next round opens."""
-        context, collection, pacemaker = block.header.context, self._dissemination.collection, self._pacemaker
+    def record_blocks(self, blocks: Sequence[Block], work_ms: float, now_ms: float) -> None:
+        """Call before the batches of the finalized `blocks` leave the pool, and the next round opens."""
+        context, collection = blocks[-1].header.context, self._dissemination.collection
         is_current_term = self._simplex.committee.get_term(context.view) == self._term
-        if not (collection and context.closes_round and is_current_term):
-            return
-        pool = self._dissemination.pool.batches
+        charge_ms = -inf
+        if collection and context.closes_round and is_current_term and len(blocks) == 1:
+            charge_ms = self._judge_round(blocks[0], collection, now_ms)
+        self._pacemaker.record_block(now_ms, work_ms, context.closes_round, charge_ms)
+
+    def _judge_round(self, block: Block, collection: Collection, now_ms: float) -> float:
+        """Return the round's lateness by the pace of a long solve, or for the bids that it has postponed."""
+        pacemaker, pool, charge_ms = self._pacemaker, self._dissemination.pool.batches, -inf
+        if pacemaker.is_quorum_bare:
+            return charge_ms
+        if collection.opened_ms >= self._proposer.term_start_ms:
+            duration_ms = now_ms - collection.opened_ms
+            charge_ms = duration_ms - self.get_expected_round_ms(collection)
+            self._pace.record_round(RoundTiming(duration_ms, pacemaker.round_trip_ms))
         # Any other batch never arrived here, or its faulty relay has evicted it.
         batches = [pool[batch.digest] for batch in block.batches if batch.digest in pool]
-        self._postponement.record_round(collection.find_omitted_relays(batches))
-        if collection.opened_ms >= self._proposer.term_start_ms:
-            timing = RoundTiming(now_ms - collection.opened_ms, pacemaker.round_trip_ms)
-            self.pace.record_round(timing, self.get_expected_round_ms(collection), pacemaker.timeout_ms)
+        if self._postponement.judge_round(collection.find_omitted_relays(batches)):
+            return max(charge_ms, POSTPONEMENT_CHARGE_SHARE * (pacemaker.timeout_ms - pacemaker.allowance_ms))
+        return charge_ms
 
     def get_expected_round_ms(self, collection: Collection) -> float:
         """An ordinary solve has no such limit, so that no site or relay can end an honest term in it."""
         if not collection.is_long_solve:
-            return float("inf")
+            return inf
         estimate_ms = collection.end_ms - collection.opened_ms + self._pacemaker.allowance_ms
-        return self.pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms)
+        return self._pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms)
 
     def detect_down_peers(self, timer: Timer) -> None:
-        """Between solves little is sent, so a lost segment takes longer to repair, and a delay matters less."""
+        """Between solves a delay matters less, and with little traffic TCP repairs a loss later."""
         pacemaker, is_idle = self._pacemaker, self._dissemination.collection is None
-        margin_ms = pacemaker.timeout_ms if is_idle else max(pacemaker.allowance_ms, MIN_SILENCE_MARGIN_MS)
+        margin_ms = (
+            pacemaker.timeout_ms if is_idle else max(pacemaker.peak_allowance_ms, MIN_SILENCE_MARGIN_MS)
+        )
         self._peers.update_down_indexes(STATUS_INTERVAL_MS + margin_ms, timer.now_ms)
+        pacemaker.is_quorum_bare = 0 < self._simplex.committee.max_faulty <= len(self._peers.down_indexes)
         if leader := self._peers.by_index.get(self._simplex.leader):
             timer.has_passed(leader.heard_ms + STATUS_INTERVAL_MS + margin_ms)
 
     def find_complaint_terms(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> range:
-        """Return nothing, or the current term and those after it that would be ended as soon as they begin."""
+        """Return no term, or the current one and those after it that would be ended as they begin."""
         if not self._has_complaint(faulty_term, voting_floor, timer):
             return range(0)
         terms = range(self._term, self._term + self._simplex.committee.size)
@@ -132,21 +146,20 @@ class LeaderMonitor:
             return True
         if is_leader:
             return False
-        deadline_ms = pacemaker.get_deadline_ms()
+        # An honest leader can miss a long solve's pace, so that costs it no reputation.
         self._is_leader_failing = (
             simplex.term == faulty_term
             or self._dissemination.is_leader_censoring
-            or self._postponement.is_leader_postponing
-            or (deadline_ms is not None and timer.has_passed(deadline_ms))
+            or (timer.has_passed(pacemaker.get_deadline_ms()) and pacemaker.has_timed_out(timer.now_ms))
         )
-        # An honest leader can be slow, so that costs it no reputation.
-        is_slow = self.pace.lateness_ms > pacemaker.timeout_ms
-        return self._is_leader_failing or is_slow or self._is_leader_down
+        return (
+            self._is_leader_failing or timer.has_passed(pacemaker.get_deadline_ms()) or self._is_leader_down
+        )
 
     def _end_term(self) -> None:
         simplex, collection = self._simplex, self._dissemination.collection
         self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
-        self.pace.end_term(self._leader)
+        self._pace.end_term(self._leader)
         self._postponement.end_term(self._leader)
         was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
         if collection and was_removed and not self._is_leader_down:
@@ -181,7 +194,6 @@ class LeaderMonitor:
     def _watch_progress(self, timer: Timer) -> None:
         if self._dissemination.collection is None:
             self._pacemaker.end_probation()
-            self.pace.end_solve()
             self._postponement.end_solve()
         idle_since_ms = self._proposer.get_idle_since_ms(timer)
         self._dissemination.report_omissions(idle_since_ms, self._pacemaker.timeout_ms, timer)

@@ -9,32 +9,33 @@ from collections.abc import Set
 from typing import Final
 
 WINDOW_ROUND_COUNT: Final = 16
-MAX_INCOMPLETE_ROUND_COUNT: Final = 3
+# What a round that postpones bids costs of the leader's budget, so that four exhaust it.
+POSTPONEMENT_CHARGE_SHARE: Final = 0.3
+_MIN_ACCUSING_ROUND_COUNT: Final = 3
 
 
 class PostponementMonitor:
     def __init__(self, max_faulty: int) -> None:
-        self.is_leader_postponing = False
         self._max_faulty = max_faulty
         # By recent round of this term, the relays with a timely bid that its block has omitted.
         self._omitted_relays: deque[Set[int]] = deque(maxlen=WINDOW_ROUND_COUNT)
+        self._postponing_round_count = 0
         self._accused_leaders: set[int] = set()
 
-    def record_round(self, omitted_relays: Set[int]) -> None:
+    def judge_round(self, omitted_relays: Set[int]) -> bool:
+        """Return whether the round has postponed bids."""
         self._omitted_relays.append(omitted_relays)
         counts = Counter(relay for relays in self._omitted_relays for relay in relays)
-        ignored_relays = {relay for relay, _ in counts.most_common(self._max_faulty)}
-        incomplete_count = sum(not relays <= ignored_relays for relays in self._omitted_relays)
+        is_postponing = not omitted_relays <= {relay for relay, _ in counts.most_common(self._max_faulty)}
+        self._postponing_round_count += is_postponing
         # More than f leaders include an honest one, so the cause is elsewhere, such as late acknowledgements.
-        self.is_leader_postponing = (
-            incomplete_count > MAX_INCOMPLETE_ROUND_COUNT and len(self._accused_leaders) <= self._max_faulty
-        )
+        return is_postponing and len(self._accused_leaders) <= self._max_faulty
 
     def end_solve(self) -> None:
         self._accused_leaders.clear()
 
     def end_term(self, leader: int) -> None:
-        if self.is_leader_postponing:
+        if self._postponing_round_count >= _MIN_ACCUSING_ROUND_COUNT:
             self._accused_leaders.add(leader)
-        self.is_leader_postponing = False
+        self._postponing_round_count = 0
         self._omitted_relays.clear()

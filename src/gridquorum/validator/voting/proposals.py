@@ -102,8 +102,11 @@ class Proposer:
         return BlockProposal(context, tuple(pooled.batch.digest for pooled in batches))
 
     def _select_due_batches(self, timer: Timer) -> list[PooledBatch] | None:
-        batches = self._dissemination.select_batches()
-        if collection := self._dissemination.collection:
+        dissemination, collection = self._dissemination, self._dissemination.collection
+        # With f validators down no relay withholds a batch, so acknowledgements would only add a delay.
+        is_bare = collection is not None and self._pacemaker.is_quorum_bare
+        batches = dissemination.predict_batches() if is_bare else dissemination.select_batches()
+        if collection:
             is_due = self._is_round_complete(collection, batches, timer)
         else:
             is_due = self._is_market_due(timer) or (

@@ -143,7 +143,7 @@ class Voter:
         if (
             simplex.can_extend(parent)
             and self._has_time_come(candidate.proposal, timer)
-            and timer.time_ms <= context.time_ms + MAX_CLOCK_SKEW_MS
+            and timer.time_ms <= context.time_ms + self._limits.max_block_age_ms
             and self._dissemination.is_vouched_for(batches, context.view, voters)
             and (not context.closes_round or self._may_close_round(batches, len(voters), timer))
             and self._chain.resolve(digest)
