@@ -94,7 +94,7 @@ async def test_site_sends_only_its_net_power_and_no_cost_device_or_load():
     assert all(entry.data[96:] == encode(entry.payload) for entry in entries)
     records = {*map(type, messages), *(type(entry.payload) for entry in entries)}
     assert {record: record.__struct_fields__ for record in records} == {
-        Subscribe: ("site", "is_relay"),
+        Subscribe: ("site", "is_relay", "preferred_validators"),
         Submit: ("entry", "authenticator", "needs_receipt"),
         SolveRequest: ("site", "sequence"),
         Fallback: ("site", "sequence", "first_interval", "power_w"),

@@ -24,8 +24,8 @@ BATCH_DELAY_MS: Final = 10.0
 # A site's bid for a new round restarts that delay, up to this total. A second batch costs
 # 2 (n - 1) system calls, and bids arrive spread out when the machines are busy.
 MAX_BATCH_DELAY_MS: Final = 30.0
-# Or this share of the round so far, so that a round of seconds does not fill its block with batches.
-MAX_BATCH_DELAY_SHARE: Final = 0.25
+# Both grow with a round that is older than this, or a round of seconds would exhaust the batch limits.
+UNSCALED_ROUND_MS: Final = 100.0
 # The delay while an earlier batch awaits its block, so that the window's batches last until that block.
 FOLLOWING_BATCH_DELAY_MS: Final = 200.0
 # During a solve, other entries wait this long for the next bids. A batch of their own would cost as many
@@ -137,17 +137,18 @@ class Relay:
         if not self._bids:
             idle_delay_ms = FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS
             return self._first_other_ms + (idle_delay_ms if collection is None else MAX_DELAY_WITHOUT_BIDS_MS)
-        earliest_ms = self._first_bid_ms + BATCH_DELAY_MS
         if collection is None:
-            return earliest_ms
+            return self._first_bid_ms + BATCH_DELAY_MS
         if self._has_all_bids(collection):
             return self._first_bid_ms
+        scale = max((self._first_bid_ms - collection.opened_ms) / UNSCALED_ROUND_MS, 1.0)
         # A slow site must not make the bids that share its batch miss the window.
-        max_delay_ms = max(
-            MAX_BATCH_DELAY_MS, MAX_BATCH_DELAY_SHARE * (self._first_bid_ms - collection.opened_ms)
+        limit_ms = min(
+            self._first_bid_ms + scale * MAX_BATCH_DELAY_MS, collection.window_end_ms - scale * SLACK_MS
         )
-        limit_ms = min(self._first_bid_ms + max_delay_ms, collection.window_end_ms - SLACK_MS)
-        return max(earliest_ms, min(self._latest_bid_ms + BATCH_DELAY_MS, limit_ms))
+        return max(
+            self._first_bid_ms + BATCH_DELAY_MS, min(self._latest_bid_ms + scale * BATCH_DELAY_MS, limit_ms)
+        )
 
     def _has_all_bids(self, collection: Collection) -> bool:
         sites = self.sites & collection.awaited_sites
