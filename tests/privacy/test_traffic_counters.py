@@ -32,7 +32,7 @@ async def test_reported_bytes_do_not_show_that_a_bid_repeats_another_sites(tmp_p
             process._create_status_report(0).sent_bytes,
             connection.traffic.sent_bytes,
         )
-        process.send_to_peer(1, encode(BatchMessage(Batch(0, 0, (entry.data,)))))
+        process.send_to_peer(1, encode(BatchMessage(Batch(0, 0, (entry.data,)), bytes(16))))
         return (
             process._create_status_report(0).sent_bytes - reported_bytes,
             connection.traffic.sent_bytes - wire_bytes,

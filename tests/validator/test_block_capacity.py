@@ -61,7 +61,7 @@ def test_honest_relay_stays_within_its_peers_byte_budget():
         if relayed := relay.take_batch(None, timer, tick):
             assert peer_budget.has_credit(tick)
             assert sum(map(len, relayed.batch.entry_bytes)) <= limits.max_pool_bytes_per_relay
-            peer_budget.charge(relayed.batch.entries)
+            peer_budget.charge(relayed.batch)
             sent_entries += relayed.batch.entries
             relay.record_block(Block(None, (relayed.batch,)), ())
     assert Counter(sent_entries) == Counter(entries)

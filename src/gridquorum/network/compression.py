@@ -12,7 +12,11 @@ from gridquorum.protocol.errors import DecodeError
 
 # Of a chunk's content; enough for a full batch of bids.
 MAX_CONTENT_SIZE: Final = 256 * 1024
-_MAX_WINDOW_LOG: Final = 19
+# 4 MiB hold a relay's bids of a full round at 50,000 sites, and those of the active rounds that follow it.
+_MAX_WINDOW_LOG: Final = 22
+# From this size on, long-distance matching finds a vector that has moved by an interval. Level 1 does not.
+_MIN_LDM_WINDOW_LOG: Final = 17
+_LDM_MIN_MATCH: Final = 32
 
 
 class Chunk(NamedTuple):
@@ -28,7 +32,11 @@ class Compressor:
         window_log = min(history_size.bit_length(), _MAX_WINDOW_LOG)
         # With zstd's default hash table, a large frame evicts the entries of the one before it.
         parameters = zstandard.ZstdCompressionParameters.from_level(
-            1, window_log=window_log, hash_log=window_log - 3
+            1,
+            window_log=window_log,
+            hash_log=window_log - 3,
+            enable_ldm=window_log >= _MIN_LDM_WINDOW_LOG,
+            ldm_min_match=_LDM_MIN_MATCH,
         )
         self._context = zstandard.ZstdCompressor(compression_params=parameters)
         self._stream = self._context.compressobj()
@@ -47,11 +55,20 @@ class Compressor:
         return self._chunk
 
 
-class _BoundedOutput(bytearray):
+class _BoundedOutput:
+    def __init__(self) -> None:
+        self._parts: list[bytes] = []
+        self._size = 0
+
+    def take_content(self, suffix: bytes) -> bytes:
+        parts, self._parts, self._size = self._parts, [], 0
+        return b"".join([*parts, suffix])
+
     def write(self, data: bytes) -> None:
-        if len(self) + len(data) > MAX_CONTENT_SIZE:
+        self._size += len(data)
+        if self._size > MAX_CONTENT_SIZE:
             raise DecodeError(f"a compressed chunk expands to more than {MAX_CONTENT_SIZE} bytes")
-        self.extend(data)
+        self._parts.append(data)
 
 
 class Decompressor:
@@ -65,10 +82,10 @@ class Decompressor:
         # It holds back output beyond `write_size` until its next input.
         self._stream = self._context.stream_writer(self._output, write_size=MAX_CONTENT_SIZE)  # type: ignore[arg-type]
 
-    def decompress(self, data: bytes) -> bytes:
-        self._output.clear()
+    def decompress(self, data: bytes, suffix: bytes) -> bytes:
+        """Return the chunk's content, followed by `suffix`."""
         try:
             self._stream.write(data)
         except zstandard.ZstdError as error:
             raise DecodeError(f"a compressed chunk is invalid: {error}") from error
-        return bytes(self._output)
+        return self._output.take_content(suffix)

@@ -62,4 +62,4 @@ class FrameDecoder:
         elif starts_stream:
             self._decompressor.restart_stream()
         end = _CHUNK_HEADER.size + chunk_size
-        return self._decompressor.decompress(body[_CHUNK_HEADER.size : end]) + body[end:]
+        return self._decompressor.decompress(body[_CHUNK_HEADER.size : end], body[end:])

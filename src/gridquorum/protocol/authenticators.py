@@ -3,10 +3,11 @@
 A MAC costs about a hundredth of a signature check, but convinces only the validator that shares its key.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from hashlib import blake2s
 from typing import Annotated, Final
 
+import numpy as np
 from msgspec import Meta
 
 from gridquorum.protocol.encoding import Digest, PublicKey, hash_record
@@ -21,6 +22,8 @@ Authenticator = Annotated[bytes, Meta(max_length=TAG_SIZE * MAX_VALIDATOR_COUNT)
 
 class MacKey:
     """Shared by one site and one validator, who each derive it from the other's public key."""
+
+    __slots__ = ("_state",)
 
     def __init__(self, own_key: SigningKey, remote_key: PublicKey, district: Digest) -> None:
         """Raises VerificationError if remote_key is not a valid public key."""
@@ -38,6 +41,11 @@ def create_authenticator(mac_keys: Iterable[MacKey], entry_digest: Digest) -> by
     return b"".join([mac_key.compute_tag(entry_digest) for mac_key in mac_keys])
 
 
-def get_tag(tags: bytes, index: int) -> bytes:
-    """A tag of zeros if tags is too short."""
-    return tags[index * TAG_SIZE : (index + 1) * TAG_SIZE].ljust(TAG_SIZE, b"\0")
+def split_tags(authenticators: Sequence[bytes], validator_count: int) -> list[bytes]:
+    """Return each validator's tags: zeros for a short authenticator, and nothing if all are empty."""
+    if not any(authenticators):
+        return [b""] * validator_count
+    size = TAG_SIZE * validator_count
+    data = b"".join([authenticator[:size].ljust(size, b"\0") for authenticator in authenticators])
+    tags = np.frombuffer(data, f"V{TAG_SIZE}").reshape(-1, validator_count)
+    return [column.tobytes() for column in tags.T]

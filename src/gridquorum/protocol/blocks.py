@@ -35,7 +35,7 @@ class Batch(Record, frozen=True, dict=True):
         """Raises DecodeError if an entry is malformed."""
         return tuple(map(parse_entry, self.entry_bytes))
 
-    @property
+    @cached_property
     def size(self) -> int:
         """Of the entries, in bytes."""
         return sum(map(len, self.entry_bytes))

@@ -1,10 +1,10 @@
 """Bounds on what one relay or client can make a validator hold or check."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Final
 
 from gridquorum.common.token_bucket import TokenBucket
-from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.payloads import VoteEvidence
@@ -29,6 +29,12 @@ def get_entry_weight(entry: Entry) -> int:
     return _COSTLY_ENTRY_WEIGHT if type(entry.payload) in _COSTLY_PAYLOAD_TYPES else 1
 
 
+def _sum_entry_weights(entries: Iterable[Entry]) -> int:
+    payload_types: list[type] = [type(entry.payload) for entry in entries]
+    costly_count = sum(map(payload_types.count, _COSTLY_PAYLOAD_TYPES))
+    return len(payload_types) + (_COSTLY_ENTRY_WEIGHT - 1) * costly_count
+
+
 def compute_max_peer_frame_bytes(site_count: int) -> int:
     """A snapshot, or a sync response of several blocks, travels in one frame."""
     return 32_768 * site_count + (32 << 20)
@@ -51,9 +57,9 @@ class RelayBudget:
         self._size.charge(size)
         return True
 
-    def charge(self, entries: Sequence[Entry]) -> None:
-        self._entries.charge(sum(map(get_entry_weight, entries)))
-        self._size.charge(sum([len(entry.data) for entry in entries]))
+    def charge(self, batch: Batch) -> None:
+        self._entries.charge(_sum_entry_weights(batch.entries))
+        self._size.charge(batch.size)
 
 
 class Limits:
@@ -101,9 +107,7 @@ class Limits:
 
     def get_usual_share(self, entries: Iterable[Entry]) -> float:
         """Return the share of a block's execution that counts as necessary. A leader can pad its blocks."""
-        return self._max_usual_block_weight / max(
-            sum(map(get_entry_weight, entries)), self._max_usual_block_weight
-        )
+        return self._max_usual_block_weight / max(_sum_entry_weights(entries), self._max_usual_block_weight)
 
     def create_relay_budget(self, burst_factor: int) -> RelayBudget:
         return RelayBudget(

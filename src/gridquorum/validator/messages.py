@@ -70,12 +70,18 @@ class BatchMessage(Record, frozen=True, tag=12):
 
 
 _BATCH_FRAME_START: Final = encode(BatchMessage(Batch(0, 0, ())))[:2]
+_EMPTY_TAGS: Final = Raw(encode(b""))
 _split_batch_frame: Final = msgspec.msgpack.Decoder(tuple[int, Raw, Raw]).decode
 
 
 def get_batch_end(frame: bytes) -> int:
-    """Return the size of the prefix that an encoded BatchMessage has for every receiver; otherwise 0."""
-    return len(frame) - len(_split_batch_frame(frame)[2]) if frame.startswith(_BATCH_FRAME_START) else 0
+    """Return the size of the prefix that an encoded BatchMessage with tags has for every receiver, or else 0.
+
+    Only those join the compressed stream. Readings would push the last round's bids out of its window, and an
+    answer to one peer would restart it for all.
+    """
+    tags = _split_batch_frame(frame)[2] if frame.startswith(_BATCH_FRAME_START) else _EMPTY_TAGS
+    return 0 if tags == _EMPTY_TAGS else len(frame) - len(tags)
 
 
 class BatchRequest(Record, frozen=True, tag=13):

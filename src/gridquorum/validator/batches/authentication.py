@@ -68,13 +68,18 @@ class BatchAuthenticator:
 
     def find_untagged(self, batch: Batch, tags: bytes) -> list[int]:
         """Return the indexes of the entries that do not pass by MAC. A short tag never matches."""
+        get_mac_key = self._mac_keys.get
+        expected_tags = [
+            mac_key.compute_tag(entry.digest)
+            if type(entry.payload) is Bid and (mac_key := get_mac_key(entry.public_key))
+            else b""
+            for entry in batch.entries
+        ]
+        if all(expected_tags) and not batch.forged_indexes and compare_digest(b"".join(expected_tags), tags):
+            return []
         return [
             index
-            for index, entry in enumerate(batch.entries)
+            for index, tag in enumerate(expected_tags)
             if index in batch.forged_indexes
-            or not isinstance(entry.payload, Bid)
-            or (mac_key := self._mac_keys.get(entry.public_key)) is None
-            or not compare_digest(
-                mac_key.compute_tag(entry.digest), tags[index * TAG_SIZE : (index + 1) * TAG_SIZE]
-            )
+            or not (tag and compare_digest(tag, tags[index * TAG_SIZE : (index + 1) * TAG_SIZE]))
         ]

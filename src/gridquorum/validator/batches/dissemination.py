@@ -16,7 +16,7 @@ from typing import Final
 
 from gridquorum import market
 from gridquorum.common.bounded_map import BoundedMap
-from gridquorum.protocol.authenticators import get_tag
+from gridquorum.protocol.authenticators import split_tags
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.votes import Committee
@@ -102,9 +102,9 @@ class Dissemination:
         return any(count >= CENSORSHIP_BLOCK_COUNT for count in self._obligations.values())
 
     def publish(self, relayed: RelayedBatch, state: market.State, now_ms: float) -> None:
+        tags = split_tags(relayed.authenticators, self._committee.size)
         for peer in list_peers(self._index, self._committee.size):
-            tags = b"".join([get_tag(authenticator, peer) for authenticator in relayed.authenticators])
-            self._outbox.send(peer, BatchMessage(relayed.batch, tags))
+            self._outbox.send(peer, BatchMessage(relayed.batch, tags[peer]))
         self._add(relayed.batch, self._index, True, state, now_ms)
 
     def receive(
@@ -118,7 +118,7 @@ class Dissemination:
         is_pushed = has_budget and batch.relay == sender
         is_requested = self._request_times_ms.pop(batch.digest, None) is not None
         if has_budget and not is_requested:
-            budget.charge(batch.entries)
+            budget.charge(batch)
         if is_requested:
             self._fetched_messages[batch.digest] = (message, is_pushed)
         elif is_pushed and not self.pool.is_known(batch.digest):

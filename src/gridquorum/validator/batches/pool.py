@@ -37,16 +37,13 @@ class PooledBatch:
 
 
 def find_bidders(batch: Batch, state: market.State) -> dict[RoundId, set[int]]:
-    bidders = defaultdict(set)
-    sites = state.roster.sites
-    for index, entry in enumerate(batch.entries):
+    bidders, keys, entries = defaultdict(set), state.roster.bidding_keys, batch.entries
+    if batch.forged_indexes:
+        entries = tuple(entry for index, entry in enumerate(entries) if index not in batch.forged_indexes)
+    site_count = len(keys)
+    for entry in entries:
         bid = entry.payload
-        if (
-            isinstance(bid, Bid)
-            and bid.site < len(sites)
-            and sites[bid.site].bidding_key == entry.public_key
-            and index not in batch.forged_indexes
-        ):
+        if type(bid) is Bid and bid.site < site_count and keys[bid.site] == entry.public_key:
             bidders[bid.solve, bid.round].add(bid.site)
     return dict(bidders)
 
