@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 from gridquorum.network.compression import MAX_CONTENT_SIZE, Compressor
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
 from gridquorum.protocol.errors import DecodeError
+from gridquorum.validator.limits import Limits
 
 MAX_FRAME_SIZE = 1 << 20
 CONTENTS = [os.urandom(size) for size in (1, 1000, 1000, MAX_CONTENT_SIZE, MAX_CONTENT_SIZE + 5000)]
@@ -50,6 +51,20 @@ def test_repeated_content_is_sent_once_to_each_receiver_and_the_suffix_always(pa
             data = encoder.encode(frame, compressor, len(frame) - len(suffix))
             assert data.endswith(suffix) and decode_frame(decoder, data) == frame
             assert (len(data) < len(frame) / 2) == (number > 0)
+
+
+def test_relay_of_a_town_refers_to_bids_of_its_last_round_that_have_moved_by_an_interval():
+    rng, (encoder, decoder) = random.Random(1), (FrameEncoder(), FrameDecoder())
+    compressor = Compressor(Limits(50_000, 31).relay_bytes_per_tick)
+    vectors = [rng.randbytes(768) for _ in range(50_000 // 31)]
+    for _ in range(2):
+        rng.shuffle(vectors)
+        vectors, size = [vector[4:384] + vector[:4] + vector[388:] + vector[384:388] for vector in vectors], 0
+        for start in range(0, len(vectors), 256):
+            frame = b"".join(rng.randbytes(64) + vector for vector in vectors[start : start + 256])
+            size += len(data := encoder.encode(frame, compressor, len(frame)))
+            assert decode_frame(decoder, data, max_size=len(data) + len(frame)) == frame
+    assert size / len(vectors) < 110
 
 
 @pytest.mark.parametrize(

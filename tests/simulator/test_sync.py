@@ -4,9 +4,10 @@ from contextlib import suppress
 
 import msgspec
 import pytest
+import zstandard
 from msgspec.structs import replace
 
-from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import VoteKind
 from gridquorum.validator.messages import BlockProposal, HistoryResponse, SyncRequest, SyncResponse
 from tests.simulator.adversaries.certificate_hider import CertificateHider
@@ -66,9 +67,9 @@ def test_snapshot_with_any_field_altered_is_refused(create_cluster):
     finalized = cluster.hosts[0].node.store.read_block(height)
     fields, header = msgspec.msgpack.decode(state_bytes), finalized.block.header
 
-    def receive_snapshot(block, data):
+    def receive_snapshot(block, data, compress=zstandard.compress):
         laggard.node._catch_up._asked_peers.add(0)
-        laggard.node.receive_from_peer(0, SyncResponse((block,), data, (), ()))
+        laggard.node.receive_from_peer(0, SyncResponse((block,), compress(data), (), ()))
 
     forgeries = [
         (
@@ -87,6 +88,10 @@ def test_snapshot_with_any_field_altered_is_refused(create_cluster):
     for forgery in forgeries:
         with pytest.raises(VerificationError):
             receive_snapshot(*forgery)
+    with pytest.raises(DecodeError, match="`max_size`"):
+        receive_snapshot(finalized, bytes(laggard.node.get_max_response_bytes() + 1))
+    with pytest.raises(DecodeError, match="cannot be decompressed"):
+        receive_snapshot(finalized, state_bytes, lambda data: zstandard.compress(data)[:-9])
     assert laggard.node.store.height == 0
     receive_snapshot(finalized, state_bytes)
     assert laggard.node.chain.tip.header == header
@@ -153,6 +158,8 @@ def test_old_snapshot_between_blocks_of_a_later_epoch_does_not_roll_back_the_tip
 
     laggard.node._catch_up._asked_peers.add(0)
     with suppress(VerificationError):
-        laggard.node.receive_from_peer(0, SyncResponse((invented, old, invented), old_state_bytes, (), ()))
+        laggard.node.receive_from_peer(
+            0, SyncResponse((invented, old, invented), zstandard.compress(old_state_bytes), (), ())
+        )
 
     assert laggard.node.chain.height == height

@@ -23,7 +23,8 @@ from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
 
 READ_LIMITS: Final = ConnectionLimits(
-    max_frame_size=64 << 20,
+    # Holds the largest block of 50,000 sites.
+    max_frame_size=128 << 20,
     bytes_per_second=256 << 20,
     frames_per_second=16_384,
     max_send_buffer_size=1 << 20,

@@ -42,7 +42,12 @@ class Transition(NamedTuple):
     # A published schedule is the first.
     documents: tuple[Document, ...]
     state_root: Digest
-    is_checkpoint: bool
+    # The encoded state, if the block is a checkpoint.
+    snapshot: bytes | None
+
+    @property
+    def is_checkpoint(self) -> bool:
+        return self.snapshot is not None
 
 
 class OpenRound(NamedTuple):
@@ -174,7 +179,7 @@ def _seal_block(state: State, block: BlockInput, findings: Findings, parent_case
         and findings.solve_end is None
         and block.height - state.checkpoint_height >= state.roster.parameters.checkpoint_block_count
     )
-    documents = tuple(findings.documents)
+    documents, state_bytes = tuple(findings.documents), None
     if is_checkpoint:
         state = structs.replace(state, checkpoint_height=block.height, is_migrated=False)
         state_bytes = encode_state(state)
@@ -187,7 +192,7 @@ def _seal_block(state: State, block: BlockInput, findings: Findings, parent_case
         root = hash_record(b"state", (state.root, context, entry_digests, outcome))
     if DocumentKind.ROSTER in outcome.document_kinds:
         documents += (state.roster.members.document,)
-    return Transition(structs.replace(state, root=root), outcome, documents, root, is_checkpoint)
+    return Transition(structs.replace(state, root=root), outcome, documents, root, state_bytes)
 
 
 def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height: int) -> Outcome:

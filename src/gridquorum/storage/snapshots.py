@@ -11,6 +11,7 @@ from typing import Final
 import zstandard
 
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.errors import DecodeError
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.envelope import read_file, replace_file, unwrap_payload, wrap_payload
 from gridquorum.storage.errors import DamageError
@@ -20,6 +21,8 @@ KEPT_SNAPSHOT_COUNT: Final = 2
 # The first snapshot of each span of this many archive segments is also archived.
 SEGMENTS_PER_ARCHIVED_SNAPSHOT: Final = 8
 COMPRESSION_LEVEL: Final = 1
+# Four times the state of the largest district.
+MAX_STATE_BYTES: Final = 4 << 30
 _SNAPSHOT_NAME: Final = re.compile(r"(?:\w+/)?snapshot-(\d+)")
 
 
@@ -42,10 +45,25 @@ def write_snapshot(
 
 
 def read_state(disk: Disk, fingerprint: Digest, height: int, directory: str = "") -> bytes | None:
+    data = read_compressed_state(disk, fingerprint, height, directory)
+    return data and decompress_state(data)
+
+
+def read_compressed_state(disk: Disk, fingerprint: Digest, height: int, directory: str = "") -> bytes | None:
     name = _get_name(height, directory)
     with suppress(DamageError):
-        return zstandard.decompress(unwrap_payload(read_file(disk, name), fingerprint, name))
+        return unwrap_payload(read_file(disk, name), fingerprint, name)
     return None
+
+
+def decompress_state(data: bytes, max_size: int = MAX_STATE_BYTES) -> bytes:
+    """Raises DecodeError, since `data` may be a peer's."""
+    try:
+        if not 0 <= (size := zstandard.frame_content_size(data)) <= max_size:
+            raise DecodeError(f"the snapshot declares {size} bytes; `max_size` is {max_size}")
+        return zstandard.decompress(data)
+    except zstandard.ZstdError as error:
+        raise DecodeError(f"the snapshot cannot be decompressed: {error}") from error
 
 
 def prune_snapshots(disk: Disk, committed_height: int) -> None:

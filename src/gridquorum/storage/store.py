@@ -31,10 +31,12 @@ from gridquorum.storage.maintenance import Job, Sealing, select_heights_to_seal
 from gridquorum.storage.manifest import MANIFEST_NAME, Manifest, write_manifest
 from gridquorum.storage.replay import Replay
 
-__all__ = ["Job", "StorageError", "Store", "StoreLimits"]
+__all__ = ["Job", "StorageError", "Store", "StoreLimits", "compute_store_limits"]
 
 # A half-filled range is sealed once it keeps this many log segments from being dropped.
 MAX_PINNED_SEGMENT_COUNT: Final = 4
+# So that an archive segment's blocks fill about that many log segments, which the spares then replace.
+LOG_SEGMENT_BYTES_PER_SITE: Final = 6 << 10
 
 _logger = logging.getLogger(__name__)
 
@@ -47,6 +49,10 @@ class StoreLimits:
 
 
 DEFAULT_LIMITS: Final = StoreLimits()
+
+
+def compute_store_limits(site_count: int) -> StoreLimits:
+    return StoreLimits(max(LOG_SEGMENT_BYTES_PER_SITE * site_count, DEFAULT_LIMITS.log_segment_bytes))
 
 
 class Store:
@@ -163,11 +169,15 @@ class Store:
 
     def read_snapshot(self) -> tuple[int, bytes] | None:
         """The latest intact snapshot whose block is not in a gap."""
+        snapshot = self.read_compressed_snapshot()
+        return snapshot and (snapshot[0], snapshots.decompress_state(snapshot[1]))
+
+    def read_compressed_snapshot(self) -> tuple[int, bytes] | None:
         for height in snapshots.list_snapshot_heights(self._disk):
             if height > self.height or height in self._history.gaps:
                 continue
-            if (state_bytes := snapshots.read_state(self._disk, self._fingerprint, height)) is not None:
-                return height, state_bytes
+            if data := snapshots.read_compressed_state(self._disk, self._fingerprint, height):
+                return height, data
         return None
 
     def install_snapshot(self, blocks: Sequence[FinalizedBlock], state_bytes: bytes) -> None:

@@ -142,8 +142,8 @@ class Chain:
                 documents = tuple(document.leaves for document in executed.documents)
                 certificate = finalization if executed is committed[-1] else None
                 self._store.commit(FinalizedBlock(executed.block, documents, certificate))
-                if executed.header.is_checkpoint and executed.header.rules_version == RULES_VERSION:
-                    self._store.save_snapshot(self.height, market.encode_state(executed.state))
+                if executed.snapshot is not None:
+                    self._store.save_snapshot(self.height, executed.snapshot)
         self._prune()
         return committed
 

@@ -23,7 +23,7 @@ from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Client, Outbox
 from gridquorum.validator.execution import ExecutedBlock
-from gridquorum.validator.reads import answer_read
+from gridquorum.validator.reads import CACHED_DOCUMENT_COUNT, DocumentCache, answer_read
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.updates import Session, UpdateBuilder
 
@@ -73,6 +73,7 @@ class ClientService:
         # By site, its sessions that use this validator as their relay.
         self._relay_session_counts: Counter[int] = Counter()
         self._updates = UpdateBuilder(chain, store)
+        self._documents = DocumentCache(CACHED_DOCUMENT_COUNT)
         self._standby_deadline_ms: float | None = None
         self._down_validators: Set[int] = frozenset()
         self._next_ranking_ms = -inf
@@ -91,7 +92,8 @@ class ClientService:
                     self._push_tip([client])
             case Read():
                 self._outbox.send_to_client(
-                    client, answer_read(message, client.remote_key, self._store, state.roster)
+                    client,
+                    answer_read(message, client.remote_key, self._store, state.roster, self._documents),
                 )
 
     def refuse_entry(self, client: Client, digest: Digest) -> None:

@@ -17,6 +17,8 @@ class ExecutedBlock:
     block: Block
     state: market.State
     documents: tuple[Document, ...] = ()
+    # Of a checkpoint that this release has executed.
+    snapshot: bytes | None = None
 
     @property
     def header(self) -> Header:
@@ -85,4 +87,4 @@ def execute_batches(
         tuple(document.root for document in transition.documents),
         encode(transition.outcome),
     )
-    return ExecutedBlock(Block(header, batches), transition.state, transition.documents)
+    return ExecutedBlock(Block(header, batches), transition.state, transition.documents, transition.snapshot)

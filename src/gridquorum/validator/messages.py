@@ -120,7 +120,7 @@ class SyncRequest(Record, frozen=True, tag=17):
 class SyncResponse(Record, frozen=True, tag=18):
     # Consecutive; the last one has a certificate.
     finalized_blocks: FinalizedBlocks
-    # If set, the first finalized block is a checkpoint, and this is its encoded state.
+    # If set, the first finalized block is a checkpoint, and this is its encoded state, compressed with zstd.
     snapshot: bytes | None
     certificates: Annotated[tuple[Certificate, ...], Meta(max_length=MAX_SYNC_CERTIFICATE_COUNT)]
     blocks: Annotated[tuple[Block, ...], Meta(max_length=MAX_SYNC_DIGEST_COUNT)]

@@ -111,7 +111,9 @@ class Node:
         self._time_announcer = TimeAnnouncer()
         self._speculator = Speculator(simplex, chain, executor, dissemination)
         self._peer_service = PeerService(simplex, chain, store, dissemination, limits, outbox)
-        self._catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, outbox, self._commit)
+        self._catch_up = CatchUp(
+            nonce, simplex, chain, peers, pacemaker, outbox, self._commit, self.get_max_response_bytes
+        )
         self._backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
         self._key = key
         self._clock = clock

@@ -1,18 +1,24 @@
 """Answers an authenticated member's reads from the finalized ledger."""
 
-from typing import Protocol
+from typing import Final, Protocol
 
 from msgspec import structs
 
+from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.market import Roster
 from gridquorum.protocol.access import find_denial_cause, find_own_site, get_own_keys
 from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE, Query, Read, ReadFailure, ReadResult
-from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.chunks import Documents
+
+# By root.
+DocumentCache = BoundedMap[Digest, Document]
+# The schedule and the bills in force, and one of each for a reader of the past.
+CACHED_DOCUMENT_COUNT: Final = 4
 
 
 class Ledger(Protocol):
@@ -30,7 +36,11 @@ class Ledger(Protocol):
     def read_documents(self, height: int) -> Documents | None: ...
 
 
-def answer_read(read: Read, reader_key: PublicKey, store: Ledger, roster: Roster) -> ReadResult | ReadFailure:
+def answer_read(
+    read: Read, reader_key: PublicKey, store: Ledger, roster: Roster, cache: DocumentCache | None = None
+) -> ReadResult | ReadFailure:
+    """`cache` spares each site's read of its row or bill the hashing of all the others."""
+    cache = DocumentCache(0) if cache is None else cache
     height = store.height if read.height is None else read.height
     if denial := find_denial_cause(read.query, reader_key, roster.members):
         cause = denial
@@ -40,7 +50,9 @@ def answer_read(read: Read, reader_key: PublicKey, store: Ledger, roster: Roster
         cause = f"height {height} is not finalized here yet"
     elif (handovers := read_handovers(store, roster.members.epochs)) is None:
         cause = "this validator does not hold every handover yet"
-    elif (proof := store.read_proof(height)) and (result := _read(read, proof, reader_key, store, roster)):
+    elif (proof := store.read_proof(height)) and (
+        result := _read(read, proof, reader_key, store, roster, cache)
+    ):
         return structs.replace(result, handovers=handovers)
     else:
         cause = f"this validator does not hold the data of height {height}"
@@ -55,7 +67,7 @@ def read_handovers(store: Ledger, epochs: Epochs, known_height: int = 0) -> tupl
 
 
 def _read(
-    read: Read, proof: Proof, reader_key: PublicKey, store: Ledger, roster: Roster
+    read: Read, proof: Proof, reader_key: PublicKey, store: Ledger, roster: Roster, cache: DocumentCache
 ) -> ReadResult | None:
     """Return None if the store lacks the data, as it does below a snapshot."""
     if read.query is Query.HEADER:
@@ -65,9 +77,9 @@ def _read(
     if read.query in (Query.OWN_BILL, Query.OWN_ROW):
         if (site := find_own_site(reader_key, roster.sites)) is None:
             return None
-        return _read_leaves(read, proof, (SUMMARY_INDEX, get_leaf_index(site)), store)
+        return _read_leaves(read, proof, (SUMMARY_INDEX, get_leaf_index(site)), store, cache)
     if read.query in (Query.BILLS_SUMMARY, Query.SCHEDULE_SUMMARY):
-        return _read_leaves(read, proof, (SUMMARY_INDEX,), store)
+        return _read_leaves(read, proof, (SUMMARY_INDEX,), store, cache)
     if read.query is Query.ROSTER:
         reference = proof.header.outcome.roster
         if roster.members.is_outdated(reference):
@@ -105,14 +117,18 @@ def _read_header_page(read: Read, proof: Proof, store: Ledger) -> ReadResult | N
     return ReadResult(read.request_id, Proof((*headers, *last.headers), last.certificate))
 
 
-def _read_leaves(read: Read, proof: Proof, indexes: tuple[int, ...], store: Ledger) -> ReadResult | None:
+def _read_leaves(
+    read: Read, proof: Proof, indexes: tuple[int, ...], store: Ledger, cache: DocumentCache
+) -> ReadResult | None:
     outcome, is_bill = proof.header.outcome, read.query in (Query.OWN_BILL, Query.BILLS_SUMMARY)
     if (reference := outcome.bills if is_bill else outcome.schedule) is None:
         return ReadResult(read.request_id, proof)
-    header, documents = store.read_header(reference.height), store.read_documents(reference.height)
-    if header is None or not documents:
-        return None
-    document = Document(documents[header.document_roots.index(reference.root)])
+    if (document := cache.get(reference.root)) is None:
+        header, documents = store.read_header(reference.height), store.read_documents(reference.height)
+        if header is None or not documents:
+            return None
+        document = Document(documents[header.document_roots.index(reference.root)])
+        cache.put(document.root, document)
     # A document from before a site joined has no leaf for it.
     inclusions = tuple(document.get_inclusion(index) for index in indexes if index < len(document.leaves))
     return ReadResult(read.request_id, proof, own_leaves=inclusions)

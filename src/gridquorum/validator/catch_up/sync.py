@@ -9,6 +9,7 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.votes import Certificate
+from gridquorum.storage.snapshots import decompress_state
 from gridquorum.validator.catch_up import verification
 from gridquorum.validator.catch_up.peer_rotation import PeerRotation
 from gridquorum.validator.chain import Chain
@@ -37,6 +38,7 @@ class CatchUp:
         pacemaker: Pacemaker,
         outbox: Outbox,
         commit: Callable[[Certificate], None],
+        get_max_snapshot_bytes: Callable[[], int],
     ) -> None:
         self._simplex = simplex
         self._chain = chain
@@ -44,6 +46,7 @@ class CatchUp:
         self._pacemaker = pacemaker
         self._outbox = outbox
         self._commit = commit
+        self._get_max_snapshot_bytes = get_max_snapshot_bytes
         self._rotation = PeerRotation(nonce, simplex.committee)
         self._position = (0, 0)
         self._lacking_since_ms: float | None = None
@@ -153,7 +156,7 @@ class CatchUp:
         if is_jump and snapshot is not None:
             if not all(finalized.matches_header() for finalized in blocks):
                 raise VerificationError(f"a document from height {first_height} on is invalid")
-            self._chain.install_snapshot(blocks, snapshot)
+            self._chain.install_snapshot(blocks, decompress_state(snapshot, self._get_max_snapshot_bytes()))
         for finalized in blocks:
             self._chain.add_block(finalized.block)
             context = finalized.block.header.context

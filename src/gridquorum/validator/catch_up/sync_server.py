@@ -31,20 +31,20 @@ def answer_sync_request(
     request: SyncRequest, simplex: Simplex, chain: Chain, store: Store, snapshot_lag: int
 ) -> SyncResponse:
     """A peer that is more than snapshot_lag blocks behind, or behind an upgrade, gets the snapshot."""
-    blocks, state_bytes, handovers = [], None, None
+    blocks, snapshot, handovers = [], None, None
     if store.height - request.height <= snapshot_lag:
         blocks = _read_blocks(store, range(request.height + 1, store.height + 1), TARGET_RESPONSE_BYTES)
     if blocks and blocks[0].block.header.rules_version < chain.tip.header.rules_version:
         blocks = []
     if not blocks and store.height > request.height:
-        height, state_bytes = store.read_snapshot() or (0, None)
+        height, snapshot = store.read_compressed_snapshot() or (0, None)
         handovers = read_handovers(store, chain.epochs, request.height)
         if height <= request.height + 1 or handovers is None:
-            height, state_bytes = request.height + 1, None
+            height, snapshot = request.height + 1, None
         blocks = _read_blocks(
-            store, range(height, store.height + 1), 0 if state_bytes else TARGET_RESPONSE_BYTES
+            store, range(height, store.height + 1), 0 if snapshot else TARGET_RESPONSE_BYTES
         )
-    if state_bytes is None:
+    if snapshot is None:
         # The receiver executes these blocks, which yields their documents.
         blocks = [FinalizedBlock(finalized.block, (), finalized.certificate) for finalized in blocks]
     held = (simplex.finalization, *simplex.notarizations.values(), *simplex.nullifications.values())
@@ -52,10 +52,10 @@ def answer_sync_request(
     certificates.sort(key=lambda certificate: certificate.statement.view)
     return SyncResponse(
         tuple(blocks),
-        state_bytes if blocks else None,
+        snapshot if blocks else None,
         tuple(certificates[:MAX_SYNC_CERTIFICATE_COUNT]),
         tuple(filter(None, map(chain.get_unfinalized_block, dict.fromkeys(request.block_digests)))),
-        handovers if handovers and state_bytes else (),
+        handovers if handovers and snapshot else (),
     )
 
 

@@ -17,7 +17,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
-from gridquorum.storage.store import Store
+from gridquorum.storage.store import Store, compute_store_limits
 from gridquorum.validator.effects import Effects, Job, JobKind
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
 from gridquorum.validator.hosting.client_links import ClientLinks
@@ -70,7 +70,8 @@ class ValidatorProcess:
         committee = committee or Committee.from_genesis(genesis)
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
-        store, nonce = Store.open(self._disk, genesis.fingerprint), os.urandom(DIGEST_SIZE)
+        store = Store.open(self._disk, genesis.fingerprint, compute_store_limits(len(genesis.sites)))
+        nonce = os.urandom(DIGEST_SIZE)
         worker_count = choose_worker_count(len(genesis.sites))
         self.workers = workers = Workers(worker_count) if worker_count else None
         checker = workers.signature_pool.check_signatures if workers else None
