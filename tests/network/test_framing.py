@@ -24,6 +24,11 @@ def decode_frame(decoder, data, max_size=MAX_FRAME_SIZE, accepts_compression=Tru
     return decoder.take_frame(max_size, accepts_compression)
 
 
+def compress_with_window(content, window_log):
+    parameters = zstandard.ZstdCompressionParameters(window_log=window_log)
+    return zstandard.ZstdCompressor(compression_params=parameters).compress(content)
+
+
 def wrap_chunk(chunk):
     return struct.pack(">I?I", (5 + len(chunk)) | 1 << 31, True, len(chunk)) + chunk
 
@@ -71,7 +76,7 @@ def test_relay_of_a_town_refers_to_bids_of_its_last_round_that_have_moved_by_an_
     ("data", "options", "expected_message"),
     [
         (wrap_chunk(zstandard.compress(bytes(MAX_CONTENT_SIZE + 1))), {}, "expands to more than"),
-        (wrap_chunk(zstandard.compress(bytes(1 << 28))), {}, "too much memory"),
+        (wrap_chunk(compress_with_window(bytes(1 << 24), 23)), {}, "too much memory"),
         (wrap_chunk(zstandard.compress(bytes(100_000)) * 10_000), {}, "expands to more than"),
         (wrap_chunk(zstandard.compress(bytes(2000))), {"max_size": 1000}, "expands to 2000"),
         (wrap_chunk(zstandard.compress(b"x")), {"accepts_compression": False}, "accepts_compression"),
