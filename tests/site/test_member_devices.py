@@ -6,15 +6,24 @@ import msgspec
 import numpy as np
 import pytest
 
+from gridquorum.config.times import format_time
 from gridquorum.protocol.bills import Bill
-from gridquorum.protocol.encoding import encode_vector32
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement
 from gridquorum.site.control.records import Commitment, SiteRecord
 from gridquorum.site.live.deviation_monitor import describe_deviations
-from gridquorum.site.specification import ChargingSession, EvCharger, FixedLoad, Grid, Storage
+from gridquorum.site.specification import (
+    ChargingSession,
+    CurtailableLoad,
+    EvCharger,
+    FixedLoad,
+    Generator,
+    Grid,
+    Storage,
+)
 from tests.oracle.central import solve_central
 from tests.oracle.model import PlanInputs
 from tests.scenario.builders import START, build_document, build_load, build_rows, write_scenario
@@ -148,3 +157,28 @@ def test_meter_far_from_the_schedule_is_a_warning(metered_wh, expected_hint):
     bill = Bill(0, START_INTERVAL, (60_000, 0), (metered_wh, 100), (0, 0), False, (), 0, 0)
     warnings = describe_deviations(create_planner().specification, bill)
     assert [expected_hint in warning for warning in warnings] == [True] * bool(expected_hint)
+
+
+def test_plan_counts_on_a_device_from_its_expected_return_until_that_has_passed():
+    controller = create_controller(Generator("electricity", 100, 0.01, min_kw=50, ramp_kw=30))
+    time = datetime.datetime.fromtimestamp(START_INTERVAL * 900 + 50 * 60, datetime.UTC)
+    report(controller, 5, in_service=False, expected_return=time)
+    assert controller.record.needs_solve
+    plan = answer_prices(controller.planner.create_problem(START_INTERVAL + 1), 0.2)
+    assert -plan.power_w[0, :8] / 1000 == pytest.approx([0, 0, 0, 30, 60, 90, 100, 100], abs=0.01)
+
+    controller.freeze_inputs()
+    controller.set_interval(START_INTERVAL + 4)
+    assert controller.record.needs_solve
+    assert not answer_prices(controller.planner.create_problem(START_INTERVAL + 5), 0.2).power_w.any()
+
+
+def test_site_is_warned_when_its_row_sheds_load():
+    controller = create_controller(CurtailableLoad("electricity", 1, 40, 0.5, 3.0))
+    assert controller.describe_shedding() == []
+    prices = np.where(np.arange(96) == 79, 5.0, 0.2)
+    plan = answer_prices(controller.planner.create_problem(START_INTERVAL + 1), prices)
+    row = encode_power_vector(plan.power_w)
+    controller.adopt_commitment(Commitment(1, 1, START_INTERVAL + 1, START_INTERVAL + 1, row), plan)
+    (warning,) = controller.describe_shedding()
+    assert f"20.0 kW of 'device' between {format_time((START_INTERVAL + 80) * 900_000)} and" in warning

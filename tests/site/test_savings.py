@@ -19,9 +19,14 @@ def compare(*devices, electricity=0.2, heat=0.0, tariff=TARIFF, **columns):
     planner = create_planner(*devices, **columns)
     row_w = answer_prices(planner.create_problem(START_INTERVAL), electricity, heat).power_w
     prices = create_vector(np.rint(electricity * PRICE_SCALE), np.rint(heat * PRICE_SCALE))
-    states, is_in_service = planner.project_states(START_INTERVAL), [True] * len(devices)
+    states, outage_lengths = planner.project_states(START_INTERVAL), [0] * len(devices)
     day = DayPlan(
-        START_INTERVAL, encode_vector32(row_w), encode_vector64(prices), START_INTERVAL, states, is_in_service
+        START_INTERVAL,
+        encode_vector32(row_w),
+        encode_vector64(prices),
+        START_INTERVAL,
+        states,
+        outage_lengths,
     )
     return compare_costs(create_genesis([1] * 4), planner.specification, planner.forecast, tariff, day)
 

@@ -99,9 +99,9 @@ class SimulatedCore(AgentCore):
         return [
             {
                 **model.describe_state(self.planner.forecast, start[0], state),
-                **({} if is_in_service else {"out_of_service": True}),
+                **({"out_of_service": True} if outage_length else {}),
             }
-            for model, state, is_in_service in start[1]
+            for model, state, outage_length in start[1]
         ]
 
     def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:

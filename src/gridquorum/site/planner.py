@@ -184,7 +184,7 @@ class SitePlanner:
 
     def _list_devices(self, interval: int) -> list[DeviceInput]:
         return [
-            DeviceInput(timeline.model, state, timeline.is_in_service)
+            DeviceInput(timeline.model, state, timeline.get_outage_length(interval))
             for timeline, state in zip(self.timelines, self.project_states(interval), strict=True)
         ]
 

@@ -37,7 +37,8 @@ _ALL_INTERVALS_MASK = np.ones(HORIZON, dtype=bool)
 class DeviceInput(NamedTuple):
     model: DeviceModel[Device]
     state: State
-    is_in_service: bool
+    # How many of the plan's first intervals the device is out of service for.
+    outage_length: int
 
 
 class Rescheduling(NamedTuple):
@@ -183,11 +184,14 @@ class LocalProblem:
         fixed_kw = np.zeros((MARKET_COUNT, HORIZON))
         terms: list[list[Term]] = [[] for _ in MARKETS]
         self._grid_variables: list[int] = []
-        for model, state, is_in_service in devices:
-            if not is_in_service:
+        for model, state, outage_length in devices:
+            if outage_length == HORIZON:
                 self.controls.append([np.zeros(HORIZON)] * len(model.control_names))
                 continue
+            context.outage_length = outage_length
             controls = model.add_controls(context, state)
+            if outage_length:
+                controls = [context.builder.zero_first_values(item, outage_length) for item in controls]
             self.controls.append(controls)
             for index, market, factor in model.get_couplings(context.forecast, self.first_interval, HORIZON):
                 control = controls[index]
@@ -215,8 +219,8 @@ def _add_rescheduling_cost(
     """Charge a grid connection for leaving its row in force, so that other sites repay the drift."""
     costs = [
         model.device.rescheduling_cost_per_kwh
-        for model, _, is_in_service in devices
-        if is_in_service and isinstance(model.device, Grid)
+        for model, _, outage_length in devices
+        if outage_length < HORIZON and isinstance(model.device, Grid)
     ]
     if not costs or not rescheduling.mask.any():
         return

@@ -38,7 +38,7 @@ class DayPlan(msgspec.Struct, frozen=True):
     prices: Vector64
     origin_interval: int
     states: list[State]
-    is_in_service: list[bool]
+    outage_lengths: list[int]
 
 
 class DayCosts(NamedTuple):
@@ -70,9 +70,9 @@ def create_day_plan(
     if outcome.open_solve is not None or first_interval < planner.first_interval:
         return None
     states = [None if state is None else float(state) for state in planner.project_states(first_interval)]
-    is_in_service = [timeline.is_in_service for timeline in planner.timelines]
+    outage_lengths = [timeline.get_outage_length(first_interval) for timeline in planner.timelines]
     return DayPlan(
-        first_interval, row.power_w, outcome.prices, planner.origin_interval, states, is_in_service
+        first_interval, row.power_w, outcome.prices, planner.origin_interval, states, outage_lengths
     )
 
 
@@ -83,8 +83,8 @@ def compare_costs(
     cap = unit.value * genesis.parameters.billing.price_cap_micros_per_kwh / MICROS_PER_CURRENCY
     prices = unit.convert_prices(day.prices).clip(-cap, cap)
     devices = [
-        DeviceInput(create_model(device, day.origin_interval), state, is_in_service)
-        for device, state, is_in_service in zip(site.devices, day.states, day.is_in_service, strict=True)
+        DeviceInput(create_model(device, day.origin_interval), state, outage_length)
+        for device, state, outage_length in zip(site.devices, day.states, day.outage_lengths, strict=True)
     ]
     context = PlanContext(forecast, day.first_interval, account_unit_value=unit.value)
     plan = LocalProblem(site, context, devices).find_nearest_plan(power_w)

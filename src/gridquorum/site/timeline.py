@@ -4,7 +4,7 @@ import sys
 
 import numpy as np
 
-from gridquorum.protocol.units import FloatArray
+from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.devices.model import DeviceModel, State
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device
@@ -30,9 +30,9 @@ class DeviceTimeline:
         # From this interval on, the plan was made from the projected state, so it needs no limits.
         self._consistent_interval = _OPEN_END
 
-    @property
-    def is_in_service(self) -> bool:
-        return not self._outages or self._outages[-1].stop != _OPEN_END
+    def get_outage_length(self, first_interval: int) -> int:
+        """Return how many intervals of a plan from `first_interval` on precede the device's return."""
+        return min(max(self._outages[-1].stop - first_interval, 0), HORIZON) if self._outages else 0
 
     def set_plan(self, first_interval: int, planned_kw: FloatArray, is_consistent: bool) -> None:
         """Replace the plan from `first_interval` on. It must be present before that."""
@@ -46,13 +46,15 @@ class DeviceTimeline:
             :, first_interval - self._first_interval : end_interval - self._first_interval
         ]
 
-    def set_service(self, interval: int, is_in_service: bool) -> None:
-        if is_in_service == self.is_in_service:
+    def set_service(self, interval: int, is_in_service: bool, return_interval: int | None = None) -> None:
+        """From `interval` on, the device is in service, or else out until `return_interval`."""
+        if is_in_service and not self.get_outage_length(interval):
             return
-        if is_in_service:
-            self._outages[-1] = range(self._outages[-1].start, interval)
-        else:
-            self._outages.append(range(interval, _OPEN_END))
+        self._outages = [
+            range(item.start, min(item.stop, interval)) for item in self._outages if item.start < interval
+        ]
+        if not is_in_service:
+            self._outages.append(range(interval, return_interval or _OPEN_END))
         self._consistent_interval = _OPEN_END
         self._discard_projections(interval)
 

@@ -8,6 +8,7 @@ from gridquorum.simulation.generator.profiles import SHAPE_VARIANT_COUNT
 from gridquorum.site import specification as spec
 
 _SHIFT_WINDOW_HOURS = ((22, 6), (18, 8), (6, 18), (9, 16))
+LAST_RESORT_SHARE = 0.2
 
 
 class DeviceGenerator:
@@ -115,6 +116,21 @@ class DeviceGenerator:
             ),
             spec.HeatDump(chp_kw * 1.2, cost_per_kwh=0.002),
         ]
+
+    def offer_last_resort(self, devices: list[spec.Device]) -> list[spec.Device]:
+        """Make a share of each fixed load curtailable, at more than any plant's cost."""
+        cost_per_kwh = self._draw(2.0, 3.0)
+        kept: list[spec.Device] = []
+        offers: list[spec.Device] = []
+        for device in devices:
+            if isinstance(device, spec.FixedLoad):
+                offered_kw = LAST_RESORT_SHARE * device.scale_kw
+                offers.append(
+                    spec.CurtailableLoad(device.market, device.profile, offered_kw, 0.0, cost_per_kwh)
+                )
+                device = spec.FixedLoad(device.market, device.profile, device.scale_kw - offered_kw)
+            kept.append(device)
+        return kept + offers
 
     def generate_gas_engine(self, max_kw: float) -> spec.Generator:
         return spec.Generator(

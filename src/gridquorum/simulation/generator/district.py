@@ -87,6 +87,12 @@ def generate_sites(
             share * standby_electricity_kw, share * standby_heat_kw
         )
 
+    # A stream of its own, so that the other devices do not depend on it.
+    consent_generator = DeviceGenerator(rng.spawn(1)[0])
+    for draft in drafts:
+        if draft.kind in _SITE_KINDS:
+            draft.devices = consent_generator.offer_last_resort(draft.devices)
+
     feeder_count = math.ceil(len(drafts) / SITES_PER_FEEDER)
     digit_count = max(3, len(str(site_count - 1)))
     peaks = {name: float(values.max()) for name, values in columns.items()}

@@ -23,12 +23,13 @@ from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner, rotate_profile
 from gridquorum.site.problem import W_PER_KW
-from gridquorum.site.specification import Sessions, ThermalZone
+from gridquorum.site.specification import CurtailableLoad, Sessions, ThermalZone
 
 # Replaced schedules are kept this long, since the clock may be set back.
 KEPT_INTERVAL_COUNT: Final = 4
 # Of a device's rating. A smaller cut in its set-points for this interval and the next waits for the roll.
 MATERIAL_CUT_FRACTION: Final = 0.05
+MIN_SHED_KW: Final = 0.01
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -120,9 +121,10 @@ class Controller:
         if state is not None:
             record.measured_state = state, measured_ms
             self._record_state(index, state, measured_ms)
-        if measurement.in_service not in (None, record.is_in_service):
-            record.is_in_service, self.record.needs_solve = not record.is_in_service, True
-            self.planner.timelines[index].set_service(self.interval, record.is_in_service)
+        if measurement.in_service is not None:
+            return_time = measurement.expected_return
+            return_interval = None if return_time is None else -(-convert_to_ms(return_time) // INTERVAL_MS)
+            self._set_service(index, record, measurement.in_service, return_interval)
         if not self.has_schedule:
             self.planner.discard_plan(self.interval)
         self.on_change()
@@ -184,6 +186,33 @@ class Controller:
             devices[name] = list(_merge_set_points(planned, exceptions, self.interval))
         return SetPoints(self._site.id, devices, schedule)
 
+    def describe_shedding(self) -> list[str]:
+        """Return a warning for each load of which the plan in force serves less than the forecast."""
+        intervals = range(self.interval, max(self.planner.end_interval, self.interval + 1))
+        warnings = []
+        for (name, record), device, controls_kw in zip(
+            self.record.devices.items(),
+            self._site.devices,
+            self.planner.list_controls(intervals),
+            strict=True,
+        ):
+            if isinstance(device, CurtailableLoad) and record.is_in_service:
+                demand_kw = device.scale_kw * self.planner.forecast.get_series(
+                    device.profile, self.interval, len(intervals)
+                )
+                shed_kw = demand_kw - controls_kw[0]
+                if (
+                    offsets := np.flatnonzero(shed_kw > MATERIAL_CUT_FRACTION * demand_kw + MIN_SHED_KW)
+                ).size:
+                    start, end = (
+                        format_time((self.interval + item) * INTERVAL_MS)
+                        for item in (offsets[0], offsets[-1] + 1)
+                    )
+                    warnings.append(
+                        f"the plan sheds up to {shed_kw.max():,.1f} kW of {name!r} between {start} and {end}"
+                    )
+        return warnings
+
     def get_next_change_ms(self, time_ms: int) -> int:
         """Return when the current set-points expire."""
         controls = (
@@ -214,7 +243,7 @@ class Controller:
             if device.sessions is not None and isinstance(timeline.model, EvChargerModel):
                 charger = device_inputs.replace_sessions(FILE_NAME, timeline.model.device, device.sessions)
                 timeline.model = EvChargerModel(charger, record.origin_interval)
-            timeline.set_service(self.interval, device.is_in_service)
+            timeline.set_service(self.interval, device.is_in_service, device.return_interval)
             if device.state is not None:
                 timeline.record_state(self.interval, device.state, is_continued * device.elapsed_fraction)
         if is_continued and record.devices and record.devices_digest == self._devices_digest:
@@ -243,11 +272,25 @@ class Controller:
             self.planner.adopt_row(first_interval, power_w)
 
     def _advance_interval(self, interval: int) -> None:
+        for index, record in enumerate(self.record.devices.values()):
+            # A device that has not reported its return is out until it does.
+            if record.return_interval is not None and record.return_interval <= interval:
+                self._set_service(index, record, False, None)
         # Projecting the states now keeps a later forecast from rewriting the past.
         self.planner.project_states(interval)
         self.interval = interval
         if not self.has_schedule:
             self.planner.discard_plan(interval)
+
+    def _set_service(
+        self, index: int, record: DeviceRecord, is_in_service: bool, return_interval: int | None
+    ) -> None:
+        if return_interval is not None and return_interval <= self.interval:
+            return_interval = None
+        if (is_in_service, return_interval) != (record.is_in_service, record.return_interval):
+            record.is_in_service, record.return_interval = is_in_service, return_interval
+            self.planner.timelines[index].set_service(self.interval, is_in_service, return_interval)
+            self.record.needs_solve = True
 
     def _replace_sessions(self, location: str, index: int, record: DeviceRecord, sessions: Sessions) -> None:
         timeline, forecast = self.planner.timelines[index], self.planner.forecast

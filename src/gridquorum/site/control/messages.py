@@ -19,6 +19,11 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Replaces all of a charging point's sessions.
     sessions: Sessions | None = None
     in_service: bool | None = None
+    expected_return: Timestamp | None = None
+
+    def __post_init__(self) -> None:
+        if self.expected_return and (self.in_service is not False or self.expected_return <= self.time):
+            raise ValueError("`expected_return` needs `in_service` = false, and must be after `time`")
 
 
 class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -45,6 +45,8 @@ class DeviceRecord(msgspec.Struct):
     # The latest measurement that had a state, and its time.
     measured_state: tuple[float, int] | None = None
     is_in_service: bool = True
+    # Out of service: the first interval for which plans count on the device again.
+    return_interval: int | None = None
     # None while those of the device file apply.
     sessions: Sessions | None = None
     override: TimedControls | None = None

@@ -27,6 +27,7 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
 
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
         unit, builder = self.device, context.builder
+        state = 0.0 if context.outage_length else state
         lower_kw, upper_kw = self._compute_output_range(context, state)
         output = builder.add_variable(
             lower_kw, upper_kw, context.get_series(unit.cost_per_kwh), 2 * unit.quadratic_cost
@@ -62,7 +63,7 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
                 f"{unit.type_name} cannot reach its output range from {last_output_kw:.3f} kW "
                 f"in one interval with `ramp_kw` = {unit.ramp_kw:g}"
             )
-        reach_kw = unit.ramp_kw * np.arange(1.0, HORIZON + 1)
+        reach_kw = unit.ramp_kw * (np.arange(1.0, HORIZON + 1) - context.outage_length).clip(0)
         return np.minimum(unit.min_kw, last_output_kw + reach_kw), np.maximum(
             unit.max_kw, last_output_kw - reach_kw
         )

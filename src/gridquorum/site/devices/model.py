@@ -41,6 +41,8 @@ class PlanContext:
     demand_cost_factor: float = 1.0
     # The unit of prices and steps, in the currency of the devices' costs.
     account_unit_value: float = 1.0
+    # Of the device that is being added: its controls will be 0 in this many first intervals.
+    outage_length: int = 0
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.

@@ -27,7 +27,7 @@ class Status(msgspec.Struct, frozen=True):
     queued_reading_count: int
     # The latest error of each kind of input, until a good input of that kind arrives.
     input_errors: dict[InputKind, str]
-    # Where the latest bill shows the meter far from the schedule.
+    # Where the plan sheds a load, and where the latest bill shows the meter far from the schedule.
     warnings: list[str]
     # Of the ledger, the connection and the clock, by code.
     problems: dict[str, str]

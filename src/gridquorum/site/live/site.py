@@ -46,6 +46,7 @@ class LiveSite:
         self._solve_store, self._clock = solve_store, clock
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS)
         self.deviations = DeviationMonitor(setup)
+        self._shedding_warnings: list[str] = []
         self._readings = ReadingQueue(setup.state_directory)
         self._optimizer: OptimizerThread | None = None
         if name := setup.config.optimizer:
@@ -104,7 +105,7 @@ class LiveSite:
             forecast_expires=None if forecast_end is None else format_time(forecast_end * INTERVAL_MS),
             queued_reading_count=len(self._readings),
             input_errors=dict(self._input_errors),
-            warnings=self.deviations.warnings,
+            warnings=self._shedding_warnings + self.deviations.warnings,
             problems=format_problems(self._monitor.list_problems() if self._monitor else ()),
         )
 
@@ -192,6 +193,10 @@ class LiveSite:
     def _refresh_set_points(self, controller: Controller) -> None:
         time_ms, interval = self._clock.get_time_ms(), controller.interval
         self.set_points = controller.compute_set_points(time_ms)
+        previous_warnings, self._shedding_warnings = self._shedding_warnings, controller.describe_shedding()
+        for warning in self._shedding_warnings:
+            if warning not in previous_warnings:
+                _logger.warning("%s", warning)
         self._valid_times_ms = range(time_ms, controller.get_next_change_ms(time_ms))
         if controller.record.find_commitment(interval) is None and interval != self._logged_local_interval:
             self._logged_local_interval = interval

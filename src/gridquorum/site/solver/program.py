@@ -79,6 +79,20 @@ class ProgramBuilder:
         self._variables.append((lower, upper, cost, curvature))
         return len(self._variables) - 1
 
+    def zero_first_values(self, control: int | FloatArray, count: int) -> int | FloatArray:
+        """Return a variable, or fixed values, that is 0 in the first `count` intervals."""
+        is_zero = np.arange(HORIZON) < count
+        if not isinstance(control, int):
+            return np.where(is_zero, 0.0, control)
+        lower, upper, cost, curvature = self._variables[control]
+        self._variables[control] = (
+            np.where(is_zero, 0.0, lower),
+            np.where(is_zero, 0.0, upper),
+            cost,
+            curvature,
+        )
+        return control
+
     def add_row(
         self, terms: Sequence[Term], right_side: Values, relaxation: Relaxation | None = None
     ) -> None:
