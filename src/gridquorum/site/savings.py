@@ -95,7 +95,7 @@ def compare_costs(
     standalone = LocalProblem(
         structs.replace(site, electricity=ConnectionLimits()),
         PlanContext(forecast, day.first_interval, account_unit_value=unit.value),
-        [*devices, DeviceInput(create_model(grid, day.origin_interval), None, True)],
+        [*devices, DeviceInput(create_model(grid, day.origin_interval), None, 0)],
     ).find_nearest_plan(power_w * np.array([[0], [1]]))
     import_kw, export_kw = standalone.get_controls()[-1]
 
