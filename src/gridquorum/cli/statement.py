@@ -77,7 +77,7 @@ def run_statement(
 def identify_site(members: "Members", credentials: "Credentials", site_id: str | None) -> int:
     from gridquorum.protocol.access import find_own_site
 
-    site = find_own_site(credentials.key.public_key, members.sites)
+    site = find_own_site(credentials.key.public_key, members)
     if site is None:
         raise InputError("a site's bills need its owner or bidding key as --key or, for a run, --site")
     if site_id not in (None, members.sites[site].site_id):

@@ -107,7 +107,7 @@ def _verify_own_leaves(
     leaf_type: type[LeafT],
 ) -> tuple[SummaryT, LeafT] | None:
     """Return None if there is no document yet, or if it precedes the site's join."""
-    site = find_own_site(reader_key, members.sites)
+    site = find_own_site(reader_key, members)
     if reference is None or (site is not None and not members.has_leaf(site, reference.height)):
         return None
     if site is None or len(result.own_leaves) != 2:

@@ -39,7 +39,7 @@ class Follower:
     ) -> None:
         self.genesis, self._key = credentials
         self.public_key = self._key.public_key
-        self.site = find_own_site(self.public_key, reader.members.sites)
+        self.site = find_own_site(self.public_key, reader.members)
         self.reader, self._find_recording = reader, find_recording
         self.recording = find_recording()
         # Set once a recording's headers have been read.

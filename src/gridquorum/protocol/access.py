@@ -1,10 +1,7 @@
 """Which member may read what. Validators enforce it, and clients check their answers by it."""
 
-from collections.abc import Iterable
-
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import PublicKey
-from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.members import Members
 
 
@@ -12,7 +9,7 @@ def find_denial_cause(query: Query, reader_key: PublicKey, members: Members) -> 
     """Return None if the member may make this query."""
     if query is Query.BLOCK and not may_read_blocks(reader_key, members):
         return "only validators and auditors may read blocks"
-    if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, members.sites) is None:
+    if query in (Query.OWN_BILL, Query.OWN_ROW) and find_own_site(reader_key, members) is None:
         return "only a site's owner or bidding key may read its bill or its own row"
     return None
 
@@ -24,13 +21,12 @@ def may_read_blocks(key: PublicKey, members: Members) -> bool:
     )
 
 
-def find_own_site(reader_key: PublicKey, sites: Iterable[SiteCard]) -> int | None:
+def find_own_site(reader_key: PublicKey, members: Members) -> int | None:
     """Return the site whose private data the key may read. A meter's key may read none."""
-    keys = ((card.owner_key, card.bidding_key) for card in sites)
-    return next((site for site, site_keys in enumerate(keys) if reader_key in site_keys), None)
+    return members.sites_by_reader_key.get(reader_key)
 
 
 def get_own_keys(reader_key: PublicKey, members: Members) -> set[PublicKey]:
     """Return the signers whose entries `Query.OWN_ENTRIES` covers. A meter cannot read its site's bids."""
-    site = find_own_site(reader_key, members.sites)
+    site = find_own_site(reader_key, members)
     return {reader_key} if site is None else {reader_key, *members.site_signers[site]}

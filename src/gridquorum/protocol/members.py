@@ -104,6 +104,12 @@ class Members:
         """The keys that may connect. A site that has left keeps them, to read its bills."""
         return self.replaceable_keys | {card.key for card in self.list_meters()}
 
+    @cached_property
+    def sites_by_reader_key(self) -> dict[PublicKey, int]:
+        """The first site that has the key as its owner or bidding key."""
+        cards = reversed(list(enumerate(self.sites)))
+        return {key: site for site, card in cards for key in (card.owner_key, card.bidding_key)}
+
     def list_meters(self) -> list[MeterCard]:
         """In the order of `get_meter_index`."""
         return [*(card.meter for card in self.sites), *(card.check_meter for card in self.feeders)]

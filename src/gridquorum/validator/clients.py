@@ -84,7 +84,7 @@ class ClientService:
         match message:
             case Subscribe():
                 # Not the site's meter: a request reveals the site's previous bid.
-                if message.site not in (None, find_own_site(client.remote_key, state.roster.sites)):
+                if message.site not in (None, find_own_site(client.remote_key, state.roster.members)):
                     raise DecodeError(f"the connection's key does not belong to site {message.site}")
                 is_first = session.subscription is None
                 self._set_subscription(session, message)

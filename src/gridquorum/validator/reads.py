@@ -75,7 +75,7 @@ def _read(
     if read.query is Query.HEADERS:
         return _read_header_page(read, proof, store)
     if read.query in (Query.OWN_BILL, Query.OWN_ROW):
-        if (site := find_own_site(reader_key, roster.sites)) is None:
+        if (site := find_own_site(reader_key, roster.members)) is None:
             return None
         return _read_leaves(read, proof, (SUMMARY_INDEX, get_leaf_index(site)), store, cache)
     if read.query in (Query.BILLS_SUMMARY, Query.SCHEDULE_SUMMARY):
