@@ -1,5 +1,7 @@
 # Containing sites that lie in their bids
 
+The notices, caps, suspects and defaulters below were replaced by [one credit rule](credit-and-clearing.md).
+
 ## Problem
 A constant vector fits a convex cost, so admission accepted phantom supply and maximum draw. In the prototype
 40 sites at maximum draw blocked 24 of 24 solves. Any cure has to leave honest sites alone, although their

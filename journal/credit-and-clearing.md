@@ -69,6 +69,11 @@ same energy back, and that diluted the partner's share. With deviations counted,
 Missed *draw* used to be excused within the metered range, for factories that stop. That would let a shell with a bought range hold prices
 up for ever. It now counts, and costs an honest factory only its excess.
 
+### Still open: real buyers that default
+Forty of 100 real sites that bid up prices and default gained 23,028 to 49,772, although paying would have cost them 13,119 to 746,039. Ten lost either way.
+The likely cause, not yet isolated, is that their losses are on energy that they drew, which the waterfall spreads over everyone. Counting every buyer's premium as
+unwindable does not suffice, since honest buyers would dilute the partner's share. It needs an unwind per debtor that ignores the other losers.
+
 ## Payments
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
@@ -95,3 +100,15 @@ out over about a day. A feeder's rent can enter the same account.
 Telling a faked outage from a real one is impossible at the time. It is also unnecessary: a real outage that still balances pays scarcity
 prices, so one that fails the solve should not be cheaper. Both pay the missing energy at the cap, once per roll. Real demand never pays, because its
 meter confirms its bid and it withdraws nothing.
+
+## Results
+| Case | 0.1.0 | Now |
+| --- | --- | --- |
+| Two shells of 8 MW beside 40 sites | Gain 4.4 million | Lose 6,216, of a collateral of 8,000 |
+| An indispensable supplier asks 200 for a day | Buyers pay 12.1 million more | 26,767 more |
+| A hospital's one short interval, at a tariff of 0.2 | 64,500 | 2,688 |
+| A congested grid connection, whose tariff bills 600 | Receives 1,500 | 600 |
+| Intervals without a plan, after one at 20 | 20 per kWh | 0.2 |
+
+On a busy machine, at 400 and 20,000 sites, trading a plan takes about 8 and 130 ms, and billing an interval 5 and 320 ms. Trading took 2 ms at 400 sites
+before it assessed every open position.

@@ -32,6 +32,8 @@ A network outage of over two hours would have flagged every site as silent. That
 meters to be reporting.
 
 ## Debt
+This was the state of release 0.1.0; [credit-and-clearing.md](credit-and-clearing.md) has what followed.
+
 An attacker that alternates between its extremes lost about 350 times its deposit in 150 minutes. Three limits were
 considered, and none was built.
 
