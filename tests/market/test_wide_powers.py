@@ -68,7 +68,8 @@ def test_solve_of_sites_with_tens_of_gigawatts_reaches_the_optimum():
 def test_largest_position_at_the_highest_price_is_valued_exactly():
     price, power_w = MAX_PRICE_MICROS_PER_KWH, np.array([[MAX_POWER_W, 0]])
     position = replace(create_empty_position(1, (0, 0)), packed_power_w=power_w.astype("<i8").tobytes())
-    assert assess_trades(position, (price, 0), power_w).gains_micros.tolist() == [MAX_POWER_W * price // 4000]
+    prices = np.array([[(price, 0)], [(0, 0)], [(0, 0)]])
+    assert assess_trades(position, prices, power_w).gains_micros.tolist() == [MAX_POWER_W * price // 4000]
 
 
 @pytest.mark.parametrize(

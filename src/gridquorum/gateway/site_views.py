@@ -43,7 +43,7 @@ def _describe_planned_interval(
 ) -> models.SiteInterval:
     column = interval - row.first_interval
     power_kw = (decode_power_vector(row.power_w)[:, column] / 1000).tolist()
-    prices = unit.convert_prices(summary.prices)[:, column].round(unit.digit_count).tolist()
+    prices = unit.convert_prices(row.add_premiums(summary.prices))[:, column].round(unit.digit_count).tolist()
     return models.SiteInterval(
         convert_interval(interval), group_by_market(power_kw), None, None, group_by_market(prices)
     )
@@ -54,7 +54,8 @@ def _describe_billed_interval(
 ) -> models.SiteInterval:
     lines = [_describe_line(line, unit) for line in describe_lines(bill, summary)]
     total, held, deposit = map(unit.format_micros, (bill.total_micros, bill.held_micros, bill.deposit_micros))
-    shadow_prices = summary.shadow_prices_micros_per_kwh
+    prices = bill.feeder_prices or summary
+    shadow_prices = prices.shadow_prices_micros_per_kwh
     return models.SiteInterval(
         convert_interval(bill.interval),
         group_by_market(power_w / 1000 for power_w in bill.scheduled_w),
@@ -69,7 +70,7 @@ def _describe_billed_interval(
             _describe_account(bill, unit),
             _convert_rates(shadow_prices, unit) if shadow_prices else None,
         ),
-        _convert_rates(summary.prices_micros_per_kwh, unit),
+        _convert_rates(prices.prices_micros_per_kwh, unit),
     )
 
 

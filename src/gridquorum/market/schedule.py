@@ -9,9 +9,11 @@ from msgspec import structs
 from gridquorum.market.arrays import split_vectors
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange.zones import Premiums
+from gridquorum.market.members.topology import Topology
 from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.encoding import (
     Record,
+    Vector64,
     decode_power_vector,
     encode,
     encode_power_vector,
@@ -55,8 +57,8 @@ def compute_totals(power_w: Int64Array, rounds: Int64Array, grid_sites: Sequence
     return ScheduleTotals(encode_vector64(compute_draw_w(power_w, grid_sites)), int((rounds == 0).sum()))
 
 
-def publish_plan(plan: Plan, height: int, grid_sites: Sequence[int]) -> tuple[Schedule, Document]:
-    totals = compute_totals(plan.power_w, plan.rounds, grid_sites)
+def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule, Document]:
+    totals = compute_totals(plan.power_w, plan.rounds, topology.grid_sites)
     summary = ScheduleSummary(
         plan.solve,
         plan.first_interval,
@@ -66,8 +68,11 @@ def publish_plan(plan: Plan, height: int, grid_sites: Sequence[int]) -> tuple[Sc
         tuple((feeder, encode_vector64(premium)) for feeder, premium in plan.premiums),
     )
     vectors = split_vectors(plan.power_w)
+    premiums: dict[int | None, Vector64] = dict(summary.premiums)
     rows = (
-        ScheduleRow(site, plan.first_interval, round_number, vectors[site])
+        ScheduleRow(
+            site, plan.first_interval, round_number, vectors[site], premiums.get(topology.site_feeders[site])
+        )
         for site, round_number in enumerate(plan.rounds.tolist())
     )
     document = Document(map(encode, (summary, *rows)))

@@ -108,7 +108,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
     if result := solve.get_result():
         plan, warm_start = result
-        schedule, document = publish_plan(plan, block.height, state.roster.topology.grid_sites)
+        schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
     else:

@@ -32,7 +32,7 @@ class LineKind(IntEnum):
     DEPOSIT = 7
     RESTITUTION = 8
     PENALTY = 9
-    # The grid connection pays its congestion rent, and the members that draw receive it.
+    # The grid connection pays its congestion rent, and the members receive that and the feeders'.
     RENT = 10
     # An unpaid invoice is written off, charged to other sites, or recovered.
     DEFAULT = 11
@@ -40,6 +40,8 @@ class LineKind(IntEnum):
     FAILED_SOLVE = 12
     # A row that was mostly not delivered is settled at the reference price, if that costs the site more.
     MISSED_ROW = 13
+    # A feeder's rent was negative, as after its limit fell. The sites that gained by its price cover that.
+    FEEDER_SHORTFALL = 14
 
 
 class Line(Record, frozen=True):
@@ -74,6 +76,13 @@ class Account(Record, frozen=True):
     payable_micros: int
 
 
+class FeederPrices(Record, frozen=True):
+    """By market: what replaces the summary's prices of the same names on a congested feeder."""
+
+    prices_micros_per_kwh: tuple[int, ...]
+    shadow_prices_micros_per_kwh: tuple[int, ...]
+
+
 class Bill(Record, frozen=True):
     """Leaf 1 + site of a bills document. Pairs are by market; lines of amount 0 are left out."""
 
@@ -90,6 +99,8 @@ class Bill(Record, frozen=True):
     salt: Salt = b""
     # None in the bills of release 0.1.0.
     account: Account | None = None
+    # None unless the last plan congested the site's feeder in this interval.
+    feeder_prices: FeederPrices | None = None
 
     @property
     def total_micros(self) -> int:
@@ -138,6 +149,8 @@ class BillsSummary(Record, frozen=True):
     payment_batch_number: Counter = 0
     # By market: what the prices would presumably have been without a phantom bid.
     reference_prices_micros_per_kwh: tuple[int, ...] = ()
+    # What the sites on congested feeders paid beyond the district's prices. It goes to the rent account.
+    feeder_rent_micros: int = 0
 
 
 class BillsReference(Record, frozen=True):

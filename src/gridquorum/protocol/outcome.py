@@ -13,6 +13,7 @@ from gridquorum.protocol.encoding import (
     Record,
     Vector64,
     decode_vector64,
+    encode_vector64,
 )
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.merkle import Salt
@@ -240,7 +241,15 @@ class ScheduleRow(Record, frozen=True):
     # The round whose bid this is; 0 if the site is held.
     round: Counter
     power_w: PowerVector
+    # The summary's premiums of the site's feeder, so that an agent needs only this leaf.
+    premiums: Vector64 | None = None
 
     @property
     def is_held(self) -> bool:
         return self.round == 0
+
+    def add_premiums(self, prices: Vector64) -> Vector64:
+        """Return the site's prices, given the district's."""
+        if self.premiums is None:
+            return prices
+        return encode_vector64(decode_vector64(prices) + decode_vector64(self.premiums))

@@ -159,7 +159,7 @@ class AgentCore:
             commitment = schedule.height, schedule.solve, row.first_interval, schedule.binding_interval
             self.controller.adopt_commitment(Commitment(*commitment, row.power_w), plan)
         if outcome.open_solve is None:
-            prices = decode_vector64(outcome.prices)
+            prices = decode_vector64(row.add_premiums(outcome.prices))
             self.planner.record_prices(row.first_interval, decode_power_vector(row.power_w), prices)
         return True
 

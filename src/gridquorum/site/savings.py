@@ -48,7 +48,7 @@ class DayCosts(NamedTuple):
     standalone_cost: float
     draw_kw: FloatArray
     standalone_draw_kw: FloatArray
-    # How far the district's price is above the import price, or below the export price.
+    # How far the site's price is above the import price, or below the export price.
     congestion_prices: FloatArray
 
 
@@ -72,7 +72,12 @@ def create_day_plan(
     states = [None if state is None else float(state) for state in planner.project_states(first_interval)]
     outage_lengths = [timeline.get_outage_length(first_interval) for timeline in planner.timelines]
     return DayPlan(
-        first_interval, row.power_w, outcome.prices, planner.origin_interval, states, outage_lengths
+        first_interval,
+        row.power_w,
+        row.add_premiums(outcome.prices),
+        planner.origin_interval,
+        states,
+        outage_lengths,
     )
 
 

@@ -36,7 +36,8 @@ def _describe_line(
     deviation_qwh = QWH_PER_WH * bill.metered_wh[market] - bill.scheduled_w[market]
     correction_qwh = QWH_PER_WH * bill.correction_wh[market]
     if kind == LineKind.DEVIATION:
-        return LineDetail(kind, market, deviation_qwh, summary.prices_micros_per_kwh[market], amount_micros)
+        prices = (bill.feeder_prices or summary).prices_micros_per_kwh
+        return LineDetail(kind, market, deviation_qwh, prices[market], amount_micros)
     energy_qwh = {
         LineKind.TRADE: bill.scheduled_w[market],
         LineKind.DEVIATION_ADDER: abs(deviation_qwh) + abs(correction_qwh),

@@ -35,6 +35,7 @@ RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
     LineKind.PENALTY,
     LineKind.DEFAULT,
     LineKind.FAILED_SOLVE,
+    LineKind.FEEDER_SHORTFALL,
 }
 
 
@@ -68,8 +69,9 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         planned = positions.pop(bill.interval, None)
         position = planned or create_empty_position(1, summary.prices_micros_per_kwh)
         is_present = bill.interval < members.unmetered_intervals.get(site, bill.interval + 1)
+        prices = np.array([position.prices_micros_per_kwh], np.int64)
         usage, deliveries = settle_usage(
-            usage, bill.interval, position.power_w, position.prices_micros_per_kwh, np.array([is_present])
+            usage, bill.interval, position.power_w, prices, np.array([is_present])
         )
         if index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             # This bill is exact, although its first reading was not read.
@@ -79,7 +81,9 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             is_member and position.row_count > 0,
         )
         reference_prices = summary.reference_prices_micros_per_kwh or summary.prices_micros_per_kwh
-        amounts = compute_energy_lines(position, deliveries, np.array([has_row]), adder, reference_prices)
+        amounts = compute_energy_lines(
+            position, prices, deliveries, np.array([has_row]), adder, reference_prices
+        )
         if is_present:
             amounts |= _compute_shares(summary, feeder, is_member, deliveries.gross_wh)
         yield structs.replace(
@@ -140,7 +144,7 @@ def _create_plan(trade: Trade) -> Plan:
     return Plan(
         summary.solve,
         summary.first_interval,
-        decode_vector64(summary.prices),
+        decode_vector64(trade.row.add_premiums(summary.prices)),
         decode_power_vector(summary.shift_w),
         decode_power_vector(trade.row.power_w)[None],
         np.array([trade.row.round], np.int64),

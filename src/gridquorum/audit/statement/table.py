@@ -147,6 +147,7 @@ def _create_rows(
             row["metered_kwh"] = format_decimal(bill.metered_wh[market], 3)
             if kind in kinds:
                 row["recomputed_metered_kwh"] = format_decimal(recomputed.metered_wh[market], 3)
-            if summary.shadow_prices_micros_per_kwh and not summary.is_unplanned:
-                row["shadow_price_per_kwh"] = unit.format_micros(summary.shadow_prices_micros_per_kwh[market])
+            shadow_prices = (bill.feeder_prices or summary).shadow_prices_micros_per_kwh
+            if shadow_prices and not summary.is_unplanned:
+                row["shadow_price_per_kwh"] = unit.format_micros(shadow_prices[market])
         yield row

@@ -59,7 +59,7 @@ export const LINE_KINDS = {
   penalty: { name: "Penalty", text: "A fee for a proven violation, or one that a ruling set." },
   rent: {
     name: "Congestion rent",
-    text: "What the grid connection earns while it is at its limit. It goes back to the members.",
+    text: "What the grid connection or a feeder earns while it is at its limit. It goes back to the members.",
   },
   default: {
     name: "Default",
@@ -68,6 +68,10 @@ export const LINE_KINDS = {
   missed_row: {
     name: "Missed row",
     text: "Your site delivered less than half of its row, so that energy is settled at the usual price.",
+  },
+  feeder_shortfall: {
+    name: "Feeder shortfall",
+    text: "Your feeder bought back more energy than its rent covers, so your site returns part of its gain.",
   },
   failed_solve: {
     name: "Failed solve",

@@ -132,7 +132,7 @@ def measure_interval(
         meters[site] = replace(meters[site], is_suspended=True)
         reported_until_ms[site], is_present[site] = NEVER_MS, False
     scheduled_w = gap_checks.compute_feeder_flows(topology, position.power_w.astype(np.int64))
-    prices = position.prices_micros_per_kwh
+    prices = position.spread_prices(topology.meter_feeders)[0]
     usage, deliveries = settle_usage(metering.usage, interval, scheduled_w, prices, is_present)
     is_incomplete, is_suspended = usage.incomplete_counts > 0, reported_until_ms == NEVER_MS
     checks, findings, undecided_feeders = gap_checks.check_gaps(

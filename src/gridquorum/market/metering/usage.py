@@ -89,7 +89,7 @@ def settle_usage(
     usage: Usage,
     interval: int,
     scheduled_w: Int64Array,
-    prices_micros_per_kwh: tuple[int, ...],
+    prices_micros_per_kwh: Int64Array,
     is_present: Mask,
 ) -> tuple[Usage, Deliveries]:
     """Take the oldest unsettled interval out of `usage`. A meter that is not present delivers exactly 0."""
@@ -121,7 +121,7 @@ def settle_usage(
     )
     estimate_start_ms = np.where(is_covered, covered_until_ms, usage.estimate_start_ms)
     trailing_ms, old_prices = end_ms - covered_until_ms, usage.estimate_prices_micros_per_kwh
-    price_changes = np.array(prices_micros_per_kwh, np.int64) - old_prices
+    price_changes = prices_micros_per_kwh - old_prices
     return Usage(
         (spans[spans[:, END_MS] > end_ms],),
         estimate_start_ms,

@@ -29,9 +29,10 @@ from gridquorum.market.settlement.positions import (
     Position,
     compute_billed_prices,
     compute_open_losses,
+    compute_shadow_prices,
     trade_plan,
 )
-from gridquorum.market.settlement.prices import PriceHistory, choose_caps, convert_prices
+from gridquorum.market.settlement.prices import PriceHistory, choose_caps
 from gridquorum.market.settlement.rent import Tariffs, get_import_prices
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
@@ -104,12 +105,12 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
         accounts.price_history,
         {interval: position.price_caps for interval, position in old_positions.items()},
         plan.first_interval,
-        convert_prices(plan.prices),
+        np.abs(compute_shadow_prices(plan)).max(0),
         get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
     )
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
     quarantined_sites, prices = get_quarantined_sites(accounts.cases), compute_billed_prices(plan, caps)
-    losses_micros = compute_open_losses(list(positions.values()), topology.site_count)
+    losses_micros = compute_open_losses(topology, list(positions.values()))
     clearing = replace(accounts.clearing, open_losses_micros=losses_micros)
     drift = drift_rules.record_shifts(accounts.metering.drift, positions, plan.shift_w)
     return replace(

@@ -23,10 +23,15 @@ from gridquorum.market.settlement.positions import (
     compute_open_losses,
     create_empty_position,
 )
-from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
+from gridquorum.market.settlement.prices import (
+    compute_premiums,
+    get_reference_prices,
+    get_usual_prices,
+    record_prices,
+)
 from gridquorum.market.settlement.waterfall import record_results
-from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
-from gridquorum.protocol.units import ELECTRICITY, QWH_PER_KWH, QWH_PER_WH, Int64Array
+from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, LineKind
+from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH, Int64Array
 
 
 def get_position(topology: Topology, accounts: Accounts) -> Position:
@@ -60,6 +65,7 @@ def bill_interval(
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
     draft.collect_rent()
+    draft.collect_feeder_rent()
     draft.add_charges(LineKind.PENALTY, accounts.penalties.due_micros)
     draft.add_charges(LineKind.FAILED_SOLVE, _charge_claims(topology, accounts, metered_w, deliveries))
     loss_rates = draft.bill_gaps(cases, undecided_feeders)
@@ -67,7 +73,7 @@ def bill_interval(
     balancing_rate, rent_rate = draft.pay_out_accounts()
     draft.hold_money(cases)
 
-    clearing = _record_trades(accounts.clearing, position, metered_w, draft)
+    clearing = _record_trades(topology, accounts.clearing, position, metered_w, draft, reference_prices)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
     clearing, default_micros = clearing_rules.clear_period(parameters, clearing)
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
@@ -94,7 +100,13 @@ def bill_interval(
         rent_rate,
         clearing.batch_number,
         reference_prices,
+        draft.feeder_rent_micros,
     )
+    feeder_prices: dict[int | None, FeederPrices] = {
+        feeder: FeederPrices(item.prices_micros_per_kwh, item.shadow_prices)
+        for feeder, item in position.feeders.items()
+        if item.shadow_prices != position.shadow_prices
+    }
     bills = map(
         Bill,
         range(topology.site_count),
@@ -109,6 +121,7 @@ def bill_interval(
         clearing.deposits_micros.tolist(),
         salts,
         clearing_rules.list_accounts(clearing),
+        map(feeder_prices.get, topology.site_feeders),
     )
     price_history = accounts.price_history
     if is_planned:
@@ -140,19 +153,31 @@ def _charge_claims(
     return charges_micros
 
 
-def _record_trades(clearing: Clearing, position: Position, metered_w: Int64Array, draft: Draft) -> Clearing:
+def _record_trades(
+    topology: Topology,
+    clearing: Clearing,
+    position: Position,
+    metered_w: Int64Array,
+    draft: Draft,
+    reference_prices: Sequence[int],
+) -> Clearing:
     """Move the interval's undelivered losses from the open positions to the billing period."""
-    prices, is_unverified = position.prices_micros_per_kwh, draft.is_unverified[:, None]
+    prices, district_prices = draft.prices, position.prices_micros_per_kwh
+    is_unverified = draft.is_unverified[:, None]
     delivered_w = metered_w * ~is_unverified
-    results = assess_trades(position, prices, delivered_w, draft.compute_rent_transfers(prices[ELECTRICITY]))
+    results = assess_trades(
+        position, prices, delivered_w, draft.compute_rent_transfers(prices[0], district_prices)
+    )
     exposure = record_results(clearing.open_period.exposure, results)
     # The premium on a missed or unverified row is such a loss too. The others gain over the reference
     # prices, also on their deviations, and share that premium through the balancing account.
     premiums_micros = compute_values(metered_w * is_unverified, draft.premiums).clip(0).sum(1)
     premiums_micros += draft.sum_lines(LineKind.MISSED_ROW)
     if premiums_micros.any():
-        prices = tuple((np.array(prices) - draft.premiums).tolist())
-        transfers_micros = draft.compute_rent_transfers(prices[ELECTRICITY])
+        prices = np.stack((prices[0] - draft.premiums, *prices[1:]))
+        adder = topology.parameters.deviation_adder_micros_per_kwh
+        premiums = compute_premiums(np.array(district_prices), reference_prices, adder)
+        transfers_micros = draft.compute_rent_transfers(prices[0], (district_prices - premiums).tolist())
         transfers_micros += share_amount(sum_amounts(premiums_micros), draft.weights_qwh)
         transfers_micros -= compute_values(metered_w - position.power_w, draft.premiums).sum(1)
         results = assess_trades(position, prices, delivered_w, transfers_micros)
@@ -160,5 +185,5 @@ def _record_trades(clearing: Clearing, position: Position, metered_w: Int64Array
     return replace(
         clearing,
         open_period=replace(clearing.open_period, exposure=exposure),
-        open_losses_micros=clearing.open_losses_micros - compute_open_losses([position], len(metered_w)),
+        open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [position]),
     )

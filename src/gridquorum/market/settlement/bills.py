@@ -16,7 +16,13 @@ from gridquorum.market.columns import BY_FEEDER, BY_SITE
 from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
-from gridquorum.market.settlement.amounts import compute_rate, compute_values, share_amount, sum_amounts
+from gridquorum.market.settlement.amounts import (
+    compute_rate,
+    compute_values,
+    scale_amounts,
+    share_amount,
+    sum_amounts,
+)
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros
@@ -56,14 +62,19 @@ def create_funds(topology: Topology) -> Funds:
 
 
 def compute_energy_lines(
-    position: Position, deliveries: Deliveries, has_row: Mask, adder: int, reference_prices: Sequence[int]
+    position: Position,
+    prices: Int64Array,
+    deliveries: Deliveries,
+    has_row: Mask,
+    adder: int,
+    reference_prices: Sequence[int],
 ) -> dict[LineKey, Int64Array]:
     """Return the lines that follow from a site's own trades and meter. `deliveries` begins with the sites.
 
     Without `has_row` a site has promised nothing, and so pays no adder and forfeits no premium. If unused
     energy were refunded at any price, a phantom bid could set everyone's price at no cost.
     """
-    sites, prices = slice(len(has_row)), np.array(position.prices_micros_per_kwh, np.int64)
+    sites = slice(len(has_row))
     row_w, is_bound = position.power_w, has_row[:, None]
     deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites] - row_w
     missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0))
@@ -118,8 +129,15 @@ class Draft:
         self.weights_qwh = compute_weights(self._gross_wh, None) * (self._is_present & self._is_member)
         has_row = self._is_member & (np.arange(site_count) < position.row_count)
         adder = topology.parameters.deviation_adder_micros_per_kwh
-        self._lines = compute_energy_lines(position, deliveries, has_row, adder, reference_prices)
-        self.premiums = compute_premiums(np.array(position.prices_micros_per_kwh), reference_prices, adder)
+        # The last, lowest and highest billed prices by site; and the last ones by check meter.
+        meter_prices = position.spread_prices(topology.meter_feeders)
+        self.prices, self._feeder_prices = meter_prices[:, :site_count], meter_prices[0, site_count:]
+        self._lines = compute_energy_lines(
+            position, self.prices[0], deliveries, has_row, adder, reference_prices
+        )
+        premiums = compute_premiums(meter_prices[0], reference_prices, adder)
+        self.premiums, self._feeder_premiums = premiums[:site_count], premiums[site_count:]
+        self.feeder_rent_micros = 0
         # The sites whose energy no meter confirms. `bill_gaps` adds those that may have invented some.
         self.is_unverified = deliveries.is_estimated[:site_count] & self._is_member
 
@@ -144,10 +162,39 @@ class Draft:
         self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0))
         self._rent += sum_amounts(rents.clip(0))
 
-    def compute_rent_transfers(self, price: int) -> Int64Array:
-        """Return what each site receives of the rent beyond that of trading all its energy at `price`."""
-        rents = self._lines[LineKind.RENT, ELECTRICITY] - self._compute_rents(price, self._metered_w)
-        return share_amount(sum_amounts(rents), self.weights_qwh) - rents
+    def collect_feeder_rent(self) -> None:
+        """Move to the rent account what the sites pay beyond the district's prices.
+
+        That is negative if a feeder's sites sell back, or leave unused, more than they paid for, as when its
+        limit falls. Those whose positions gained by the price then cover it, so other feeders do not.
+        """
+        position, prices = self._position, self.prices[0]
+        deviation_w = self._metered_w[: len(prices)] - position.power_w
+        rents = self._sum_by_feeder(
+            self._compute_feeder_rents(deviation_w, prices, position.prices_micros_per_kwh)
+        )
+        missed = self.sum_lines(LineKind.MISSED_ROW)
+        gains = ((compute_values(position.power_w, prices) - position.traded_micros).sum(1) - missed).clip(0)
+        charges = np.zeros_like(gains)
+        for feeder, trades in position.feeders.items():
+            sites, rent = self._topology.feeder_sites[feeder], trades.rent_micros + int(rents[feeder])
+            if (shortfall := -rent - sum_amounts(missed[sites])) > 0:
+                charges[sites] = scale_amounts(gains[sites], shortfall, sum_amounts(gains[sites]))
+            self.feeder_rent_micros += max(rent, 0)
+        self.add_line(LineKind.FEEDER_SHORTFALL, None, charges)
+        self._rent += self.feeder_rent_micros
+
+    def compute_rent_transfers(self, prices: Int64Array, district_prices: Sequence[int]) -> Int64Array:
+        """Return what each site receives of the rents beyond those of trading all energy at these prices."""
+        metered_w = self._metered_w[: len(prices)]
+        rents = self._lines[LineKind.RENT, ELECTRICITY] - self._compute_rents(
+            district_prices[ELECTRICITY], metered_w
+        )
+        feeder_rent = self.feeder_rent_micros - sum_amounts(
+            self._compute_feeder_rents(metered_w, prices, district_prices)
+        )
+        shares = share_amount(sum_amounts(rents) + feeder_rent, self.weights_qwh)
+        return shares - rents - self._lines[LineKind.FEEDER_SHORTFALL, None]
 
     def pay_out_accounts(self) -> tuple[int, int]:
         """Return the rates of the balancing account and of the rent."""
@@ -171,16 +218,16 @@ class Draft:
         in_doubt = {flag.feeder for flag in flags if has_gap_account(flag)} | set(undecided_feeders)
         is_in_doubt = _create_mask(len(self._unexplained), (item for item in in_doubt if item is not None))
         is_in_doubt |= self._sum_by_feeder(self._is_present.astype(np.int64)) == 0
-        prices = np.array(self._position.prices_micros_per_kwh, np.int64)
+        prices = self._feeder_prices
         corrections = compute_values(
             QWH_PER_WH * deliveries.correction_wh, deliveries.correction_prices_micros_per_kwh
         )
         for market in range(MARKET_COUNT):
             corrections[: topology.site_count, market] = self._lines[LineKind.CORRECTION, market]
-        values = compute_values(self._metered_w, prices) + corrections
+        values = compute_values(self._metered_w, np.concatenate((self.prices[0], prices))) + corrections
         gaps = self._compute_gaps(values)
         # Energy that the sites' meters invent may be refunded later, but like a missed row without a premium.
-        premiums = compute_values(-self._compute_gaps(self._metered_w), self.premiums).clip(0)
+        premiums = compute_values(-self._compute_gaps(self._metered_w), self._feeder_premiums).clip(0)
         gaps += premiums * is_in_doubt[:, None]
         has_estimate = self._sum_by_feeder(self.is_unverified.astype(np.int64)) > 0
         has_invented_energy = is_in_doubt & premiums.any(1) & ~has_estimate
@@ -193,7 +240,10 @@ class Draft:
         self._unexplained = unexplained * is_in_doubt
         if None in in_doubt and topology.grid_sites:
             meters = topology.district_meters + topology.grid_sites
-            self._district_gap -= sum_amounts(values[meters, ELECTRICITY])
+            # This gap arises outside the feeders, so it has the district's price.
+            price = self._position.prices_micros_per_kwh[ELECTRICITY]
+            gap_values = compute_values(self._metered_w[meters], price) + corrections[meters]
+            self._district_gap -= sum_amounts(gap_values[:, ELECTRICITY])
         else:
             self._district_gap = 0
         amounts = (*charges.T, unexplained - self._unexplained)
@@ -265,6 +315,13 @@ class Draft:
         rents = np.zeros(self._topology.site_count, np.int64)
         for site, rent in self._position.rents.items():
             rents[site] = compute_rent_micros(rent.terms, price, int(power_w[site, ELECTRICITY]))
+        return rents
+
+    @staticmethod
+    def _compute_feeder_rents(
+        power_w: Int64Array, prices: Int64Array, district_prices: Sequence[int]
+    ) -> Int64Array:
+        rents: Int64Array = compute_values(power_w, prices - np.array(district_prices)).sum(1)
         return rents
 
     def _share_by_feeder(self, market: int | None, amounts: Int64Array) -> list[int]:

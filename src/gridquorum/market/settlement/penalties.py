@@ -8,12 +8,13 @@ from collections.abc import Collection, Mapping, Sequence
 from typing import Final
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
-from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.positions import Position, find_price_zones
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Flag, Reason
 from gridquorum.protocol.units import HORIZON, Int64Array
@@ -39,6 +40,8 @@ class Penalties(Record, frozen=True):
     flagged_sites: tuple[int, ...] = ()
     # By market and interval modulo HORIZON: the billed prices of the last plan without such a site.
     clean_prices: Int64Array | None = None
+    # Likewise for the feeders that were congested in it.
+    clean_feeder_prices: dict[int, Int64Array] = field(default_factory=dict)
 
 
 def compute_fee_micros(topology: Topology, site: int) -> int:
@@ -67,19 +70,23 @@ def charge_plan(
 ) -> Penalties:
     """Charge each flagged site what its trades at the billed `prices` gain it over the last clean ones.
 
-    A quarantined site commits no further violation but stays held, so it also pays a fee for each plan.
+    `prices` is by price zone. A quarantined site commits no further violation but stays held, so it also
+    pays a fee for each plan.
     """
     sites = sorted({*penalties.flagged_sites, *quarantined_sites})
-    clean_prices = penalties.clean_prices
+    clean_prices, clean_feeder_prices = penalties.clean_prices, penalties.clean_feeder_prices
     if not sites or clean_prices is None:
-        clean_prices = np.roll(prices, plan.first_interval % HORIZON, -1)
+        rolled = np.roll(prices, plan.first_interval % HORIZON, -1)
+        clean_prices = rolled[0]
+        clean_feeder_prices = {feeder: rolled[zone] for zone, (feeder, _) in enumerate(plan.premiums, 1)}
     change_w = plan.power_w[sites].astype(np.int64)
     for column in range(HORIZON):
         if position := positions.get(plan.first_interval + column):
             change_w[:, :, column] -= position.power_w[sites]
-    discounts = np.roll(clean_prices, -plan.first_interval % HORIZON, -1) - prices
-    due_micros = Counter(penalties.due_micros)
-    for site, gains_micros in zip(sites, compute_values(change_w, discounts), strict=True):
-        due_micros[site] += max(sum_amounts(gains_micros), 0)
+    due_micros, zones = Counter(penalties.due_micros), find_price_zones(topology, plan)
+    for site, site_change_w in zip(sites, change_w, strict=True):
+        site_prices = clean_feeder_prices.get(int(topology.meter_feeders[site]), clean_prices)
+        discounts = np.roll(site_prices, -plan.first_interval % HORIZON, -1) - prices[zones[site]]
+        due_micros[site] += max(sum_amounts(compute_values(site_change_w, discounts)), 0)
         due_micros[site] += compute_fee_micros(topology, site) if site in quarantined_sites else 0
-    return Penalties(dict(due_micros), (), clean_prices)
+    return Penalties(dict(due_micros), (), clean_prices, clean_feeder_prices)

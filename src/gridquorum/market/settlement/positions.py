@@ -4,10 +4,12 @@ from collections.abc import Mapping, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+from msgspec import field
 
 from gridquorum.market.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
 from gridquorum.market.columns import PackedBySite
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.usage import sum_rows
 from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
@@ -17,6 +19,17 @@ from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, 
 
 # Intervals times sites in one evaluation, so that its temporaries fit a core's own cache.
 BATCH_ROW_COUNT: Final = 10_000
+
+
+class FeederTrades(Record, frozen=True):
+    """One interval of a feeder that a plan has congested. The prices replace those of `Position`."""
+
+    prices_micros_per_kwh: tuple[int, ...]
+    shadow_prices: tuple[int, ...]
+    lowest_prices: tuple[int, ...]
+    highest_prices: tuple[int, ...]
+    # What its sites' trades have paid beyond the district's prices.
+    rent_micros: int
 
 
 class Position(Record, frozen=True):
@@ -41,6 +54,7 @@ class Position(Record, frozen=True):
     unshifted_grid_w: int = 0
     # The number of rows in the last plan. A site that joined after it has promised nothing.
     row_count: int = 0
+    feeders: dict[int, FeederTrades] = field(default_factory=dict)
 
     @property
     def power_w(self) -> Int64Array:
@@ -49,6 +63,15 @@ class Position(Record, frozen=True):
     @property
     def traded_micros(self) -> Int64Array:
         return unpack_array(self.packed_traded_micros, MARKET_COUNT)
+
+    def spread_prices(self, feeders: Int64Array) -> Int64Array:
+        """Return the last, lowest and highest billed prices, each by item of `feeders` and market."""
+        zones: list[Position | FeederTrades] = [self, *self.feeders.values()]
+        table = np.array(
+            [(item.prices_micros_per_kwh, item.lowest_prices, item.highest_prices) for item in zones],
+            np.int64,
+        )
+        return table.transpose(1, 0, 2).take(_find_zones(feeders, list(self.feeders)), 1)
 
 
 class TradingResults(NamedTuple):
@@ -66,10 +89,27 @@ def create_empty_position(site_count: int, prices: tuple[int, ...]) -> Position:
     return Position(zeros, zeros, prices, prices, prices, prices, ZERO_PAIR, {})
 
 
+def compute_shadow_prices(plan: Plan) -> Int64Array:
+    """Return the district's prices, and then those of each feeder in `plan.premiums`."""
+    return convert_prices(np.stack([plan.prices, *(plan.prices + premium for _, premium in plan.premiums)]))
+
+
 def compute_billed_prices(plan: Plan, caps: Int64Array) -> Int64Array:
-    """`caps` has the plan's shape, and 0 for none."""
+    """Like `compute_shadow_prices`. `caps` has the shape of one item, and 0 for none."""
     limits = np.where(caps > 0, caps, MAX_PRICE_MICROS_PER_KWH)
-    return convert_prices(plan.prices).clip(-limits, limits)
+    return compute_shadow_prices(plan).clip(-limits, limits)
+
+
+def find_price_zones(topology: Topology, plan: Plan) -> Int64Array:
+    """Return each site's index into the result of `compute_billed_prices`."""
+    return _find_zones(topology.meter_feeders[: len(plan.power_w)], [feeder for feeder, _ in plan.premiums])
+
+
+def _find_zones(feeders: Int64Array, congested_feeders: list[int]) -> Int64Array:
+    """Return 1 plus the index of each feeder in `congested_feeders`, or 0. -1 stands for no feeder."""
+    zones = np.zeros(max((int(feeders.max()), *congested_feeders)) + 2, np.int64)
+    zones[congested_feeders] = np.arange(1, len(congested_feeders) + 1)
+    return zones[feeders]
 
 
 def trade_plan(
@@ -81,15 +121,16 @@ def trade_plan(
     tariffs: Tariffs,
 ) -> dict[int, Position]:
     """Return the positions after trading at the billed prices. Intervals that have begun keep theirs."""
-    billed_prices = compute_billed_prices(plan, caps)
-    shadow_prices = convert_prices(plan.prices).T.tolist()
+    billed_prices, shadow_prices = compute_billed_prices(plan, caps), compute_shadow_prices(plan)
+    zones = find_price_zones(topology, plan)
     draw_w = compute_draw_w(plan.power_w, topology.grid_sites).T.tolist()
     grid_w = plan.power_w[topology.grid_sites, ELECTRICITY].sum(0, np.int64).tolist()
     columns_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1))
     traded = dict(positions)
     for column in range(max(first_open_interval - plan.first_interval, 0), HORIZON):
         interval, power_w = plan.first_interval + column, columns_w[column]
-        prices, shift_w = tuple(billed_prices[:, column].tolist()), tuple(plan.shift_w[:, column].tolist())
+        zone_prices, shift_w = billed_prices[..., column], tuple(plan.shift_w[:, column].tolist())
+        prices = tuple(zone_prices[0].tolist())
         old = positions.get(interval) or create_empty_position(len(power_w), prices)
         old_w, rents = old.power_w, {}
         for site, tariff in tariffs.items():
@@ -102,11 +143,16 @@ def trade_plan(
                 for item_w in (power_w, old_w)
             )
             rents[site] = Rent(earlier_micros + new_micros - old_micros, terms)
+        change_w, feeders = power_w - old_w, {}
+        site_prices = zone_prices.take(zones, 0) if plan.premiums else zone_prices
+        if plan.premiums or old.feeders:
+            flows_w = sum_rows(change_w, zones, len(zone_prices))
+            feeders = _trade_feeders(old, plan, flows_w, zone_prices, shadow_prices[..., column])
         traded[interval] = Position(
             pack_array(power_w),
-            pack_array(old.traded_micros + compute_values(power_w - old_w, billed_prices[:, column])),
+            pack_array(old.traded_micros + compute_values(change_w, site_prices)),
             prices,
-            tuple(shadow_prices[column]),
+            tuple(shadow_prices[0, :, column].tolist()),
             tuple(map(min, old.lowest_prices, prices)),
             tuple(map(max, old.highest_prices, prices)),
             tuple(caps[:, column].tolist()),
@@ -115,23 +161,51 @@ def trade_plan(
             tuple(draw_w[column]),
             old.unshifted_grid_w if old.row_count and shift_w[ELECTRICITY] else grid_w[column],
             len(power_w),
+            feeders,
         )
     return traded
 
 
+def _trade_feeders(
+    old: Position, plan: Plan, change_w: Int64Array, billed_prices: Int64Array, shadow_prices: Int64Array
+) -> dict[int, FeederTrades]:
+    """The arrays are by price zone and market. `change_w` is the change in the zone's flow."""
+    rents_micros = compute_values(change_w, billed_prices - billed_prices[0]).sum(1).tolist()
+    billed, shadow = (list(map(tuple, item.tolist())) for item in (billed_prices, shadow_prices))
+    zones = {feeder: zone for zone, (feeder, _) in enumerate(plan.premiums, 1) if shadow[zone] != shadow[0]}
+    feeders = {}
+    for feeder in sorted(zones.keys() | old.feeders.keys()):
+        zone, earlier = zones.get(feeder, 0), old.feeders.get(feeder)
+        extremes = earlier or old
+        feeders[feeder] = FeederTrades(
+            billed[zone],
+            shadow[zone],
+            tuple(map(min, extremes.lowest_prices, billed[zone])) if old.row_count else billed[zone],
+            tuple(map(max, extremes.highest_prices, billed[zone])) if old.row_count else billed[zone],
+            rents_micros[zone] + (earlier.rent_micros if earlier else 0),
+        )
+    return feeders
+
+
 def assess_trades(
-    position: Position, prices: Sequence[int], delivered_w: Int64Array, transfers_micros: Int64Array | int = 0
+    position: Position, prices: Int64Array, delivered_w: Int64Array, transfers_micros: Int64Array | int = 0
 ) -> TradingResults:
-    """Value the position at `prices`. `transfers_micros` is what each site receives of others' gains."""
-    return _assess_positions([position], np.array([prices]), delivered_w[None], transfers_micros)
+    """`prices` is like a result of `Position.spread_prices`, and the position is valued at its first item.
+
+    `transfers_micros` is what each site receives of others' gains.
+    """
+    return _assess_positions([position], prices[:, None], delivered_w[None], transfers_micros)
 
 
-def compute_open_losses(positions: Sequence[Position], site_count: int) -> Int64Array:
+def compute_open_losses(topology: Topology, positions: Sequence[Position]) -> Int64Array:
     """Return by site the undelivered losses of intervals that are not settled."""
+    site_count = topology.site_count
     losses_micros, batch_size = np.zeros(site_count, np.int64), max(BATCH_ROW_COUNT // site_count, 1)
     for start in range(0, len(positions), batch_size):
         batch = positions[start : start + batch_size]
-        prices = np.array([position.prices_micros_per_kwh for position in batch])
+        # Without a congested feeder, the prices of one site are those of all.
+        feeders = topology.meter_feeders[: site_count if any(item.feeders for item in batch) else 1]
+        prices = np.stack([position.spread_prices(feeders) for position in batch], 1)
         losses_micros += _assess_positions(batch, prices, None, 0).undelivered_losses_micros
     return losses_micros
 
@@ -146,11 +220,11 @@ def _assess_positions(
     power_w = np.stack([position.power_w for position in positions])
     traded_micros = np.stack([position.traded_micros for position in positions])
     delivered_w = power_w if delivered_w is None else delivered_w
-    falls = (np.array([position.highest_prices for position in positions]) - prices).clip(0)
-    rises = (prices - np.array([position.lowest_prices for position in positions])).clip(0)
+    prices, lowest_prices, highest_prices = prices
+    falls, rises = (highest_prices - prices).clip(0), (prices - lowest_prices).clip(0)
 
     def compute_value(energy_qwh: Int64Array, interval_prices: Int64Array) -> Int64Array:
-        values = compute_values(energy_qwh, interval_prices[:, None])
+        values = compute_values(energy_qwh, interval_prices)
         return np.asarray(values[..., ELECTRICITY] + values[..., HEAT])
 
     cost_micros = traded_micros[..., ELECTRICITY] + traded_micros[..., HEAT]

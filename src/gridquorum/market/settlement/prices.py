@@ -47,14 +47,15 @@ def choose_caps(
     """Return the caps of the intervals from `first_interval`; 0 where no price has been scarce yet.
 
     An interval's first scarce price fixes its cap. If a cap could fall, a site could sell at one cap and buy
-    back at the next. `import_prices` has the utility's tariff, which is no scarcity within the district.
+    back at the next. `shadow_prices` has the largest magnitude of the district's and the feeders' prices.
+    `import_prices` has the utility's tariff, which is no scarcity within the district.
     """
     scarcity_cap, caps = get_scarcity_cap(parameters), np.zeros_like(shadow_prices)
     for column in range(caps.shape[1]):
         caps[:, column] = fixed_caps.get(first_interval + column, 0)
     oldest_interval = first_interval - HISTORY_DAY_COUNT * HORIZON
     scarce = [[item for item in items if item >= oldest_interval] for items in history.scarce_intervals]
-    for market, column in np.argwhere((caps == 0) & (np.abs(shadow_prices) > scarcity_cap)).tolist():
+    for market, column in np.argwhere((caps == 0) & (shadow_prices > scarcity_cap)).tolist():
         caps[market, column] = parameters.price_cap_micros_per_kwh
         if market == ELECTRICITY and import_prices[column] > scarcity_cap:
             continue

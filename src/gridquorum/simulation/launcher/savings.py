@@ -26,7 +26,7 @@ async def compute_savings(scenario: Scenario, fleet: Fleet, time_ms: int) -> Sav
         series = np.array([np.frombuffer(item.series, "<f4").reshape(3, HORIZON) for item in members], float)
         totals_kw, drawn_kw = series[:, :2].sum(axis=0), series[:, 0].clip(min=0)
         # The congestion rent returns to the members that draw, as in their bills.
-        rents = INTERVAL_HOURS * np.median(series[:, 2], axis=0) * totals_kw[0]
+        rents = INTERVAL_HOURS * (series[:, 2] * series[:, 0]).sum(axis=0)
         refunds = drawn_kw @ (rents / np.maximum(drawn_kw.sum(axis=0), 1e-9))
         for item, refund, site_series in zip(members, refunds, series, strict=True):
             costs[item.site] += (item.cost - refund, item.standalone_cost)
