@@ -65,3 +65,57 @@ commit 19b0ce9.
 Segments cover fixed ranges of heights, so a file's name is computed and there is no table that grows with the
 history. Backfilled and repaired blocks go through the log like new ones, and sealing merges them with the
 existing file, which leaves one write path to test against crashes.
+
+## The archive of 40,000 sites
+
+Plain zstd lives on a signer's previous entry in the same chunk. At 40,000 sites one full round has 35 MB and a minute of readings 6.5 MB, so a
+reading repeated its key and its predecessor's digest, and a solve's first bid and its row were each stored whole. A day was estimated at 33 GB, against
+a goal of 15. So delta coding came back (847817a), for a different reason than the one for which it had lost.
+
+Bytes per vector on the recorded rounds of 400 sites, with zigzag coding, byte planes and zstd 3:
+
+| Coded against | Bytes |
+| --- | --- |
+| Nothing / the previous interval | 328 / 263 |
+| The previous round, dense / with a bitmap of the changed values | 20-54 / 19-44 |
+| ... in the first round of a roll, without / with alignment by the time of day | 260 / 39 |
+| The first vector of up to 45 minutes before, aligned | 41-63 |
+
+The last row decided the design: an old base costs only 25 bytes more than the latest one, so a chunk needs just the segment's bases, and no chain
+of earlier chunks. Options that lost:
+
+- **One decoder state per segment** would save about a tenth more. A random read would replay up to a gigabyte, and a backfill reads downwards.
+- **Coding readings against the schedule.** Of a reading's 75 bytes, 64 are its signature, so at most 8 could be gained, and a reader would need the
+  market's state. Only fewer signatures would shrink the 5.6 GB further.
+- **Rebuilding a whole chunk per read**, the first version, would have blocked a validator for over a second (200,000 readings at 5 to 8 us). Items are now rebuilt on demand.
+- **One base for a site's bids and its rows** would save 0.6 GB a day, and needs the payloads parsed. The format would then change with them.
+
+A wrong guess: `omit_defaults` did not drop the index's new field from a chunk of the old format, so release 0.1.0 could not have read it. A test of
+the raw index found that.
+
+`docs/storage.md` has the sizes. When every round asked every site (11 bids per site and solve), the same benchmark gave 16.0 GB for the run's 169 solves a day,
+or 13.7 GB for 128. Scaling by solves understates the bases, which are per segment, by up to 0.3 GB.
+
+Times on a busy machine, for 34 minutes of a recorded 4,000-site district tiled to 40,000, with 1.6 million entries:
+
+| Operation | CPU time |
+| --- | --- |
+| Sealing, on the maintenance thread | 14 s |
+| Reading all blocks in order | 12 s |
+| A block at a random height: median / worst of 40 | 49 / 570 ms |
+
+## The log and snapshots of 40,000 sites
+
+A full round's 35 MB, in ms of CPU on a busy machine: encoding 31, checksum 7, framing 24, and the write 116 into a new file or **7 into a recycled one**.
+Four spares of 16 MiB cover a sixteenth of the log between two seals at that size, so segments now have 6 KiB per site. The log stays uncompressed:
+
+| Option | Bytes per bid | Extra CPU per round, ms |
+| --- | --- | --- |
+| **Raw** | 875 | 0 |
+| zstd -1 | 793 | 46-71 |
+| The archive's columns | 130 | 240 (6 us per bid) |
+
+Deltas against an earlier frame would also let one damaged frame take the later ones with it. A sync of the raw round took 9 to 19 ms, behind the execution.
+
+The state takes 9.4 kB per site, or 377 MB. It was encoded twice per checkpoint, and decompressed on the event loop for every peer that asked. It is now
+encoded once, and sent as stored, at about a third of that size. It is still hashed whole at each checkpoint and sent in one frame, which is what breaks next.

@@ -41,3 +41,29 @@ the streams alone, and 126 to 139 kB with the smaller requests and without the r
   another's bid and see whether it compressed. A review by another model found that; status reports now count bytes before
   compression (0a4a241). A member that can also observe the validator's link can still confirm a guess.
 - `decompressobj` cannot limit its output, and 4 bytes expand to 128 KiB. A `stream_writer` with a bounded sink can.
+
+## At 40,000 sites
+
+A relay's 1,290 bids have 1.1 MB, and outgrew the window of 512 KiB. Bytes per bid on recorded rounds of a generated 4,000-site district, in a solve's first
+round and in later ones, and the us per bid to compress and to decompress on a busy machine:
+
+| Coding | 13 sites | 130 | 1,290 | us at 1,290 |
+| --- | --- | --- | --- | --- |
+| The stream as it was | 285 / 155 | 291 / 137 | 568 / 567 | 4.2 / 1.1 |
+| A larger window | 285 / 155 | 271 / 137 | 278 / 137 | 8.1 / 1.1 |
+| ... and level 5 | 185 / 153 | 166 / 138 | 177 / 141 | 10.2 / 1.3 |
+| **... and long-distance matching** (e0b8b75) | 189 / 161 | 171 / 144 | 173 / 144 | 7.8 / 0.9 |
+| The archive's columns, per batch, against the last round and not aligned; all rounds | 162 | 131 | 129 | 6.0 / 7.1 |
+
+Columns would save 15 to 40 bytes, or 5 to 12 ms of a 1 Gbit/s link per full round, and cost each receiver 250 ms. At 13 sites they take 57 us per bid. So
+the goal of 110 bytes is missed on purpose, and the stream's one rule for a missed chunk still covers every fault.
+
+Two things defeated any window. Readings pushed the last round out of it between solves. And the answer to one peer's `BatchRequest` went through the shared
+stream, which then restarted for all others, so a faulty peer could keep every bid at its full size. Only batches with tags now join the stream.
+
+### Without an object per bid
+
+The goal was to receive a round of 4,000 sites in 14 ms. A prototype of the inner work alone (hash, MAC, key check, bidders), over fixed-size rows
+in one buffer, took 16.2 ms against 19.2 with objects, and 112 against 149 at 40,000 sites, on a busy machine. The hash (0.9 us) and the MAC stay per bid, and
+each MAC key is a cache miss. Only two or three rounds of a solve ask every site, so that is 0.1 s of a 40,000-site solve, for a second path through
+authentication and admission. It was not adopted.

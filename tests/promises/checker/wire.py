@@ -40,7 +40,10 @@ def compute_merkle_root(digests):
 
 
 def decode_vector(data):
-    return np.frombuffer(data, "<i4").reshape(2, HORIZON).astype(np.int64)
+    """Low words as int32, then each value's multiple of 2^32 as int8, without trailing zeros."""
+    low_size = 8 * HORIZON
+    high = np.frombuffer(data[low_size:].ljust(2 * HORIZON, b"\0"), np.int8).astype(np.int64)
+    return (np.frombuffer(data[:low_size], "<i4") + (high << 32)).reshape(2, HORIZON)
 
 
 def decode_rows(schedule_leaves):
