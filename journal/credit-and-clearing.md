@@ -30,7 +30,8 @@ So credit limits how often an attack can run, not its first blow. A shell can al
 and no limit may cut that range. The guarantee therefore has to come from the waterfall.
 
 Losses on *delivered* energy do not reduce credit. Otherwise every buyer would lose its excess after a shortage that did not come. An energy
-centre with a real outage does lose its excess: in a 6-site district its credit fell from 3,626 to 273.
+centre with a real outage does lose its excess: in a 6-site district its credit fell from 3,626 to 273. On a district's first day that kept a repaired plant below its
+rating, with a cost gap of 0.27%, so losses do not limit a new site's supply.
 
 The earlier rules had four ranges, suspects, accomplices and defaulters. They held honest sites at rows that those could not follow, and one
 signed request defeated them. `credit` had 763 lines, and has under 500 with the meter cases that moved in. What is lost: attackers that together

@@ -58,6 +58,15 @@ def test_bid_beyond_the_history_needs_a_covered_notice(deposit_micros, power_w, 
     assert [flag.rule for flag in outcome.flags] == [reason.name.lower() for reason in expected_reasons]
 
 
+def test_new_plant_without_credit_keeps_its_supply_but_not_its_draw():
+    state = District().state
+    topology, credit = state.roster.topology, state.accounts.credit
+    credit = replace(credit, available_micros=np.full_like(credit.available_micros, -1))
+    planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
+    ranges = compute_bid_ranges(topology, credit, [2], topology.connections_w, planned_w, 0)
+    assert ranges.allowed_w[1:3, 0].tolist() == [[LIMIT_W, 10_000], [10_000, 10_000]]
+
+
 def test_new_district_needs_no_notice():
     assert bid_once(District(), LIMIT_W, False).rejections == ()
 

@@ -104,12 +104,16 @@ def compute_bid_ranges(
     # The grid connection's meter shows the other sites' deviations.
     metered_w[topology.grid_sites] = bounds_w[topology.grid_sites]
 
-    available_micros = credit.available_micros.clip(0) * (credit.suspension_end_intervals <= interval)
-    available_micros[sorted(flagged_sites)] = 0
+    is_trusted = credit.suspension_end_intervals <= interval
+    is_trusted[sorted(flagged_sites)] = False
+    available_micros = credit.available_micros.clip(0) * is_trusted
     micros_per_w = max(topology.parameters.deviation_adder_micros_per_kwh * PLAN_HOURS // 1000, 1)
     connection_w = topology.connections_w.max(2).sum(1).clip(1)
     covered_ppm = np.minimum(available_micros // micros_per_w, connection_w) * PPM // connection_w
-    excess_w = topology.connections_w * covered_ppm[:, None, None] // PPM * ~is_failing
+    excess_w = topology.connections_w * covered_ppm[:, None, None] // PPM
+    # An outage may use up a new plant's credit before its meter has shown what it supplies.
+    excess_w[is_new & is_trusted, :, SUPPLY] = topology.connections_w[is_new & is_trusted, :, SUPPLY]
+    excess_w *= ~is_failing
     allowed_w = np.minimum(metered_w + excess_w, bounds_w)
     held_w = np.where(is_failing, np.minimum(add_margin(topology, credit.delivered_w), allowed_w), allowed_w)
     return BidRanges(allowed_w, metered_w, held_w, is_new)
