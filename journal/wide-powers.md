@@ -31,9 +31,9 @@ In memory all powers are int64. A type chosen per district would wrap silently o
 
 At 20 GW a 32-bit register passes half of its range in 6.4 minutes, so a longer silence looked like a rollback. Gateways reduced every
 value modulo 2^32. Choosing the modulus by the meter's rating failed, because a gateway does not know the card of a meter that joined later,
-and an upgraded gateway's first whole value would have jumped. The rule now needs only the two values: from a value below 2^32 the step is taken
-modulo 2^32, and otherwise it is the difference. That covers a narrow meter, a wide one, and the upgrade. What remains: until a wide register has counted
-its first 4.3 GWh, a silence that spans over 2.1 GWh is still misread.
+and an upgraded gateway's first whole value would have jumped. Gateways now sign whole values. From a value below 2^32 the step is taken
+modulo 2^32, and otherwise it is the difference. That covers a narrow meter, a wide one, and the upgrade. My first version stopped there, and misread a long silence
+in a wide register's first 4.3 GWh. So under a rating above 4.3 GW, which no connection of release 0.1.0 needed, the ledger counts any increase whole.
 
 ## Result
 

@@ -92,9 +92,12 @@ def test_register_step_suits_narrow_and_wide_registers(earlier_wh, later_wh, exp
     ("hour_count", "step_wh", "is_believed"),
     [(3, 60 * GIGAWATT_W, True), (3, 80 * GIGAWATT_W, False), (100, MAX_STEP_WH + 1, False)],
 )
-def test_meter_of_20_gigawatts_is_believed_after_hours_of_silence(hour_count, step_wh, is_believed):
+@pytest.mark.parametrize("first_wh", [5, 2**40])
+def test_meter_of_20_gigawatts_is_believed_after_hours_of_silence(first_wh, hour_count, step_wh, is_believed):
     meter, digest = Meter(MeterCard("grid", bytes(32), (25 * GIGAWATT_W, 0))), bytes(32)
-    for sequence, (time_ms, register_wh) in enumerate([(0, 2**40), (hour_count * HOUR_MS, 2**40 + step_wh)]):
+    for sequence, (time_ms, register_wh) in enumerate(
+        [(0, first_wh), (hour_count * HOUR_MS, first_wh + step_wh)]
+    ):
         reading, digest = Reading(sequence, time_ms, (0, register_wh, 0, 0), digest), hash_bytes(digest)
         result = apply_reading(meter, reading, digest, 0, time_ms, sequence)
         meter = result.meter

@@ -6,18 +6,21 @@ from typing import Final
 REGISTER_MODULUS: Final = 1 << 60
 # A 20 GW connection would pass this in 13 minutes, so its meter needs wider registers.
 NARROW_REGISTER_MODULUS: Final = 1 << 32
+# Above any connection of release 0.1.0, whose gateways signed every register modulo 2^32.
+MAX_NARROW_RATING_W: Final = 1 << 32
 _HALF: Final = NARROW_REGISTER_MODULUS // 2
 
 
-def compute_steps_wh(earlier_wh: Sequence[int], later_wh: Sequence[int]) -> list[int]:
+def compute_steps_wh(earlier_wh: Sequence[int], later_wh: Sequence[int], rating_w: int = 0) -> list[int]:
     """Return each register's advance, which is negative if it fell.
 
-    A value below NARROW_REGISTER_MODULUS may be that of a 32-bit register, so it advances modulo 2^32.
-    However long the silence, over half of that is a fall and not a wrap.
+    A value below NARROW_REGISTER_MODULUS may be that of a 32-bit register, so it advances modulo 2^32, and
+    over half of that is a fall. But under a `rating_w` above MAX_NARROW_RATING_W, any increase counts whole.
     """
+    is_wide = rating_w > MAX_NARROW_RATING_W
     return [
         new_wh - old_wh
-        if old_wh >= NARROW_REGISTER_MODULUS
+        if old_wh >= NARROW_REGISTER_MODULUS or (is_wide and new_wh >= old_wh)
         else (new_wh - old_wh + _HALF) % NARROW_REGISTER_MODULUS - _HALF
         for old_wh, new_wh in zip(earlier_wh, later_wh, strict=True)
     ]

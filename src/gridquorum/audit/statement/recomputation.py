@@ -22,6 +22,7 @@ from gridquorum.market.settlement.bills import (
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
+from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.registers import compute_steps_wh
@@ -63,7 +64,7 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             if service_count != base_service_count:
                 base, base_service_count = None, service_count
             if base is not None and reading.time_ms > base.time_ms:
-                usage = add_spans(usage, _create_span(base, reading))
+                usage = add_spans(usage, _create_span(topology.meter_cards[0], base, reading))
             if base is None or reading.time_ms > base.time_ms:
                 base = reading
         planned = positions.pop(bill.interval, None)
@@ -151,6 +152,6 @@ def _create_plan(trade: Trade) -> Plan:
     )
 
 
-def _create_span(base: Reading, reading: Reading) -> Int64Array:
-    steps_wh = compute_steps_wh(base.registers_wh, reading.registers_wh)
+def _create_span(card: MeterCard, base: Reading, reading: Reading) -> Int64Array:
+    steps_wh = compute_steps_wh(base.registers_wh, reading.registers_wh, max(card.rating_w))
     return np.array([[0, base.time_ms, reading.time_ms, *steps_wh]], np.int64)

@@ -148,7 +148,7 @@ def _judge_registers(meter: Meter, sample: Sample) -> ReadingResult:
         if is_early or not any(sample.registers_wh[register] for register in implausible):
             return ReadingResult(meter, Reason.IMPLAUSIBLE_REGISTER)
         start_ms, last, fall_count = astuple(glitch or Glitch(sample.time_ms, base, 0))
-        fall_count = (fall_count + 1) * (min(_compute_steps_wh(last, sample)) < 0)
+        fall_count = (fall_count + 1) * (min(_compute_steps_wh(meter.card, last, sample)) < 0)
         if glitch and (fall_count > MAX_GLITCH_FALL_COUNT or sample.time_ms - start_ms > MAX_GLITCH_MS):
             return _suspend_meter(meter, base, last, sample)
         meter = replace(meter, glitch=Glitch(start_ms, sample, fall_count))
@@ -157,7 +157,7 @@ def _judge_registers(meter: Meter, sample: Sample) -> ReadingResult:
         return _suspend_meter(meter, base, glitch.last, sample)
     if sample.time_ms == base.time_ms:  # The next span will include this step.
         return ReadingResult(meter)
-    span = (base.time_ms, sample.time_ms, *_compute_steps_wh(base, sample))
+    span = (base.time_ms, sample.time_ms, *_compute_steps_wh(meter.card, base, sample))
     return ReadingResult(replace(meter, base=sample, previous_base=base, glitch=None), span=span)
 
 
@@ -169,7 +169,9 @@ def _continues_glitch(meter: Meter, base: Sample, refused: Sample, sample: Sampl
         return True
     register = _list_implausible_registers(meter.card, base, refused)[0]
     last_w, from_base_w, from_refused_w = (
-        _compute_steps_wh(earlier, later)[register] * HOUR_MS // max(later.time_ms - earlier.time_ms, 1)
+        _compute_steps_wh(meter.card, earlier, later)[register]
+        * HOUR_MS
+        // max(later.time_ms - earlier.time_ms, 1)
         for earlier, later in ((meter.previous_base, base), (base, sample), (refused, sample))
     )
     return abs(from_refused_w - last_w) < abs(from_base_w - last_w)
@@ -187,8 +189,8 @@ def _suspend_meter(meter: Meter, base: Sample, refused: Sample, sample: Sample) 
     return ReadingResult(replace(meter, is_suspended=True), Reason.IMPLAUSIBLE_REGISTER, violation=violation)
 
 
-def _compute_steps_wh(earlier: Sample, later: Sample) -> list[int]:
-    return compute_steps_wh(earlier.registers_wh, later.registers_wh)
+def _compute_steps_wh(card: MeterCard, earlier: Sample, later: Sample) -> list[int]:
+    return compute_steps_wh(earlier.registers_wh, later.registers_wh, max(card.rating_w))
 
 
 def _list_implausible_registers(
@@ -197,7 +199,7 @@ def _list_implausible_registers(
     elapsed_ms = later.time_ms - earlier.time_ms + extra_ms
     return [
         register
-        for register, step_wh in enumerate(_compute_steps_wh(earlier, later))
+        for register, step_wh in enumerate(_compute_steps_wh(card, earlier, later))
         if not 0 <= step_wh <= MAX_STEP_WH
         or step_wh - ROUNDING_ALLOWANCE_WH
         > min(card.rating_w[register // 2], MAX_RATING_W) * elapsed_ms // HOUR_MS
