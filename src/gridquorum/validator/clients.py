@@ -1,6 +1,5 @@
 """Serves clients: takes their entries, pushes finalized results, and answers reads."""
 
-from collections import Counter, defaultdict
 from collections.abc import Sequence, Set
 from math import inf
 from typing import Final
@@ -24,8 +23,9 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Client, Outbox
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.reads import CACHED_DOCUMENT_COUNT, DocumentCache, answer_read
+from gridquorum.validator.sessions import SessionTable
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.updates import Session, UpdateBuilder
+from gridquorum.validator.updates import UpdateBuilder
 
 # Ranking all sessions takes milliseconds in a large district, and a faulty peer can go down at any rate.
 MIN_RANKING_INTERVAL_MS: Final = 50.0
@@ -67,11 +67,8 @@ class ClientService:
     def __init__(self, chain: Chain, store: Store, relay: Relay, outbox: Outbox) -> None:
         self._chain = chain
         self._store = store
-        self._relay = relay
         self._outbox = outbox
-        self._sessions: defaultdict[Client, Session] = defaultdict(Session)
-        # By site, its sessions that use this validator as their relay.
-        self._relay_session_counts: Counter[int] = Counter()
+        self._sessions = SessionTable(relay.sites)
         self._updates = UpdateBuilder(chain, store)
         self._documents = DocumentCache(CACHED_DOCUMENT_COUNT)
         self._standby_deadline_ms: float | None = None
@@ -87,7 +84,7 @@ class ClientService:
                 if message.site not in (None, find_own_site(client.remote_key, state.roster.members)):
                     raise DecodeError(f"the connection's key does not belong to site {message.site}")
                 is_first = session.subscription is None
-                self._set_subscription(session, message)
+                self._set_subscription(client, message)
                 if is_first or session.rank == 0:
                     self._push_tip([client])
             case Read():
@@ -100,19 +97,16 @@ class ClientService:
         self._outbox.send_to_client(client, Refusal(digest, "this key has submitted too many entries; retry"))
 
     def await_receipt(self, client: Client, digest: Digest) -> None:
-        """The client may have left while its entry was being checked."""
-        if session := self._sessions.get(client):
-            session.awaited_digests.put(digest, None)
+        self._sessions.await_receipt(client, digest)
 
     def disconnect(self, client: Client) -> None:
-        if session := self._sessions.pop(client, None):
-            self._set_subscription(session, None)
+        self._sessions.close_session(client)
 
     def unsubscribe_revoked(self) -> None:
         """Call before announcing a new roster. A revoked key still gets the receipts of that block."""
-        for client, session in self._sessions.items():
+        for client in self._sessions:
             if not self._chain.tip.state.roster.is_member(client.remote_key):
-                self._set_subscription(session, None)
+                self._set_subscription(client, None)
 
     def announce(
         self,
@@ -150,8 +144,8 @@ class ClientService:
             return []
         self._down_validators, self._next_ranking_ms = down_validators, now_ms + MIN_RANKING_INTERVAL_MS
         standbys = [(client, session) for client, session in self._sessions.items() if session.rank]
-        for session in self._sessions.values():
-            self._set_subscription(session, session.subscription)
+        for client, session in self._sessions.items():
+            self._set_subscription(client, session.subscription)
         return [client for client, session in standbys if session.rank == 0]
 
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
@@ -160,7 +154,7 @@ class ClientService:
             executed
         )
         unserved_sites = _find_unserved_sites(executed) if closes_round else {}
-        for client, session in list(self._sessions.items()):
+        for client, session in self._sessions.select_receivers(unserved_sites).items():
             receipts = session.take_receipts(executed.block) if session.awaited_digests else ()
             subscription = session.subscription
             is_due = subscription is not None and (
@@ -183,13 +177,6 @@ class ClientService:
         if update := self._updates.build_update(self._sessions[client], executed, proof, receipts):
             self._outbox.send_to_client(client, update)
 
-    def _set_subscription(self, session: Session, subscription: Subscribe | None) -> None:
+    def _set_subscription(self, client: Client, subscription: Subscribe | None) -> None:
         rank = _compute_rank(subscription, self._down_validators)
-        for item, item_rank, change in ((session.subscription, session.rank, -1), (subscription, rank, 1)):
-            if item and item_rank == 0 and item.site is not None:
-                self._relay_session_counts[item.site] += change
-                if self._relay_session_counts[item.site]:
-                    self._relay.sites.add(item.site)
-                else:
-                    self._relay.sites.remove(item.site)
-        session.subscription, session.rank = subscription, rank
+        self._sessions.set_subscription(client, subscription, rank)
