@@ -21,7 +21,7 @@ from tests.oracle.driver import FAULTS, KINDS, Driver, Result, load_district
 
 def run_district(options, name):
     logging.disable(logging.WARNING)
-    driver, results = Driver(*load_district(name), options.fault, options.min_rounds), []
+    driver, results = Driver(*load_district(name), options.fault, min_round_count=options.min_rounds), []
     for step in "c" + options.steps:
         result = driver.run_step(step)
         if options.check and result.is_published:

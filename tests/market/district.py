@@ -105,7 +105,7 @@ class District:
         self.commit(closes_round=False)
 
     def get_request(self, site):
-        return decode(market.get_requests(self.state).leaves[site], Request)
+        return decode(market.get_request(self.state, site).leaf, Request)
 
     def compute_answer(self, site):
         request = self.get_request(site)
@@ -134,7 +134,7 @@ class District:
         return self.sign(Bid(site, solve.solve, solve.round, encode_power_vector(power_w)), site)
 
     def create_bids(self, excluded=()):
-        return [self.create_bid(site) for site in self.sites if site not in excluded]
+        return [self.create_bid(site) for site in market.get_asked_sites(self.state) if site not in excluded]
 
     def run_solve(self, create_entries=None):
         """Run the open solve, or else the next one, to its end."""

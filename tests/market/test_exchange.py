@@ -148,22 +148,32 @@ def test_convexity_check_matches_python_integers(bits):
     assert 0 < sum(expected) < 60
     assert find_non_convex(answers, earlier).tolist() == expected
     is_checked = np.ones(60, bool)
-    history = AnswerHistory.create(earlier.power_w).append(earlier, is_checked)
+    sites = np.arange(60)
+    history = AnswerHistory(np.zeros(60, np.int64)).append(sites, earlier, is_checked)
     width_w = np.abs(answers.power_w.astype(np.int64) - earlier.power_w).max((1, 2))
-    assert history.find_violations(answers, is_checked, width_w).tolist() == expected
+    assert history.find_violations(sites, answers, is_checked, width_w).tolist() == expected
 
 
 def test_history_keeps_each_sites_last_accepted_answers():
     random = np.random.default_rng(3)
-    zeros = np.zeros((20, *VECTOR_SHAPE), np.int64)
-    history, accepted_rounds = AnswerHistory.create(zeros), [[] for _ in zeros]
-    for round_number in range(1, 15):
-        is_accepted = random.random(20) < np.linspace(0, 1, 20)
-        history = history.append(create_answers(*[zeros + round_number] * 3), is_accepted)
-        for site, rounds in enumerate(accepted_rounds):
-            rounds[:0] = [round_number] * int(is_accepted[site])
-            stored = [slot.gradient[site, 0, 0] for slot in history.slots[: history.counts[site]]]
-            assert stored == rounds[:HISTORY_LENGTH]
+    history, accepted_rounds = AnswerHistory(np.zeros(20, np.int64)), [[] for _ in range(20)]
+    for round_number in range(1, 30):
+        sites = np.flatnonzero(random.random(20) < random.choice([0.3, 1]))
+        is_accepted = random.random(len(sites)) < sites / 19
+        # Only a probe with the opposite gradient in this round's interval contradicts this answer.
+        vector = np.zeros((len(sites), *VECTOR_SHAPE), np.int64)
+        vector[:, 0, round_number] = 10**6
+        history = history.append(sites, create_answers(vector, vector, vector * 0 + 20), is_accepted)
+        for site in sites[is_accepted]:
+            accepted_rounds[site].append(round_number)
+    for round_number in range(1, 30):
+        probe = np.zeros((20, *VECTOR_SHAPE), np.int64)
+        probe[:, 0, round_number] = 10**6
+        answers = create_answers(3 * probe, probe // 4, probe * 0 + 20)
+        is_violation = history.find_violations(np.arange(20), answers, np.ones(20, bool), np.full(20, 10**7))
+        assert is_violation.tolist() == [
+            round_number in rounds[-HISTORY_LENGTH:] for rounds in accepted_rounds
+        ]
 
 
 def test_with_unchanged_steps_the_price_update_is_admms():

@@ -33,7 +33,7 @@ def test_first_solve_starts_after_the_roll_delay_of_the_interval_before_the_firs
     assert district.commit(elapsed_ms=start_ms - 1).open_solve is None
     solve = district.commit(elapsed_ms=1).open_solve
     assert (solve.solve, solve.round, solve.first_interval) == (1, 1, FIRST_INTERVAL)
-    assert solve.requests_root == market.get_requests(district.state).root
+    assert market.get_request(district.state, 0).proves(solve.requests_root)
     assert market.get_open_round(district.state) == (1, 1, set(district.sites))
 
 

@@ -53,8 +53,8 @@ class Result(NamedTuple):
 
 
 class Driver:
-    def __init__(self, scenario, start_interval, fault="none", min_round_count=0):
-        parameters = MarketParameters(min_round_count=min_round_count)
+    def __init__(self, scenario, start_interval, fault="none", **parameter_values):
+        parameters = MarketParameters(**parameter_values)
         district = found_district(scenario, [("localhost", 1)], parameters, b"benchmark")
         self.genesis = structs.replace(district.genesis, first_interval=start_interval)
         self.scenario, self.fault, self.interval = scenario, fault, start_interval
@@ -164,7 +164,9 @@ class Driver:
             solve = outcome.open_solve
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
-                request = decode(market.get_requests(self.state).leaves[site], Request)
+                if (inclusion := market.get_request(self.state, site)) is None:
+                    continue
+                request = decode(inclusion.leaf, Request)
                 vectors = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
                 prices = request.decode_prices(outcome)
                 plan = plans[site, solve.round] = self.solve_step(site, *vectors, prices)

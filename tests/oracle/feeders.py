@@ -30,9 +30,9 @@ def limit_feeders(driver, peak_share):
         driver.limit_feeder(feeder, peak_share * peaks_kw[feeder])
 
 
-def run_district(name, steps, peak_share, fault="none"):
+def run_district(name, steps, peak_share, fault="none", **parameter_values):
     logging.disable(logging.WARNING)
-    driver, verdicts = Driver(*load_district(name), fault), []
+    driver, verdicts = Driver(*load_district(name), fault, **parameter_values), []
     if peak_share:
         limit_feeders(driver, peak_share)
     for index, step in enumerate("c" + steps):

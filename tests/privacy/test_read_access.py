@@ -62,7 +62,7 @@ class Validator:
                 encode(e.payload) for e in entries if e.public_key == self.keys["own meter"].public_key
             ],
             "bills": [stored.documents[0][1 + PLANT] for stored in bill_blocks],
-            "request": [market.get_requests(self.node.chain.tip.state).leaves[PLANT]],
+            "request": [market.get_request(self.node.chain.tip.state, PLANT).leaf],
         }
         data = encode(answers)
         return {kind for kind, items in secrets.items() if any(item in data for item in items)}

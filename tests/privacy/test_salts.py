@@ -36,7 +36,7 @@ def test_equal_requests_differ_by_the_sites_private_declaration():
         change = BoundsChange(1, sequence, (Bounds(LIMIT_W, LIMIT_W),) * 2)
         assert district.list_reasons([district.sign_with(change, "bid", 1)]) == []
         district.open_solve()
-        requests.append(decode(market.get_requests(district.state).leaves[1], Request))
+        requests.append(decode(market.get_request(district.state, 1).leaf, Request))
     first, second = requests
     assert first != second and len(first.salt) == 16
     assert replace(first, salt=second.salt) == second

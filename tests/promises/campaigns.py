@@ -189,6 +189,6 @@ def _list_run_problems(report, events):
         problems.append(f"a validator used {peak_mib} MiB; the limit is {MAX_VALIDATOR_MEMORY_MIB}")
     for solve, successor in zip(report.solves, [*report.solves[1:], None], strict=True):
         is_retried = successor is not None and successor.start_minute - solve.start_minute < 1
-        if solve.failure and solve.failure.cause == "infeasible" and not is_retried:
-            problems.append(f"solve {solve.solve} of a feasible district failed as infeasible")
+        if solve.failure and solve.failure.cause in ("infeasible", "unconverged") and not is_retried:
+            problems.append(f"solve {solve.solve} of a feasible district failed as {solve.failure.cause}")
     return problems

@@ -130,7 +130,7 @@ class Site:
     def _answer_request(self, request, prices):
         bid = Bid(self.index, *self._round_id, solve_local_step(self._draw_w, request, prices))
         self._bid = sign_entry(bid, self.key, self._cluster.committee.district)
-        is_unheard = request.last_heard_round < bid.round - 3
+        is_unheard = request.last_settled_round < bid.round - 3
         if is_unheard:
             self._change_relay()
         self.submit_entry(self._bid, self.sessions if is_unheard else self.sessions[:1])

@@ -183,7 +183,9 @@ class SiteClient(Client):
         is_new = round_id == self._open_round_id and self.request is None
         if not (is_new or is_from_relay):
             return
-        request = inclusion.verify_leaf(solve.requests_root, self.site, Request)
+        request = inclusion.verify_leaf(solve.requests_root, inclusion.path.index, Request)
+        if request.site != self.site:
+            raise VerificationError(f"the request is for site {request.site}, expected site {self.site}")
         if is_from_relay:
             self._monitor.record_delivery(round_id)
         if is_new:
@@ -218,8 +220,8 @@ class SiteClient(Client):
             return
         arrival_ms, self._request_arrival_ms = self._request_arrival_ms, None
         if arrival_ms is not None and self.request is not None and self._open_round_id is not None:
-            last_heard_round = self.request.request.last_heard_round
-            action = self._monitor.judge_request(self._open_round_id, last_heard_round, arrival_ms)
+            settled_round = self.request.request.last_settled_round
+            action = self._monitor.judge_request(self._open_round_id, settled_round, arrival_ms)
             if action is not RelayAction.KEEP:
                 self._is_broadcast_due |= action is RelayAction.CHANGE_RELAY_AND_BROADCAST
                 if self.links.relay == self._default_relay:

@@ -90,6 +90,8 @@ def _describe_failure(end: SolveEnd) -> str:
         return "the ledger halted during it"
     if failure.cause is FailureCause.TIMEOUT:
         return f"it timed out after {end.round_count} rounds"
+    if failure.cause is FailureCause.UNCONVERGED:
+        return f"it did not converge in {end.round_count} rounds"
     kind = "shortage" if failure.imbalance_w > 0 else "surplus"
     return (
         f"a {kind} of {abs(failure.imbalance_w) / 1000:,.0f} kW "

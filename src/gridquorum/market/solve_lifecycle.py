@@ -88,7 +88,9 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         participation=Participation.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
-        grace=start_grace(parameters.grace_ms, block.time_ms, 1, is_connecting=False, last=Grace()),
+        grace=start_grace(
+            parameters.grace_ms, len(lower_w), block.time_ms, 1, is_connecting=False, last=Grace()
+        ),
         salts=tuple([standing.salt for standing in state.standings]),
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
@@ -114,7 +116,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     else:
         tolerance_w = state.roster.parameters.balance_tolerance_w
         failure = describe_failure(solve, _compute_standing_vectors(state, task), tolerance_w)
-        if failure is not None and failure.cause == FailureCause.INFEASIBLE:
+        if failure is not None and failure.cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED):
             state = _retry_infeasible(state, solve, failure, block)
     findings.solve_end = SolveEnd(
         solve.number,
@@ -156,7 +158,12 @@ def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:
         state = start_shifted_solve(state, block, Trigger.ROLL)
     if solve := state.solve:
         grace = start_grace(
-            state.roster.parameters.grace_ms, block.time_ms, 1, is_connecting=True, last=Grace()
+            state.roster.parameters.grace_ms,
+            solve.site_count,
+            block.time_ms,
+            1,
+            is_connecting=True,
+            last=Grace(),
         )
         state = structs.replace(state, solve=structs.replace(solve, grace=grace))
     return state

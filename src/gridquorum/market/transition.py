@@ -1,7 +1,9 @@
 """The state transition of one block, and the questions that a validator asks of a state."""
 
+from collections.abc import Collection
 from typing import NamedTuple
 
+import numpy as np
 from msgspec import structs
 
 from gridquorum.market.block import BlockInput, Findings, IndexedEntry
@@ -30,7 +32,7 @@ from gridquorum.market.state import State, compute_checkpoint_root, encode_state
 from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.outcome import DocumentKind, Outcome, Reason
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.rules import RULES_VERSION
@@ -72,8 +74,15 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     return _seal_block(structs.replace(state, time_ms=block.time_ms), block, findings, parent_cases)
 
 
-def get_requests(state: State) -> Document | None:
-    return None if state.solve is None else state.solve.request_document
+def get_request(state: State, site: int) -> Inclusion | None:
+    """Return None unless a round is open and asks `site`."""
+    if (solve := state.solve) is None or (index := solve.leaf_indexes.get(site)) is None:
+        return None
+    return solve.request_document.get_inclusion(index)
+
+
+def get_asked_sites(state: State) -> Collection[int]:
+    return () if state.solve is None else state.solve.leaf_indexes.keys()
 
 
 def get_open_round(state: State) -> OpenRound | None:
@@ -81,9 +90,14 @@ def get_open_round(state: State) -> OpenRound | None:
     return None if solve is None else OpenRound(solve.number, solve.round, solve.awaited_sites)
 
 
-def get_heard_rounds(state: State) -> list[int]:
-    """Return each site's latest round of the open solve with a bid on the ledger; 0 if it has none."""
-    return [] if state.solve is None else state.solve.participation.heard_rounds.tolist()
+def get_missed_round_counts(state: State) -> dict[int, int]:
+    """Return the sites that did not answer the last round, with their counts of consecutive missed rounds."""
+    if (solve := state.solve) is None:
+        return {}
+    participation = solve.participation
+    counts = solve.round - 1 - np.maximum(participation.heard_rounds, participation.skipped_rounds)
+    sites = np.flatnonzero(counts > 0)
+    return dict(zip(sites.tolist(), counts[sites].tolist(), strict=True))
 
 
 def list_standing_entries(state: State) -> list[Entry]:

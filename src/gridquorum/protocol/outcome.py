@@ -76,6 +76,8 @@ class FailureCause(IntEnum):
     TIMEOUT = 1
     # The ledger halted during the solve.
     INTERRUPTED = 2
+    # Like INFEASIBLE, but the solve ran out of steps or time before the answers proved that.
+    UNCONVERGED = 3
 
 
 class Rejection(Record, frozen=True):
@@ -125,7 +127,7 @@ class OpenSolve(Record, frozen=True):
     is_closing: bool
     max_imbalance_w: Counter
     shift_w: PowerVector
-    # The root of a document with one encoded Request per site.
+    # The root of a document with one encoded Request per asked site, in the order of the sites.
     requests_root: Digest
 
 
@@ -208,6 +210,13 @@ class Request(Record, frozen=True):
     salt: Salt = b""
     # What the site's feeder pays beyond the district's prices; None if it is not congested.
     premiums: Vector64 | None = None
+    # The latest round of this solve that did not ask the site; 0 if none.
+    last_skipped_round: Counter = 0
+
+    @property
+    def last_settled_round(self) -> int:
+        """The site has missed the rounds after this one: each has asked it, and none has its answer."""
+        return max(self.last_heard_round, self.last_skipped_round)
 
     def decode_prices(self, outcome: Outcome) -> Int64Array:
         """Return the prices that the site is to answer."""

@@ -87,6 +87,8 @@ class MarketParameters(Record, frozen=True):
     account_unit_exponent: Annotated[int, Meta(ge=-MAX_EXPONENT, le=MAX_EXPONENT)] = 0
     # Labels prices and amounts, such as "EUR". No rule reads it.
     currency: Currency = ""
+    # A district with fewer sites asks all of them in every round, since a round's fixed cost dominates.
+    active_set_min_site_count: Counter = 1000
 
     @property
     def account_unit(self) -> AccountUnit:

@@ -139,12 +139,12 @@ class InProcessDistrict:
                 self.agents[site].end_event(id(event))
 
     def _run_agents(self, header: Header) -> None:
-        requests = market.get_requests(self.state)
         for site, agent in enumerate(self.agents):
             agent.advance_time()
             is_adopted = self._rows and agent.adopt_row(header, self._rows[site])
             entries = [agent.request_solve(header), agent.update_fallback() if is_adopted else None]
-            request = None if requests is None else decode(requests.leaves[site], Request)
+            inclusion = market.get_request(self.state, site)
+            request = None if inclusion is None else decode(inclusion.leaf, Request)
             if request is not None:
                 entries += [*agent.answer_request(header, request), agent.update_tariff()]
             for entry in filter(None, entries):

@@ -39,14 +39,10 @@ SILENT_SITE_UPDATE_SPACING: Final = 4
 
 def _find_unserved_sites(executed: ExecutedBlock) -> dict[int, float]:
     """Return the sites whose relay may be withholding the requests, with the highest rank that steps in."""
-    solve = executed.header.outcome.open_solve
-    if solve is None:
-        return {}
     return {
         site: FIRST_STANDBY_RANK if missed_count == 1 else inf
-        for site, heard_round in enumerate(market.get_heard_rounds(executed.state))
-        if (missed_count := solve.round - 1 - heard_round) > 0
-        and (missed_count <= FAILOVER_ROUND_COUNT or missed_count % SILENT_SITE_UPDATE_SPACING == 0)
+        for site, missed_count in market.get_missed_round_counts(executed.state).items()
+        if missed_count <= FAILOVER_ROUND_COUNT or missed_count % SILENT_SITE_UPDATE_SPACING == 0
     }
 
 
@@ -150,15 +146,14 @@ class ClientService:
 
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
         outcome, closes_round = executed.header.outcome, executed.context.closes_round
-        is_news = bool(closes_round or outcome.solve_end or outcome.open_solve) or _has_schedule_news(
-            executed
-        )
+        is_news = outcome.solve_end is not None or _has_schedule_news(executed)
+        asked_sites = market.get_asked_sites(executed.state)
         unserved_sites = _find_unserved_sites(executed) if closes_round else {}
         for client, session in self._sessions.select_receivers(unserved_sites).items():
             receipts = session.take_receipts(executed.block) if session.awaited_digests else ()
             subscription = session.subscription
             is_due = subscription is not None and (
-                (is_news or subscription.site is None)
+                (is_news or subscription.site is None or subscription.site in asked_sites)
                 if session.rank == 0
                 else subscription.site is not None
                 and session.rank <= unserved_sites.get(subscription.site, 0)

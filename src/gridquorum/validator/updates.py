@@ -75,8 +75,7 @@ class UpdateBuilder:
                 return None
         request = row = None
         if session.subscription and (site := session.subscription.site) is not None:
-            requests = market.get_requests(executed.state)
-            request = requests.get_inclusion(site) if requests and site < len(requests.leaves) else None
+            request = market.get_request(executed.state, site)
             row = self._take_schedule_row(session, site, executed)
             if (schedule := executed.header.outcome.schedule) and schedule.binding_interval is not None:
                 session.binding_schedule_height = session.schedule_height

@@ -30,7 +30,12 @@ PROMISES = {
 }
 MAX_PRINTED_VIOLATION_COUNT = 5
 MAX_PRINTED_VIOLATION_LENGTH = 300
-_OUTCOMES = {wire.INFEASIBLE: "infeasible", wire.TIMEOUT: "timed out", wire.INTERRUPTED: "interrupted"}
+_OUTCOMES = {
+    wire.INFEASIBLE: "infeasible",
+    wire.TIMEOUT: "timed out",
+    wire.INTERRUPTED: "interrupted",
+    wire.UNCONVERGED: "unconverged",
+}
 
 
 class Verdict:

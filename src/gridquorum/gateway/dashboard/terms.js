@@ -15,6 +15,7 @@ export const TRIGGERS = {
 
 export const FAILURE_CAUSES = {
   infeasible: { text: "Supply and demand did not meet at any price." },
+  unconverged: { text: "Supply and demand had not met when the solve ran out of rounds." },
   timeout: { text: "The bids did not balance within the time limit." },
   interrupted: { text: "The ledger halted during the solve." },
 };

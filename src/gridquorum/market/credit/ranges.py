@@ -67,11 +67,11 @@ class BidRanges(Struct, frozen=True, dict=True):
         undeclared_w = np.where(self.is_new[:, None, None], self.allowed_w, self.metered_w)
         return list(map(SiteLimits, _list_bounds(self.allowed_w), _list_bounds(undeclared_w)))
 
-    def find_violations(self, power_w: Int64Array, has_notice: Mask) -> tuple[Mask, Mask]:
+    def find_violations(self, sites: Int64Array, power_w: Int64Array, has_notice: Mask) -> tuple[Mask, Mask]:
         """Return the vectors that exceed their allowed range, and those with an undeclared excess."""
         range_w = measure_range(power_w)
-        is_undeclared = ~(has_notice | self.is_new) & (range_w > self.metered_w).any((1, 2))
-        return np.asarray((range_w > self.allowed_w).any((1, 2))), is_undeclared
+        is_undeclared = ~(has_notice | self.is_new[sites]) & (range_w > self.metered_w[sites]).any((1, 2))
+        return np.asarray((range_w > self.allowed_w[sites]).any((1, 2))), is_undeclared
 
     def remove_excess(self, is_removed: Mask) -> "BidRanges":
         """`is_removed` is by market and direction."""

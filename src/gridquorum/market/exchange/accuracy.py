@@ -16,8 +16,10 @@ from typing import Final
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 
-from gridquorum.market.arrays import Mask, clip_values
+from gridquorum.market.arrays import Mask, clip_values, reduce_by_site
+from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import (
     MAX_PRICE,
     Exchange,
@@ -33,9 +35,11 @@ from gridquorum.market.exchange.weights import (
     STEP_SCALE_BITS,
     compute_steps,
 )
-from gridquorum.market.exchange.zones import Congestion
+from gridquorum.market.exchange.zones import Congestion, multiply_by_total_steps
+from gridquorum.protocol.steps import StepBits
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
+TARGET_ERROR_PERCENT: Final = 100
 # A price's uncertainty may be its magnitude plus a floor, divided by this.
 PRICE_UNCERTAINTY_DIVISOR: Final = 50
 # A small district's rounds take less time, and one site's error weighs more in it. So each pair below goes
@@ -51,6 +55,37 @@ SCARCITY_VALUE_DIVISOR: Final = 32
 CERTIFICATE_PRICE_DIVISOR: Final = 64
 
 
+class AnswerSums(Struct, frozen=True):
+    """All that the error depends on of some sites' answers. Arrays are by zone."""
+
+    site_count: int
+    # At which the sums were taken.
+    step_scale: int
+    prices: Int64Array
+    # Of the steps, of the price responses and their magnitudes, and of the vectors' magnitudes.
+    step_w: Int64Array
+    response_w: Int64Array
+    residual_w: Int64Array
+    volume_w: Int64Array
+
+    def combine(self, other: "AnswerSums", sign: int) -> "AnswerSums":
+        """Add or subtract the sums of other sites, which were taken at the same step scale and prices."""
+        sums = (
+            mine + sign * theirs for mine, theirs in zip(astuple(self)[3:], astuple(other)[3:], strict=True)
+        )
+        return AnswerSums(self.site_count + sign * other.site_count, self.step_scale, self.prices, *sums)
+
+    def extrapolate(self, step_scale: int, prices: Int64Array) -> "AnswerSums":
+        """`residual_w` becomes an upper bound: a site's grows by at most its step times the price change."""
+        step_w, response_w, residual_w = (
+            values // self.step_scale * step_scale + values % self.step_scale * step_scale // self.step_scale
+            for values in (self.step_w, self.response_w, self.residual_w)
+        )
+        change_w = multiply_by_total_steps(prices - self.prices, step_w)
+        sums = step_w, response_w + change_w, residual_w + np.abs(change_w), self.volume_w
+        return AnswerSums(self.site_count, step_scale, prices, *sums)
+
+
 class Accuracy(Struct, frozen=True):
     congestion: Congestion
     # By zone: the step-weighted mean of the marginal costs, and its uncertainty.
@@ -61,6 +96,10 @@ class Accuracy(Struct, frozen=True):
     # Whether the imbalance is worth little, and sites move wherever it remains. Where nobody moves, removing
     # even a small one may cost any price.
     is_imbalance_negligible: bool
+    # Of all sites, at `prices`.
+    sums: AnswerSums
+    # By asked site: the sum of its price responses' magnitudes.
+    site_residuals_w: Int64Array
 
 
 class PriceMean(Struct, frozen=True):
@@ -85,43 +124,78 @@ class PriceMean(Struct, frozen=True):
         )
 
 
-def measure_accuracy(exchange: Exchange, observation: Observation, is_counted: Mask) -> Accuracy:
-    """A counted site's last answer stands in for a missing one, so omitting it cannot hide a disagreement."""
-    zones, congestion, answers = exchange.zones, observation.congestion, observation.answers
-    prices = exchange.requests.zone_prices
-    step_bits = compute_steps(exchange.width_w, observation.weights, exchange.step_scale, prices, zones)
-    response_w, total_step_w = compute_price_responses(exchange, answers, prices, step_bits, is_counted)
-    total_step_w -= sum_steps(step_bits, ~is_counted, zones)
-    mean_prices = average_costs(
-        congestion, prices, zones.sum_rows(response_w), total_step_w, observation.is_exhausted
-    )
-    response_w, _ = compute_price_responses(exchange, answers, mean_prices, step_bits, is_counted)
-    imbalance_w, prices = observation.accepted_imbalance_w, congestion.share_pool(prices)
-    rounding_w = MIN_PERSISTENT_IMBALANCE_W + len(step_bits) // 2
-    total_response_w = congestion.sum_pool(zones.sum_rows(np.abs(response_w, out=response_w)))
-    residual_w = (total_response_w + np.abs(imbalance_w) - rounding_w).clip(0)
-    uncertainties = divide_by_steps(residual_w, congestion.sum_pool(total_step_w), prices)
+def measure_accuracy(
+    exchange: Exchange, observation: Observation, is_counted: Mask, standing: AnswerSums | None = None
+) -> Accuracy:
+    """A counted site's last answer stands in for a missing one, so omitting it cannot hide a disagreement.
 
-    magnitudes = np.abs(prices)
-    floor, divisor = (_interpolate(pair, len(step_bits)) for pair in (PRICE_FLOORS, RESIDUAL_VALUE_DIVISORS))
-    price_error_percent = int((100 * PRICE_UNCERTAINTY_DIVISOR * uncertainties // (magnitudes + floor)).max())
-    ordinary_prices = np.minimum(magnitudes, SCARCITY_PRICE)
-    traded_value = 1 + _multiply_exactly(
-        ordinary_prices + (magnitudes - ordinary_prices) // SCARCITY_VALUE_DIVISOR,
-        zones.sum_rows(np.abs(answers.power_w)),
+    `standing` has the sums of the sites that are not in `exchange`.
+    """
+    zones, congestion, answers = exchange.zones, observation.congestion, observation.answers
+    prices, step_scale = exchange.requests.zone_prices, exchange.step_scale
+    step_bits = compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
+    response_w, step_w = compute_price_responses(exchange, answers, prices, step_bits, is_counted)
+    response_w, step_w = zones.sum_rows(response_w), step_w - sum_steps(step_bits, ~is_counted, zones)
+    if standing is not None:
+        standing = standing.extrapolate(step_scale, standing.prices)
+        response_w += standing.extrapolate(step_scale, prices).response_w
+        step_w += standing.step_w
+    mean_prices = average_costs(congestion, prices, response_w, step_w, observation.is_exhausted)
+    sums, site_residuals_w = sum_answers(exchange, answers, mean_prices, step_bits, is_counted)
+    if standing is not None:
+        sums = sums.combine(standing.extrapolate(step_scale, mean_prices), 1)
+    imbalance_w, prices = observation.accepted_imbalance_w, congestion.share_pool(prices)
+    residual_w = congestion.sum_pool(sums.residual_w) + np.abs(imbalance_w)
+    uncertainties, error_percent = compute_error(congestion, prices, sums, residual_w)
+    is_static = np.abs(imbalance_w) > _get_rounding_w(sums) + 4 * observation.movement_w
+    imbalance_value = abs(_multiply_exactly(prices, congestion.count_pool_once(imbalance_w)))
+    is_small = IMBALANCE_VALUE_DIVISOR * imbalance_value <= _compute_traded_value(prices, sums)
+    is_negligible = is_small and not is_static.any()
+    return Accuracy(
+        congestion, mean_prices, uncertainties, error_percent, is_negligible, sums, site_residuals_w
     )
+
+
+def sum_answers(
+    exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
+) -> tuple[AnswerSums, Int64Array]:
+    """Also returns each site's sum of the magnitudes of its price responses."""
+    zones = exchange.zones
+    rows_w, step_w = compute_price_responses(exchange, answers, prices, step_bits, is_counted)
+    step_w -= sum_steps(step_bits, ~is_counted, zones)
+    response_w = zones.sum_rows(rows_w)
+    residual_w = zones.sum_rows(np.abs(rows_w, out=rows_w))
+    site_residuals_w = reduce_by_site(np.add, rows_w)
+    volume_w = zones.sum_rows(np.abs(answers.power_w, out=rows_w))
+    sums = AnswerSums(len(rows_w), exchange.step_scale, prices, step_w, response_w, residual_w, volume_w)
+    return sums, site_residuals_w
+
+
+def compute_error(
+    congestion: Congestion, prices: Int64Array, sums: AnswerSums, residual_w: Int64Array
+) -> tuple[Int64Array, int]:
+    """Return the price uncertainties and the error in percent that each pool's `residual_w` causes."""
+    residual_w, magnitudes = (residual_w - _get_rounding_w(sums)).clip(0), np.abs(prices)
+    uncertainties = divide_by_steps(residual_w, congestion.sum_pool(sums.step_w), prices)
+    floor, divisor = (_interpolate(pair, sums.site_count) for pair in (PRICE_FLOORS, RESIDUAL_VALUE_DIVISORS))
+    price_error_percent = int((100 * PRICE_UNCERTAINTY_DIVISOR * uncertainties // (magnitudes + floor)).max())
     residual_value = _multiply_exactly(
         np.maximum(magnitudes, SCARCITY_PRICE), congestion.count_pool_once(residual_w)
     )
-    residual_value = (residual_value << STEP_SCALE_BITS) // exchange.step_scale
-    is_static = np.abs(imbalance_w) > rounding_w + 4 * observation.movement_w
-    imbalance_value = abs(_multiply_exactly(prices, congestion.count_pool_once(imbalance_w)))
-    return Accuracy(
-        congestion,
-        mean_prices,
-        uncertainties,
-        max(price_error_percent, 100 * divisor * residual_value // traded_value),
-        IMBALANCE_VALUE_DIVISOR * imbalance_value <= traded_value and not is_static.any(),
+    residual_value = (residual_value << STEP_SCALE_BITS) // sums.step_scale
+    value_error_percent = 100 * divisor * residual_value // _compute_traded_value(prices, sums)
+    return uncertainties, max(price_error_percent, value_error_percent)
+
+
+def _get_rounding_w(sums: AnswerSums) -> int:
+    return MIN_PERSISTENT_IMBALANCE_W + sums.site_count // 2
+
+
+def _compute_traded_value(prices: Int64Array, sums: AnswerSums) -> int:
+    magnitudes = np.abs(prices)
+    ordinary_prices = np.minimum(magnitudes, SCARCITY_PRICE)
+    return 1 + _multiply_exactly(
+        ordinary_prices + (magnitudes - ordinary_prices) // SCARCITY_VALUE_DIVISOR, sums.volume_w
     )
 
 

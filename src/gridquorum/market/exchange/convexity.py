@@ -5,7 +5,6 @@ solve, and subgradients are monotone: (g - g_j) . (x - x_j) >= 0 for any two ans
 of error in each x, and the rounding of g. A site runs it too, before it signs.
 """
 
-from collections.abc import Sequence
 from functools import cached_property
 from typing import Any, Final
 
@@ -32,27 +31,31 @@ class Answers(Struct, frozen=True, dict=True):
     # By site: the largest magnitude in `gradient`.
     max_gradient: Int64Array
 
+    @classmethod
+    def create_held(cls, held_w: Int64Array) -> "Answers":
+        """A held vector reveals no gradient."""
+        shape = held_w.shape
+        return cls(held_w, np.zeros(shape, np.int64), np.zeros(shape, np.uint8), np.zeros(shape[0], np.int64))
+
     @cached_property
     def total_w(self) -> Int64Array:
         total_w: Int64Array = self.power_w.sum(0)
         return total_w
 
-    def select(self, sites: Mask) -> "Answers":
+    def select(self, sites: Mask | Int64Array) -> "Answers":
         return Answers(*(array[sites] for array in structs.astuple(self)))
 
     def copy(self) -> "Answers":
         return Answers(*(array.copy() for array in structs.astuple(self)))
 
-    def assign(self, sites: Mask, rows: "Answers") -> None:
+    def assign(self, sites: Mask | Int64Array, rows: "Answers") -> None:
         """Only for a value that nothing else refers to yet."""
         for array, source in zip(structs.astuple(self), structs.astuple(rows), strict=True):
             array[sites] = source
 
-    def replace_sites(self, sites: Mask, source: "Answers") -> "Answers":
-        if not sites.any():
-            return self
+    def replace_rows(self, sites: Mask | Int64Array, rows: "Answers") -> "Answers":
         replaced = self.copy()
-        replaced.assign(sites, source.select(sites))
+        replaced.assign(sites, rows)
         return replaced
 
 
@@ -96,59 +99,76 @@ def _is_sum_negative(gradient: NDArray[Any], power_w: NDArray[Any], rounding: ND
     return np.asarray(terms.sum((1, 2)) < 0, np.bool_)
 
 
-def _compute_lenient_products(answers: Answers, slots: Sequence[Answers]) -> Int64Array:
+def _compute_lenient_products(answers: Answers, earlier: Answers) -> Int64Array:
     """Most answers pass without allowances, and nearly all without the expensive one for rounding."""
-    products = np.empty((len(slots), len(answers.power_w)), np.int64)
-    for sites in split_sites(len(answers.power_w)):
-        power_w, gradient = answers.power_w[sites], answers.gradient[sites]
-        for age, slot in enumerate(slots):
-            gradient_change = slot.gradient[sites] - gradient
-            power_change_w = slot.power_w[sites] - power_w
-            block = sum_products(gradient_change, power_change_w)
-            if block.min() < 0:
-                block += 4 * reduce_by_site(np.add, np.abs(gradient_change, out=gradient_change))
-            products[age, sites] = block
+    products = np.empty(len(answers.power_w), np.int64)
+    for sites in split_sites(len(products)):
+        gradient_change = earlier.gradient[sites] - answers.gradient[sites]
+        block = sum_products(gradient_change, earlier.power_w[sites] - answers.power_w[sites])
+        if block.min() < 0:
+            block += 4 * reduce_by_site(np.add, np.abs(gradient_change, out=gradient_change))
+        products[sites] = block
     return products
 
 
+def _find_violations(answers: Answers, earlier: Answers, is_checked: Mask, width_w: Int64Array) -> Mask:
+    may_overflow = answers.max_gradient + earlier.max_gradient > _MAX_TERM // (width_w + 4)
+    is_suspect: Mask = is_checked & ((_compute_lenient_products(answers, earlier) < 0) | may_overflow)
+    if is_suspect.any():
+        is_suspect[is_suspect] = find_non_convex(answers.select(is_suspect), earlier.select(is_suspect))
+    return is_suspect
+
+
+class _Layer(Struct, frozen=True):
+    """One round's answers. `sites` is sorted, and `serials` has each site's count after that round."""
+
+    sites: Int64Array
+    serials: Int64Array
+    answers: Answers
+
+    def find_recent(self, counts: Int64Array) -> Mask:
+        return counts[self.sites] - self.serials < HISTORY_LENGTH
+
+
 class AnswerHistory(Struct, frozen=True):
-    """Each site's last accepted answers, newest first, and how many of them it has."""
+    """Each site's last accepted answers. They stay in their round's arrays, so a round copies none."""
 
-    slots: tuple[Answers, ...]
+    # By site: rises by 1 with each accepted answer.
     counts: Int64Array
+    layers: tuple[_Layer, ...] = ()
 
-    @classmethod
-    def create(cls, held_w: Int64Array) -> "AnswerHistory":
-        """The newest slot has a site's held vector until it has an answer."""
-        shape, counts = held_w.shape, np.zeros(len(held_w), np.int64)
-        held = Answers(held_w, np.zeros(shape, np.int64), np.zeros(shape, np.uint8), counts)
-        return cls((held,) * HISTORY_LENGTH, counts)
-
-    def find_violations(self, answers: Answers, is_checked: Mask, width_w: Int64Array) -> Mask:
-        """A checked site's vectors must differ by at most its width_w."""
+    def find_violations(
+        self, sites: Int64Array, answers: Answers, is_checked: Mask, width_w: Int64Array
+    ) -> Mask:
+        """The arguments have a row for each of the sorted `sites`. Vectors differ by at most `width_w`."""
         is_violation = np.zeros_like(is_checked)
-        max_gradient = _MAX_TERM // (width_w + 4) - answers.max_gradient
-        slots = self.slots[: self.counts.max()]
-        for age, products in enumerate(_compute_lenient_products(answers, slots)):
-            slot = slots[age]
-            is_suspect = (
-                is_checked & (self.counts > age) & ((products < 0) | (slot.max_gradient > max_gradient))
-            )
-            if is_suspect.any():
-                is_violation[is_suspect] |= find_non_convex(
-                    answers.select(is_suspect), slot.select(is_suspect)
+        for layer in self.layers:
+            is_recent = layer.find_recent(self.counts)
+            if np.array_equal(layer.sites, sites):
+                is_violation |= _find_violations(answers, layer.answers, is_checked & is_recent, width_w)
+                continue
+            layer_rows = np.searchsorted(layer.sites, sites).clip(0, len(layer.sites) - 1)
+            rows = np.flatnonzero(is_checked & (layer.sites[layer_rows] == sites) & is_recent[layer_rows])
+            if rows.size:
+                earlier = layer.answers.select(layer_rows[rows])
+                is_violation[rows] |= _find_violations(
+                    answers.select(rows), earlier, is_checked[rows], width_w[rows]
                 )
         return is_violation
 
-    def append(self, answers: Answers, is_accepted: Mask) -> "AnswerHistory":
-        """Slots move on without a copy, unless a site that has answers in them is missing."""
-        slots = [answers.replace_sites(~is_accepted, self.slots[0])]
-        for age in range(1, HISTORY_LENGTH):
-            slots.append(
-                self.slots[age - 1].replace_sites(~is_accepted & (self.counts > age), self.slots[age])
-            )
-        return AnswerHistory(tuple(slots), self.counts + is_accepted)
+    def append(self, sites: Int64Array, answers: Answers, is_accepted: Mask) -> "AnswerHistory":
+        counts, layers = self.counts.copy(), []
+        counts[sites] += is_accepted
+        for layer in (
+            *self.layers,
+            _Layer(sites, np.where(is_accepted, counts[sites], -HISTORY_LENGTH), answers),
+        ):
+            rows = np.flatnonzero(layer.find_recent(counts))
+            if 2 * len(rows) > len(layer.sites):
+                layers.append(layer)
+            elif rows.size:
+                layers.append(_Layer(layer.sites[rows], layer.serials[rows], layer.answers.select(rows)))
+        return AnswerHistory(counts, tuple(layers))
 
-    def discard(self, sites: Mask, held_w: Int64Array) -> "AnswerHistory":
-        newest = self.slots[0].replace_sites(sites, AnswerHistory.create(held_w).slots[0])
-        return AnswerHistory((newest, *self.slots[1:]), np.where(sites, 0, self.counts))
+    def discard(self, is_discarded: Mask) -> "AnswerHistory":
+        return AnswerHistory(self.counts + HISTORY_LENGTH * is_discarded, self.layers)

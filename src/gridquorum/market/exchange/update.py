@@ -57,6 +57,9 @@ class Requests(Struct, frozen=True):
         prices: Int64Array = self.zone_prices[0]
         return prices
 
+    def select(self, sites: Mask | Int64Array) -> "Requests":
+        return Requests(self.zone_prices, self.reference_w[sites], self.step_bits[sites])
+
 
 class Exchange(Struct, frozen=True):
     requests: Requests

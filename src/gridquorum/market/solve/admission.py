@@ -16,7 +16,7 @@ from gridquorum.market.credit.ranges import BidRanges
 from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
 from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.zones import Zones
-from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
+from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT, Participation
 from gridquorum.protocol.encoding import Digest, encode_power_vector
 from gridquorum.protocol.entries import Entry, SignatureChecker, parse_entry
 from gridquorum.protocol.outcome import Reason
@@ -38,9 +38,14 @@ class Submission(Struct, frozen=True, gc=False):
 class RoundRecord(Struct, frozen=True):
     """A round that bids may still answer: its requests, and each site's first bid for it."""
 
+    # Sorted, with a row of `requests` each.
+    sites: Int64Array
     requests: Requests
     # Not parsed, which would keep each vector twice.
     entries: dict[int, bytes]
+
+    def select(self, is_kept: Mask) -> "RoundRecord":
+        return RoundRecord(self.sites[is_kept], self.requests.select(is_kept), self.entries)
 
 
 class BidTable(Struct, frozen=True):
@@ -58,21 +63,40 @@ class BidTable(Struct, frozen=True):
     violation_counts: Int64Array
     history: AnswerHistory
     rounds: dict[int, RoundRecord]
+    # The sites that the open round asks, sorted. The fields below have one row for each.
+    sites: Int64Array
+    # The last accepted answers, or else the held vectors, after the last round and before it.
+    answers: Answers
+    previous: Answers
+    has_previous: Mask
 
     @classmethod
     def create(
         cls, lower_w: Int64Array, upper_w: Int64Array, held_w: Int64Array, limits: BidRanges
     ) -> "BidTable":
-        zeros = np.zeros(len(held_w), np.int64)
-        entries = (None,) * len(held_w)
+        zeros, held = np.zeros(len(held_w), np.int64), Answers.create_held(held_w)
         return cls(
-            lower_w, upper_w, held_w, limits, entries, zeros, zeros, zeros, AnswerHistory.create(held_w), {}
+            lower_w,
+            upper_w,
+            held_w,
+            limits,
+            entries=(None,) * len(held_w),
+            answered_rounds=zeros,
+            accepted_rounds=zeros,
+            violation_counts=zeros,
+            history=AnswerHistory(zeros),
+            rounds={},
+            sites=np.arange(len(held_w)),
+            answers=held,
+            previous=held,
+            has_previous=zeros > 0,
         )
 
-    @property
-    def answers(self) -> Answers:
-        """Each site's last accepted answer, or else its held vector."""
-        return self.history.slots[0]
+    def replace_rows(self, sites: Int64Array, answers: Answers) -> "BidTable":
+        has_previous = np.zeros(len(sites), np.bool_)
+        return structs.replace(
+            self, sites=sites, answers=answers, previous=answers, has_previous=has_previous
+        )
 
     @property
     def is_contained(self) -> Mask:
@@ -85,14 +109,18 @@ class BidTable(Struct, frozen=True):
         return structs.replace(self, violation_counts=violation_counts)
 
     def discard_vectors(self, sites: list[int]) -> "BidTable":
-        """Put `sites` back at their held vectors."""
+        """Put `sites`, which the open round asks, back at their held vectors."""
         is_kept = ~np.isin(np.arange(len(self.entries)), sites)
+        is_discarded = ~is_kept[self.sites]
+        held = Answers.create_held(self.held_w[self.sites[is_discarded]])
         return structs.replace(
             self,
             entries=tuple(entry if kept else None for entry, kept in zip(self.entries, is_kept, strict=True)),
             answered_rounds=self.answered_rounds * is_kept,
             accepted_rounds=self.accepted_rounds * is_kept,
-            history=self.history.discard(~is_kept, self.held_w),
+            history=self.history.discard(~is_kept),
+            answers=self.answers.replace_rows(is_discarded, held),
+            has_previous=self.has_previous & ~is_discarded,
         )
 
 
@@ -115,54 +143,64 @@ class Admission:
         self._entries = list(bids.entries)
         self._answered_rounds = bids.answered_rounds.copy()
         self._accepted_rounds = bids.accepted_rounds.copy()
-        self._violation_counts: list[int] = bids.violation_counts.tolist()
-        self._history = bids.history
+        self._violation_counts = bids.violation_counts.copy()
+        self._history, self._answers = bids.history, bids.answers
         self._rounds = bids.rounds
 
     def admit(
-        self, submissions: Sequence[Submission], exchange: Exchange, heard_rounds: Int64Array
+        self, submissions: Sequence[Submission], exchange: Exchange, participation: Participation
     ) -> Int64Array:
-        """Accept each site's newest bid if it is valid. Return heard_rounds with this block's bids."""
+        """Accept each site's newest bid if it is valid. Return the heard rounds with this block's bids."""
         self._rounds = {
             number: record
             for number, record in self._rounds.items()
             if is_round_answerable(number, self._round)
-        } | {self._round: RoundRecord(exchange.requests, {})}
-        heard: list[int] = heard_rounds.tolist()
-        newest = self._select_newest(submissions, heard)
-        for site in np.flatnonzero(np.array(self._violation_counts) >= MAX_VIOLATION_COUNT).tolist():
+        } | {self._round: RoundRecord(self._table.sites, exchange.requests, {})}
+        heard: list[int] = participation.heard_rounds.tolist()
+        newest = self._select_newest(submissions, heard, participation.skipped_rounds.tolist())
+        for site in np.flatnonzero(self._violation_counts >= MAX_VIOLATION_COUNT).tolist():
             if site in newest:
                 self._reject(newest.pop(site), Reason.CONTAINED)
         if newest:
             self._check_vectors(newest, exchange.zones)
-        return np.array(heard, np.int64)
+        heard_rounds, record = np.array(heard, np.int64), self._rounds[self._round]
+        # Only a late bid needs its request again.
+        self._rounds[self._round] = record.select(heard_rounds[record.sites] < self._round)
+        return heard_rounds
 
     def build_table(self) -> BidTable:
+        table = self._table
         bids = structs.replace(
-            self._table,
+            table,
             entries=tuple(self._entries),
             answered_rounds=self._answered_rounds,
             accepted_rounds=self._accepted_rounds,
-            violation_counts=np.array(self._violation_counts, np.int64),
+            violation_counts=self._violation_counts,
             history=self._history,
             rounds=self._rounds,
+            answers=self._answers,
+            previous=table.answers,
+            has_previous=table.accepted_rounds[table.sites] > 0,
         )
         return bids.discard_vectors(self._discarded_sites) if self._discarded_sites else bids
 
-    def _select_newest(self, submissions: Sequence[Submission], heard: list[int]) -> dict[int, Submission]:
+    def _select_newest(
+        self, submissions: Sequence[Submission], heard: list[int], skipped: list[int]
+    ) -> dict[int, Submission]:
         newest: dict[int, Submission] = {}
         copied_rounds = {self._round}
         for submission in submissions:
             site, number = submission.bid.site, submission.bid.round
             record = self._rounds.get(number)
-            if record is None:
+            # A site is skipped only once it has answered, so the rounds up to then need no further bid.
+            if record is None or number <= skipped[site]:
                 self._reject(submission, Reason.REPLAY if 0 < number <= heard[site] else Reason.WRONG_ROUND)
             elif first := record.entries.get(site):
                 self._reject_repeat(submission, parse_entry(first))
             else:
                 if number not in copied_rounds:
                     copied_rounds.add(number)
-                    record = self._rounds[number] = RoundRecord(record.requests, dict(record.entries))
+                    record = self._rounds[number] = structs.replace(record, entries=dict(record.entries))
                 record.entries[site] = submission.entry.data
                 if number < heard[site]:
                     self._reject(submission, Reason.SUPERSEDED)
@@ -179,59 +217,55 @@ class Admission:
             self._count_violation(submission, Reason.EQUIVOCATION, MAX_VIOLATION_COUNT, first)
 
     def _check_vectors(self, candidates: dict[int, Submission], zones: Zones) -> None:
-        """Works on arrays of all sites, because gathering and scattering rows would cost more."""
-        bids, site_count = self._table, len(self._entries)
-        vectors, round_numbers = [_ZERO_VECTOR] * site_count, [0] * site_count
-        has_notice = np.zeros(site_count, np.bool_)
-        for site, candidate in candidates.items():
-            vectors[site], round_numbers[site] = candidate.bid.power_w, candidate.bid.round
-            if candidate.bid.has_notice:
-                has_notice[site] = True
-        power_w, rounds = stack_vectors(vectors), np.array(round_numbers, np.int64)
+        """Works on the rows of all asked sites, because gathering and scattering would cost more."""
+        bids, sites = self._table, self._table.sites
+        missing = Bid(0, 0, 0, _ZERO_VECTOR)
+        row_bids = [candidates[site].bid if site in candidates else missing for site in sites.tolist()]
+        power_w = stack_vectors([bid.power_w for bid in row_bids])
+        rounds = np.array([bid.round for bid in row_bids], np.int64)
+        has_notice = np.array([bid.has_notice for bid in row_bids], np.bool_)
         answers = self._derive_answers(power_w, rounds, zones)
-        is_candidate = rounds > 0
-        extremes_w = find_extremes(power_w)
-        is_out_of_bounds = find_out_of_bounds(extremes_w, bids.lower_w, bids.upper_w)
-        is_beyond_limit, is_unannounced = bids.limits.find_violations(extremes_w, has_notice)
+        is_candidate, extremes_w = rounds > 0, find_extremes(power_w)
+        lower_w, upper_w = bids.lower_w[sites], bids.upper_w[sites]
+        is_out_of_bounds = find_out_of_bounds(extremes_w, lower_w, upper_w)
+        is_beyond_limit, is_unannounced = bids.limits.find_violations(sites, extremes_w, has_notice)
         is_valid = is_candidate & ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
-        width_w = (bids.upper_w - bids.lower_w).max((1, 2))
-        is_non_convex = self._history.find_violations(answers, is_valid, width_w)
-        is_valid &= ~is_non_convex & ((bids.accepted_rounds > 0) | (not self._is_overdue))
-        for site in np.flatnonzero(is_valid).tolist():
+        width_w = (upper_w - lower_w).max((1, 2))
+        is_non_convex = self._history.find_violations(sites, answers, is_valid, width_w)
+        is_valid &= ~is_non_convex & ((bids.accepted_rounds[sites] > 0) | (not self._is_overdue))
+        valid_sites = sites[is_valid]
+        for site in valid_sites.tolist():
             self._entries[site] = candidates[site].entry
-        self._answered_rounds[is_valid] = rounds[is_valid]
-        self._accepted_rounds[is_valid] = self._round
-        self._history = self._history.append(answers, is_valid)
-        for site in np.flatnonzero(is_candidate & ~is_valid).tolist():
-            if is_out_of_bounds[site]:
-                self._count_violation(candidates[site], Reason.OUT_OF_BOUNDS, 1)
-            elif is_beyond_limit[site]:
-                self._count_violation(candidates[site], Reason.BEYOND_LIMIT, 1)
-            elif is_unannounced[site]:
-                self._count_violation(candidates[site], Reason.MISSING_NOTICE, 1)
-            elif is_non_convex[site]:
-                self._count_violation(candidates[site], Reason.NON_CONVEX, 1)
+        self._answered_rounds[valid_sites] = rounds[is_valid]
+        self._accepted_rounds[valid_sites] = self._round
+        answers.assign(~is_valid, bids.answers.select(~is_valid))
+        self._history, self._answers = self._history.append(sites, answers, is_valid), answers
+        for row in np.flatnonzero(is_candidate & ~is_valid).tolist():
+            candidate = candidates[row_bids[row].site]
+            if is_out_of_bounds[row]:
+                self._count_violation(candidate, Reason.OUT_OF_BOUNDS, 1)
+            elif is_beyond_limit[row]:
+                self._count_violation(candidate, Reason.BEYOND_LIMIT, 1)
+            elif is_unannounced[row]:
+                self._count_violation(candidate, Reason.MISSING_NOTICE, 1)
+            elif is_non_convex[row]:
+                self._count_violation(candidate, Reason.NON_CONVEX, 1)
             else:
-                self._reject(candidates[site], Reason.CLOSING)
+                self._reject(candidate, Reason.CLOSING)
 
     def _derive_answers(self, power_w: Int64Array, rounds: Int64Array, zones: Zones) -> Answers:
-        """A late vector is read against the requests of the round that it answers."""
+        """Return new arrays. A late vector is read against the requests of the round that it answers."""
         requests = self._rounds[self._round].requests
         answers = derive_answers(
-            power_w, requests.reference_w, requests.step_bits, zones.spread(requests.zone_prices)
+            power_w, requests.reference_w, requests.step_bits.copy(), zones.spread(requests.zone_prices)
         )
-        late_rounds = set(rounds.tolist()) - {0, self._round}
-        if late_rounds:
-            answers = answers.copy()
-        for number in late_rounds:
-            sites, requests = rounds == number, self._rounds[number].requests
-            late = derive_answers(
-                power_w[sites],
-                requests.reference_w[sites],
-                requests.step_bits[sites],
-                zones.spread(requests.zone_prices, sites),
+        for number in set(rounds.tolist()) - {0, self._round}:
+            rows, record = rounds == number, self._rounds[number]
+            requests = record.requests.select(np.searchsorted(record.sites, self._table.sites[rows]))
+            prices = zones.spread(requests.zone_prices, rows)
+            answers.assign(
+                rows, derive_answers(power_w[rows], requests.reference_w, requests.step_bits, prices)
             )
-            answers.assign(sites, late)
         return answers
 
     def _count_violation(self, submission: Submission, reason: Reason, count: int, *evidence: Entry) -> None:

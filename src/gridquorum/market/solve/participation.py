@@ -4,6 +4,7 @@ from typing import Final
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
 from gridquorum.protocol.encoding import Record
@@ -24,6 +25,8 @@ MIN_GRACE_ROUND_COUNT: Final = 16
 # Multiples of grace_ms: the period while sites may still be connecting, and the longest one.
 CONNECTING_GRACE_FACTOR: Final = 2
 MAX_GRACE_FACTOR: Final = 4
+# A large district's rounds take longer, so the longest period grows with it.
+GRACE_MS_PER_THOUSAND_SITES: Final = 300
 
 
 class Grace(Struct, frozen=True):
@@ -41,9 +44,12 @@ class Grace(Struct, frozen=True):
         return time_ms < (self.max_end_ms if round_number < self.end_round else self.end_ms)
 
 
-def start_grace(grace_ms: int, time_ms: int, round_number: int, is_connecting: bool, last: Grace) -> Grace:
+def start_grace(
+    grace_ms: int, site_count: int, time_ms: int, round_number: int, is_connecting: bool, last: Grace
+) -> Grace:
     end_ms = max(time_ms + grace_ms * (CONNECTING_GRACE_FACTOR if is_connecting else 1), last.end_ms)
-    return Grace(end_ms, round_number + MIN_GRACE_ROUND_COUNT, time_ms + MAX_GRACE_FACTOR * grace_ms)
+    max_end_ms = time_ms + MAX_GRACE_FACTOR * grace_ms + site_count // 1000 * GRACE_MS_PER_THOUSAND_SITES
+    return Grace(end_ms, round_number + MIN_GRACE_ROUND_COUNT, max_end_ms)
 
 
 class Participation(Record, frozen=True):
@@ -56,19 +62,29 @@ class Participation(Record, frozen=True):
     arrival_rounds: Int64Array
     # The latest round that the site answered before it closed.
     punctual_rounds: Int64Array
+    # The latest round, up to the open one, that did not ask the site.
+    skipped_rounds: Int64Array
 
     @classmethod
     def create(cls, is_expected: Mask) -> "Participation":
         never = np.zeros(len(is_expected), np.int64)
-        return cls(is_expected, never, never, never)
+        return cls(is_expected, never, never, never, never)
 
     def record_bids(self, heard_rounds: Int64Array, round_number: int) -> "Participation":
+        """A site that the round did not ask has missed nothing."""
+        is_excused = (self.skipped_rounds == round_number) & (heard_rounds > 0)
         return Participation(
             self.is_expected,
             heard_rounds,
-            np.where(heard_rounds > self.heard_rounds, round_number, self.arrival_rounds),
-            np.where(heard_rounds == round_number, round_number, self.punctual_rounds),
+            np.where(is_excused | (heard_rounds > self.heard_rounds), round_number, self.arrival_rounds),
+            np.where(is_excused | (heard_rounds == round_number), round_number, self.punctual_rounds),
+            self.skipped_rounds,
         )
+
+    def skip_others(self, asked_sites: Int64Array, round_number: int) -> "Participation":
+        skipped_rounds = np.full_like(self.skipped_rounds, round_number)
+        skipped_rounds[asked_sites] = self.skipped_rounds[asked_sites]
+        return replace(self, skipped_rounds=skipped_rounds)
 
     def find_responsive(self, round_number: int) -> Mask:
         return (self.arrival_rounds > 0) & (round_number - self.arrival_rounds <= MAX_LATE_ROUND_COUNT)
@@ -82,14 +98,14 @@ class Participation(Record, frozen=True):
         return np.where(self.arrival_rounds > 0, is_stale, self.is_expected)
 
     def find_awaited(self, round_number: int, is_in_grace: bool) -> Mask:
-        is_responsive = self.find_responsive(round_number)
-        is_awaited = (self.punctual_rounds > 0) & (
-            round_number - self.punctual_rounds <= PUNCTUAL_ROUND_COUNT
-        )
+        is_asked = self.skipped_rounds < round_number
+        is_responsive = is_asked & self.find_responsive(round_number)
+        is_recent = round_number - self.punctual_rounds <= PUNCTUAL_ROUND_COUNT
+        is_awaited = is_asked & is_recent & (self.punctual_rounds > 0)
         # A punctual minority must not set a pace at which the majority is always late.
         if round_number % PROBATION_PERIOD == 0 or 2 * is_awaited.sum() <= is_responsive.sum():
             is_awaited = is_responsive
         if is_in_grace or round_number == 1:
-            is_awaited = is_awaited | self.find_unheard(round_number)
+            is_awaited = is_awaited | (is_asked & self.find_unheard(round_number))
         # With nobody to wait for, empty rounds would fill the ledger as fast as consensus runs.
-        return is_awaited if is_awaited.any() else np.ones_like(is_awaited)
+        return is_awaited if is_awaited.any() else is_asked

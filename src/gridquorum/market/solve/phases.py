@@ -21,10 +21,13 @@ Each block that closes a round admits its bids, measures the error of the standi
    REOPENING_ERROR_PERCENT restarts the search too.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE is CLOSING that ignores the error and admits no further site.
-6. The solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the maximum price, and
-   the answers prove that nobody can remove it, or an OVERDUE solve has reached the smallest step scale. A
-   site that has stopped answering cannot move, so its vector is first replaced by its held one if that helps.
+6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
+   maximum price, and the answers prove that nobody can remove it. Without that proof it has FAILED as
+   UNCONVERGED once it is OVERDUE at the smallest step scale. A site that has stopped answering cannot move,
+   so its vector is first replaced by its held one if that helps.
 7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile.
+8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is OVERDUE,
+   has used half of its steps, has an imbalance at the maximum price, or must last a minimum number of rounds.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
 is heard, published prices agree with the marginal costs that those sites have signed.
@@ -38,10 +41,17 @@ from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.exchange.accuracy import Accuracy, PriceMean, is_infeasibility_proven, measure_accuracy
+from gridquorum.market.exchange.accuracy import (
+    TARGET_ERROR_PERCENT,
+    Accuracy,
+    PriceMean,
+    is_infeasibility_proven,
+    measure_accuracy,
+)
 from gridquorum.market.exchange.update import Observation, observe_round, sum_steps, update_exchange
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
 from gridquorum.market.solve.admission import Admission, Submission, find_forgers, reject_forgeries
 from gridquorum.market.solve.participation import (
     CONNECTING_GRACE_FACTOR,
@@ -55,13 +65,14 @@ from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import Int64Array
 
-# Limits on `Accuracy.error_percent`. Shrinking steps add noise, so the second is wider.
-TARGET_ERROR_PERCENT: Final = 100
+# Shrinking steps add noise, so this limit on `Accuracy.error_percent` is wider than the target.
 REOPENING_ERROR_PERCENT: Final = 400
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
 MAX_STEP_COUNT: Final = 160
 MIN_STEP_SCALE: Final = 4
+# ADMM converges only if the weights settle. After each this many steps, they adapt in fewer of them.
+ADAPTATION_STEP_COUNT: Final = 48
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
 
@@ -73,7 +84,9 @@ def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) 
     # A leader that survives a whole grace period is not censoring; a new one has yet to show that.
     if block.term != solve.term or follows_halt or not solve.participation.heard_rounds.any():
         is_connecting = solve.is_cold or gap_ms > parameters.grace_ms
-        grace = start_grace(parameters.grace_ms, block.time_ms, solve.round, is_connecting, grace)
+        grace = start_grace(
+            parameters.grace_ms, solve.site_count, block.time_ms, solve.round, is_connecting, grace
+        )
     is_interrupted = solve.is_interrupted or follows_halt
     solve = replace(solve, term=block.term, time_ms=block.time_ms, grace=grace, is_interrupted=is_interrupted)
     # The solve would be overdue without the sites that have yet to reconnect.
@@ -90,18 +103,23 @@ def close_round(
     check: SignatureChecker,
     findings: Findings,
 ) -> Solve:
-    """Apply rules 1 to 6."""
-    parameters = roster.parameters
+    """Apply rules 1 to 6 and 8."""
+    parameters, tolerance_w = roster.parameters, roster.parameters.balance_tolerance_w
     solve = _admit_bids(solve, submissions, roster, check, findings)
-    observation = _observe_round(solve)
-    accuracy = measure_accuracy(solve.exchange, observation, _find_counted_sites(solve))
+    observation = _observe_round(solve, adapts_weights=solve.round > 1 or not solve.is_cold)
+    step_count = solve.progress.step_count
+    if step_count % (1 + step_count // ADAPTATION_STEP_COUNT):
+        observation = replace(observation, weights=solve.exchange.weights)
+    is_counted = _find_counted_sites(solve)
+    standing_sums = None if solve.standing is None else solve.standing.sums
+    accuracy = measure_accuracy(solve.exchange, observation, is_counted, standing_sums)
     is_step = _is_step(solve, observation)
     progress = _advance_progress(solve, observation, accuracy, is_step, parameters)
-    solve = replace(solve, progress=progress)
-    tolerance_w, is_overdue = parameters.balance_tolerance_w, progress.phase == Phase.OVERDUE
+    solve = replace(solve, progress=progress, exchange=replace(solve.exchange, weights=observation.weights))
     is_balanced = not solve.find_excesses(tolerance_w).any() and (
         accuracy.is_imbalance_negligible or _is_closing_finished(solve)
     )
+    is_overdue = progress.phase == Phase.OVERDUE
     is_accurate = is_overdue or accuracy.error_percent <= TARGET_ERROR_PERCENT
     step_scale, admitted = solve.exchange.step_scale, solve.bids
     if not solve.is_closing:
@@ -111,21 +129,37 @@ def close_round(
     elif is_step and not is_accurate:
         step_scale = min(step_scale * 8 // 5, solve.exchange.full_step_scale)
 
-    if solve.may_end:
-        if solve.is_closing and is_balanced and is_accurate:
-            solve = _try_publishing(solve, accuracy, roster, check, findings)
-        elif _is_infeasible(solve, observation, tolerance_w):
-            solve = _try_failing(solve, observation, tolerance_w)
+    if solve.may_end and solve.is_closing and is_balanced and is_accurate:
+        solve = _try_publishing(include_all_sites(solve), accuracy, roster, check, findings)
+    elif solve.may_end and solve.standing is None:
+        solve = _try_failing(solve, observation, tolerance_w)
     if solve.has_ended:
         return replace(solve, round=solve.round + 1)
-    if solve.bids is not admitted:
+    if solve.bids.entries is not admitted.entries:
         # The other sites need their full steps to follow a jump to a held vector.
         progress = replace(progress, phase=Phase.OVERDUE if is_overdue else Phase.SEARCHING)
         solve = replace(solve, progress=replace(progress, price_mean=PriceMean()))
-        observation, step_scale = _observe_round(solve), solve.exchange.full_step_scale
+        step_scale = solve.exchange.full_step_scale
+    elif _needs_full_round(solve, observation, parameters):
+        solve = include_all_sites(solve)
+    else:
+        solve = choose_asked_sites(solve, accuracy, is_counted)
+    if solve.bids is not admitted:
+        observation = _observe_round(solve, adapts_weights=False)
     is_relaxed = solve.round > 1 and not solve.is_closing
     exchange = update_exchange(solve.exchange, observation, step_scale, is_relaxed)
-    return replace(solve, exchange=exchange, round=solve.round + 1)
+    participation = solve.participation.skip_others(solve.bids.sites, solve.round + 1)
+    return replace(solve, exchange=exchange, participation=participation, round=solve.round + 1)
+
+
+def _needs_full_round(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
+    return (
+        solve.site_count < parameters.active_set_min_site_count
+        or parameters.min_round_count > 0
+        or solve.progress.phase == Phase.OVERDUE
+        or 2 * solve.progress.step_count >= MAX_STEP_COUNT
+        or bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
+    )
 
 
 def _try_publishing(
@@ -142,12 +176,17 @@ def _try_publishing(
 
 
 def _try_failing(solve: Solve, observation: Observation, tolerance_w: int) -> Solve:
-    bids = solve.bids
-    signs = solve.exchange.zones.spread_signs(_find_failing_signs(solve, observation, tolerance_w))
+    if not (signs := _find_failing_signs(solve, observation, tolerance_w)).any():
+        return solve
+    least_excess_w = MIN_TOLERANCE_W if signs[1:].any() else tolerance_w
+    is_proven = is_infeasibility_proven(solve.exchange, observation, least_excess_w)
+    if not (is_proven or _is_closing_finished(solve)):
+        return solve
+    bids, signs = solve.bids, solve.exchange.zones.spread_signs(signs)
     is_obstructing = observation.is_held & (((bids.answers.power_w - bids.held_w) * signs).sum((1, 2)) > 0)
     if is_obstructing.any():
         return replace(solve, bids=bids.discard_vectors(np.flatnonzero(is_obstructing).tolist()))
-    return _fail_solve(solve, FailureCause.INFEASIBLE)
+    return _fail_solve(solve, FailureCause.INFEASIBLE if is_proven else FailureCause.UNCONVERGED)
 
 
 def _advance_progress(
@@ -185,7 +224,7 @@ def _admit_bids(
     is_overdue = solve.progress.phase == Phase.OVERDUE and bool(solve.bids.accepted_rounds.any())
     admission = Admission(solve.bids, solve.round, is_overdue, roster.district, findings)
     rejection_count = len(findings.rejections)
-    heard_rounds = admission.admit(submissions, solve.exchange, solve.participation.heard_rounds)
+    heard_rounds = admission.admit(submissions, solve.exchange, solve.participation)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
     return replace(
         solve,
@@ -195,31 +234,34 @@ def _admit_bids(
     )
 
 
-def _observe_round(solve: Solve) -> Observation:
+def _observe_round(solve: Solve, adapts_weights: bool) -> Observation:
     bids = solve.bids
     stale_round_counts = solve.round - bids.accepted_rounds
     is_absent = (bids.accepted_rounds == 0) & ~solve.participation.is_expected
+    is_held = bids.is_contained | is_absent | (stale_round_counts > MAX_STALE_ROUND_COUNT)
     return observe_round(
         solve.exchange,
-        solve.task.shift_w,
+        solve.target_w,
         bids.answers,
-        bids.history.slots[1],
-        is_accepted=stale_round_counts == 0,
-        has_previous=bids.history.counts > 1,
-        is_held=bids.is_contained | is_absent | (stale_round_counts > MAX_STALE_ROUND_COUNT),
-        adapts_weights=solve.round > 1 or not solve.is_cold,
+        bids.previous,
+        is_accepted=stale_round_counts[bids.sites] == 0,
+        has_previous=bids.has_previous,
+        is_held=is_held[bids.sites],
+        adapts_weights=adapts_weights,
     )
 
 
 def _find_counted_sites(solve: Solve) -> Mask:
-    rounds = solve.bids.accepted_rounds
-    return (rounds > 0) & (solve.round - rounds <= MAX_LATE_ROUND_COUNT) & ~solve.bids.is_contained
+    bids, rounds = solve.bids, solve.bids.accepted_rounds
+    return ((rounds > 0) & (solve.round - rounds <= MAX_LATE_ROUND_COUNT) & ~bids.is_contained)[bids.sites]
 
 
 def _is_step(solve: Solve, observation: Observation) -> bool:
     if solve.is_past_closing_deadline:
         return True
-    is_behind = ~observation.is_held & (solve.bids.answered_rounds <= solve.progress.step_round)
+    is_behind = ~observation.is_held & (
+        solve.bids.answered_rounds[solve.bids.sites] <= solve.progress.step_round
+    )
     behind_step_w = sum_steps(solve.exchange.requests.step_bits, is_behind, solve.exchange.zones)
     return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(
         observation.congestion.count_pool_once(observation.free_step_w).sum()
@@ -236,12 +278,6 @@ def _is_closing_finished(solve: Solve) -> bool:
     return solve.progress.phase == Phase.OVERDUE and solve.exchange.step_scale == MIN_STEP_SCALE
 
 
-def _is_infeasible(solve: Solve, observation: Observation, tolerance_w: int) -> bool:
-    if not (signs := _find_failing_signs(solve, observation, tolerance_w)).any():
-        return False
-    least_excess_w = MIN_TOLERANCE_W if signs[1:].any() else tolerance_w
-    return _is_closing_finished(solve) or is_infeasibility_proven(solve.exchange, observation, least_excess_w)
-
-
 def _fail_solve(solve: Solve, cause: FailureCause) -> Solve:
-    return replace(solve, progress=replace(solve.progress, phase=Phase.FAILED), failure_cause=cause)
+    progress = replace(solve.progress, phase=Phase.FAILED)
+    return replace(include_all_sites(solve), progress=progress, failure_cause=cause)

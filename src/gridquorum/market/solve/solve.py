@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from gridquorum.market.arrays import Mask, split_rows, split_vectors
 from gridquorum.market.exchange.accuracy import PriceMean
+from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.schedule import Plan
 from gridquorum.market.solve.admission import BidTable, is_round_answerable
@@ -64,6 +65,8 @@ class Solve(Struct, frozen=True, dict=True):
     # The round that sites are to answer now.
     round: int = 1
     progress: Progress = Progress()
+    # None in a full round. Otherwise `exchange` has only the rows of `bids.sites`.
+    standing: StandingSites | None = None
     submission_count: int = 0
     is_interrupted: bool = False
     # Set by a failed publication check. Otherwise each further forger could restart the search once more.
@@ -71,6 +74,10 @@ class Solve(Struct, frozen=True, dict=True):
     # The result in the phase PUBLISHED, by zone, and in FAILED.
     prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
+
+    @property
+    def site_count(self) -> int:
+        return len(self.salts)
 
     @property
     def is_closing(self) -> bool:
@@ -97,12 +104,19 @@ class Solve(Struct, frozen=True, dict=True):
     def may_end(self) -> bool:
         # A site whose bounds are 0, such as one that has left, has no other answer than its held vector.
         is_absent = (self.bids.accepted_rounds == 0) & ~self.bids.is_contained
-        may_return = self.round < RETURN_ROUND_COUNT and self.exchange.width_w[is_absent].any()
+        may_return = (
+            self.round < RETURN_ROUND_COUNT and self.exchange.width_w[is_absent[self.bids.sites]].any()
+        )
         return not (self.is_waiting or may_return)
+
+    @property
+    def target_w(self) -> Int64Array:
+        """What the asked sites' vectors are to sum to."""
+        return self.task.shift_w if self.standing is None else self.task.shift_w - self.standing.total_w
 
     @cached_property
     def imbalance_w(self) -> Int64Array:
-        imbalance_w: Int64Array = self.bids.answers.total_w - self.task.shift_w
+        imbalance_w: Int64Array = self.bids.answers.total_w - self.target_w
         return imbalance_w
 
     @property
@@ -123,14 +137,21 @@ class Solve(Struct, frozen=True, dict=True):
         requests = self.exchange.requests
         references = split_vectors(requests.reference_w)
         steps = split_rows(requests.step_bits)
-        heard_rounds = self.participation.heard_rounds.tolist()
-        limits = self.bids.limits.by_site
+        sites, participation = self.bids.sites.tolist(), self.participation
+        heard_rounds = participation.heard_rounds[self.bids.sites].tolist()
+        skipped_rounds = participation.skipped_rounds[self.bids.sites].tolist()
+        limits, salts = map(self.bids.limits.by_site.__getitem__, sites), map(self.salts.__getitem__, sites)
         zone_premiums = [
             encode_vector64(item) if item.any() else None for item in requests.zone_prices - requests.prices
         ]
         premiums = map(zone_premiums.__getitem__, self.exchange.zones.site_zones.tolist())
-        columns = (range(len(steps)), heard_rounds, references, steps, limits, self.salts, premiums)
+        columns = (sites, heard_rounds, references, steps, limits, salts, premiums, skipped_rounds)
         return Document(map(encode, map(Request, *columns)))
+
+    @cached_property
+    def leaf_indexes(self) -> dict[int, int]:
+        """By asked site: the index of its request."""
+        return {site: index for index, site in enumerate(self.bids.sites.tolist())}
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
@@ -142,6 +163,7 @@ class Solve(Struct, frozen=True, dict=True):
             bid.solve == self.number
             and is_round_answerable(bid.round, self.round)
             and bid.round > int(self.participation.heard_rounds[bid.site])
+            and bid.round > int(self.participation.skipped_rounds[bid.site])
         )
 
     def find_responsive_sites(self) -> Mask:

@@ -39,7 +39,7 @@ class LastMoment(SiteAdversary):
         self._delay_ms = 0
 
     def replace_bid(self, current: Round) -> list[Outgoing]:
-        is_in_time = current.request.last_heard_round == current.solve.round - 1
+        is_in_time = current.request.last_settled_round == current.solve.round - 1
         self._delay_ms = self._delay_ms + DELAY_INCREMENT_MS if is_in_time else self._delay_ms * 7 // 8
         return [Outgoing(current.honest_entry, self._delay_ms)]
 

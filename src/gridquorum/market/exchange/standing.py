@@ -1,0 +1,101 @@
+"""Splits an exchange into the rows of some sites and the sums of the others, whose answers stand.
+
+The rows form an exchange of their own, whose target and feeder limits are less what the others draw.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gridquorum.market.arrays import Mask, reduce_by_site, split_sites
+from gridquorum.market.exchange.accuracy import Accuracy, AnswerSums, compute_error, sum_answers
+from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.update import Exchange, Requests
+from gridquorum.market.exchange.weights import compute_steps
+from gridquorum.protocol.steps import StepBits, compute_step_bits, expand_steps
+from gridquorum.protocol.units import Int64Array
+
+_WHOLE_SHARE: Final = 1 << 30
+
+
+class StandingSites(Struct, frozen=True):
+    """The sites that the rounds since `full_round` have not asked."""
+
+    full_round: int
+    # Of all sites, after that round.
+    exchange: Exchange
+    answers: Answers
+    # Of the standing sites.
+    total_w: Int64Array
+    total_step_w: Int64Array
+    sums: AnswerSums
+
+    def measure_error(self, accuracy: Accuracy) -> int:
+        """Return the part of `accuracy.error_percent` that these sites' answers cause."""
+        sums = self.sums.extrapolate(accuracy.sums.step_scale, accuracy.prices)
+        residual_w = accuracy.congestion.sum_pool(sums.residual_w)
+        return compute_error(accuracy.congestion, accuracy.prices, accuracy.sums, residual_w)[1]
+
+    def merge_exchange(self, active: Exchange, sites: Int64Array) -> Exchange:
+        """The inverse of `split_exchange`."""
+        full, requests = self.exchange, active.requests
+        reference_w, step_bits = full.requests.reference_w.copy(), full.requests.step_bits.copy()
+        reference_w[sites], step_bits[sites] = requests.reference_w, requests.step_bits
+        weights = full.weights.copy()
+        weights[sites] = active.weights
+        return replace(
+            active,
+            requests=Requests(requests.zone_prices, reference_w, step_bits),
+            zones=full.zones,
+            width_w=full.width_w,
+            weights=weights,
+            total_step_w=active.total_step_w + self.total_step_w,
+        )
+
+
+def split_exchange(
+    exchange: Exchange,
+    answers: Answers,
+    sums: AnswerSums,
+    is_counted: Mask,
+    sites: Int64Array,
+    full_round: int,
+) -> tuple[Exchange, Answers, StandingSites]:
+    """Return the exchange and the answers of `sites`. The other arguments are of all sites."""
+    zones, requests, rows = exchange.zones, exchange.requests.select(sites), answers.select(sites)
+    row_zones = replace(zones, site_zones=zones.site_zones[sites])
+    flow_w = zones.split_total(answers.total_w, answers.power_w[zones.limited_sites])
+    standing_w = flow_w - row_zones.sum_rows(rows.power_w)
+    active = replace(
+        exchange,
+        requests=requests,
+        zones=zones.select(sites, standing_w),
+        width_w=exchange.width_w[sites],
+        weights=exchange.weights[sites],
+        total_step_w=row_zones.sum_rows(expand_steps(requests.step_bits)),
+    )
+    row_sums, _ = sum_answers(active, rows, sums.prices, _compute_adapted_steps(active), is_counted[sites])
+    total_step_w = exchange.total_step_w - active.total_step_w
+    standing_sums = sums.combine(row_sums, -1)
+    return (
+        active,
+        rows,
+        StandingSites(full_round, exchange, answers, standing_w.sum(0), total_step_w, standing_sums),
+    )
+
+
+def compute_step_shares(exchange: Exchange, sums: AnswerSums) -> Int64Array:
+    """Return each site's share of all steps, to a power of two, summed over the markets and intervals."""
+    step_bits = _compute_adapted_steps(exchange)
+    total_bits = compute_step_bits(sums.step_w.sum(0)).astype(np.int64)
+    shares = np.empty(len(step_bits), np.int64)
+    for sites in split_sites(len(shares)):
+        shares[sites] = reduce_by_site(np.add, _WHOLE_SHARE >> np.maximum(total_bits - step_bits[sites], 0))
+    return shares
+
+
+def _compute_adapted_steps(exchange: Exchange) -> StepBits:
+    prices = exchange.requests.zone_prices
+    return compute_steps(exchange.width_w, exchange.weights, exchange.step_scale, prices, exchange.zones)

@@ -1,0 +1,77 @@
+"""Which sites a round asks. A *full* round asks all. An *active* one asks a few; the others' answers stand.
+
+1. Round 1 is full. The block that closes a full round selects the *active set*: the sites that have no
+   accepted answer to that round, the members of congested feeders, the sites with the largest shares of the
+   steps, and those whose marginal costs are furthest from the prices. If that is over half of the district,
+   the next round is full too.
+2. The error covers the standing answers at each round's prices. So the active set cannot publish prices that
+   the others' signed marginal costs contradict, whoever is in it.
+3. A full round follows once the error exceeds its target, and the standing answers cause much of that. A
+   smaller part suffices after PROMPT_ROUND_COUNT active rounds, in which the set has done what it can.
+4. A full round follows after MAX_ACTIVE_ROUND_COUNT active rounds in any case, and `phases.py` can demand it.
+
+journal/active-sets.md has the evidence for the constants.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.exchange.accuracy import TARGET_ERROR_PERCENT, Accuracy
+from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
+from gridquorum.market.solve.solve import Solve
+from gridquorum.protocol.units import Int64Array
+
+# Each of the two scores selects one in this many sites.
+SELECTION_DIVISOR: Final = 16
+MAX_ACTIVE_ROUND_COUNT: Final = 24
+# The standing answers' error that ends the active rounds: in the first PROMPT_ROUND_COUNT of them, and later.
+PROMPT_ROUND_COUNT: Final = 3
+STANDING_ERROR_PERCENTS: Final = (70, 35)
+
+
+def choose_asked_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Solve:
+    """Return the solve with the rows of the next round's sites. Its weights must be the adapted ones."""
+    if (standing := solve.standing) is None:
+        return _start_active_rounds(solve, accuracy, is_counted)
+    round_count = solve.round - standing.full_round
+    max_error_percent = STANDING_ERROR_PERCENTS[round_count >= PROMPT_ROUND_COUNT]
+    is_stale = (
+        accuracy.error_percent > TARGET_ERROR_PERCENT and standing.measure_error(accuracy) > max_error_percent
+    )
+    return include_all_sites(solve) if is_stale or round_count >= MAX_ACTIVE_ROUND_COUNT else solve
+
+
+def include_all_sites(solve: Solve) -> Solve:
+    if (standing := solve.standing) is None:
+        return solve
+    bids, skipped_rounds = solve.bids, solve.participation.skipped_rounds
+    exchange = standing.merge_exchange(solve.exchange, bids.sites)
+    answers = standing.answers.replace_rows(bids.sites, bids.answers)
+    # An answer does not age while its site is not asked.
+    accepted_rounds = np.maximum(bids.accepted_rounds, skipped_rounds * (bids.accepted_rounds > 0))
+    bids = replace(bids.replace_rows(np.arange(solve.site_count), answers), accepted_rounds=accepted_rounds)
+    return replace(solve, exchange=exchange, bids=bids, standing=None)
+
+
+def _start_active_rounds(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Solve:
+    sites = _select_sites(solve, accuracy, is_counted)
+    if not 0 < 2 * len(sites) <= solve.site_count:
+        return solve
+    exchange, answers, standing = split_exchange(
+        solve.exchange, solve.bids.answers, accuracy.sums, is_counted, sites, solve.round
+    )
+    return replace(solve, exchange=exchange, bids=solve.bids.replace_rows(sites, answers), standing=standing)
+
+
+def _select_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Int64Array:
+    exchange, bids = solve.exchange, solve.bids
+    is_congested = np.asarray(accuracy.congestion.sides.any((1, 2)))[exchange.zones.site_zones]
+    is_selected = ((bids.answered_rounds < solve.round) | is_congested) & ~bids.is_contained
+    for scores in (compute_step_shares(exchange, accuracy.sums), accuracy.site_residuals_w):
+        candidates = np.flatnonzero(is_counted & ~is_selected)
+        ranking = candidates[np.argsort(-scores[candidates], kind="stable")]
+        is_selected[ranking[: 1 + solve.site_count // SELECTION_DIVISOR]] = True
+    return np.flatnonzero(is_selected)
