@@ -145,7 +145,11 @@ class ExtremeDistrict(District):
             Fallback(site, self.height + 1, interval, vector),
             SolveRequest(site, self.height + 1),
             Tariff(
-                site, self.height + 1, interval, vector, *random.choices([0, self.limit_w, MAX_POWER_W], k=2)
+                site,
+                self.height + 1,
+                interval,
+                vector,
+                encode_power_vector(self._draw_vector(random.choice([self.limit_w, MAX_POWER_W]))),
             ),
         ]
         return [self.sign(random.choice(payloads), site)]

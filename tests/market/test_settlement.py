@@ -152,7 +152,7 @@ PAYLOADS = st.one_of(
     st.builds(Dispute, COUNTERS, st.text(max_size=3)),
     st.builds(Ruling, COUNTERS, COUNTERS, st.sampled_from(Verdict), st.none() | INDEXES, COUNTERS),
     st.builds(PaymentBatch, COUNTERS, COUNTERS, st.tuples(PAYMENTS, PAYMENTS), TIMES_MS),
-    st.builds(Tariff, INDEXES, COUNTERS, COUNTERS, TARIFF_PRICES, INDEXES, INDEXES),
+    st.builds(Tariff, INDEXES, COUNTERS, COUNTERS, TARIFF_PRICES, TARIFF_PRICES),
 )
 
 

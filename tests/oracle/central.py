@@ -8,6 +8,9 @@ from tests.oracle.model import DT, INTERVAL_COUNT, PlanInputs, SiteModel
 from tests.oracle.program import Program, sum_affines
 
 SOLVER_TOLERANCE = 1e-9
+# A feeder limit of 0 holds only to the rounding of its sites' rows.
+MIN_LIMIT_KW = 0.1
+UNLIMITED_KW = 1e9
 
 
 @dataclass
@@ -25,6 +28,32 @@ class Optimum:
     """The value of every variable. The sites' variables come first, in the scenario's order."""
     prices: np.ndarray
     """The shadow prices per kWh, shaped (market, interval)."""
+
+
+def get_feeder_limits(scenario, first_interval):
+    """Return by feeder id its lowest and its highest flow in kW, each shaped (market, interval)."""
+    limits_by_feeder = {}
+    for feeder in scenario.feeders:
+        limits_kw = limits_by_feeder[feeder.id] = np.full((2, 2, INTERVAL_COUNT), UNLIMITED_KW)
+        for market, limits in enumerate((feeder.electricity, feeder.heat)):
+            for side, series in enumerate((limits.max_supply_kw, limits.max_draw_kw) if limits else ()):
+                if series is not None:
+                    limits_kw[side, market] = scenario.forecast.get_series(
+                        series, first_interval, INTERVAL_COUNT
+                    )
+        limits_kw[0] *= -1
+    return limits_by_feeder
+
+
+def compute_overloads(scenario, first_interval, rows_kw):
+    """Return by feeder id the most by which the rows, which are by site id, pass one of its limits."""
+    overloads_kw = {}
+    for feeder, (lowest_kw, highest_kw) in get_feeder_limits(scenario, first_interval).items():
+        flow_kw = sum(rows_kw[site.id] for site in scenario.sites if site.feeder == feeder)
+        overloads_kw[feeder] = np.abs(
+            flow_kw - flow_kw.clip(lowest_kw.clip(max=-MIN_LIMIT_KW), highest_kw.clip(MIN_LIMIT_KW))
+        ).max()
+    return overloads_kw
 
 
 def list_feeder_flows(scenario, inputs, models, feeder):
@@ -60,7 +89,7 @@ def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0
     inputs = inputs or PlanInputs(scenario.start_interval)
     program, models, excesses_kw = build_district(scenario, inputs)
     sites = [site for site in scenario.sites if site.id in models]
-    for feeder, limits_kw in inputs.feeder_limits_kw.items():
+    for feeder, limits_kw in get_feeder_limits(scenario, inputs.first_interval).items():
         for market, flow_kw in enumerate(list_feeder_flows(scenario, inputs, models, feeder)):
             program.require_between(flow_kw, *limits_kw[:, market])
     balance_rows = []

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from gridquorum.simulation.scenario import load_scenario
-from tests.oracle.central import solve_central
+from tests.oracle.central import compute_overloads, solve_central
 from tests.oracle.model import INTERVAL_COUNT, MARKETS, PlanInputs
 from tests.oracle.program import InfeasibleError
 from tests.oracle.run_files import RunFileError, get_schedule_path, get_state_path, read_json, read_schedule
@@ -111,6 +111,7 @@ class RunChecker:
                 inputs.previous_kw = align_rows(previous[0], schedule.first_interval)
             result.held_site_count = len(inputs.held_kw)
             self._check_balance(schedule, solve, result)
+            self._check_feeders(schedule, result)
             self._check_sites(schedule, inputs, result)
             self._check_states(inputs, previous, result)
             self._check_cost(inputs, solve, result)
@@ -151,6 +152,12 @@ class RunChecker:
             result.problems.append(
                 f"max_imbalance_kw is {result.max_imbalance_kw:.3f}; reported {solve['max_imbalance_kw']}"
             )
+
+    def _check_feeders(self, schedule, result):
+        overloads_kw = compute_overloads(self._scenario, schedule.first_interval, schedule.rows_kw)
+        for feeder, overload_kw in overloads_kw.items():
+            if overload_kw > ROUNDING_KW:
+                result.problems.append(f"feeder {feeder} is overloaded by {overload_kw:.3f} kW")
 
     def _check_sites(self, schedule, inputs, result):
         result.cost = result.max_deviation_kw = 0.0

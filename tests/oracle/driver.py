@@ -20,9 +20,11 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.payloads import Bid, Fallback
 from gridquorum.protocol.steps import decode_steps
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, VECTOR_SHAPE
-from gridquorum.simulation.founding import found_district
+from gridquorum.simulation.founding import District, found_district
 from gridquorum.simulation.generator import generate_scenario
+from gridquorum.simulation.physics.feeder_owners import FeederOwners
 from gridquorum.simulation.scenario import load_scenario
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
@@ -69,10 +71,10 @@ class Driver:
         self.shift_w = np.zeros(VECTOR_SHAPE, np.int64)
         # The site index and device type of each outage.
         self.outages = set()
-        self.feeder_limits_kw = {}
         self.state = market.create_state(self.genesis)
         self.height, self.time_ms = 0, 0
         self.problems, self.previous_w, self.solve_end = [], None, None
+        self._owners = FeederOwners(scenario, District(self.genesis, district.keys))
 
     def run_step(self, step):
         self.change_inputs(step)
@@ -84,7 +86,8 @@ class Driver:
         ]
         self.time_ms = max(self.time_ms, (self.interval - 1) * INTERVAL_MS)
         faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
-        self._commit([self._sign_fallback(site) for site in faulty_sites], closes_round=False)
+        restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
+        self._commit([*map(self._sign_fallback, faulty_sites), *restrictions], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, ())
         # The oracle knows no credit limits.
         accounts = self.state.accounts
@@ -128,7 +131,9 @@ class Driver:
     def limit_feeder(self, feeder, limit_kw):
         """Limit its electricity in both directions."""
         name, limit_w = self.genesis.feeders[feeder].feeder, round(1000 * limit_kw)
-        self.feeder_limits_kw[name] = np.array([[[-limit_w / 1000], [-1e9]], [[limit_w / 1000], [1e9]]])
+        feeders = [item for item in self.scenario.feeders if item.id != name]
+        feeders.append(FeederSpecification(name, FlowLimits(limit_w / 1000, limit_w / 1000)))
+        self.scenario = structs.replace(self.scenario, feeders=tuple(feeders))
         limits = FeederLimits(feeder, 0, (Bounds(limit_w, limit_w), None))
         self.state.roster.members.feeder_limits[feeder] = [limits]
 
@@ -139,7 +144,7 @@ class Driver:
 
     def describe_inputs(self):
         """Return the current plan's inputs in the oracle's terms."""
-        inputs = PlanInputs(self.interval, self.shift_w / 1000, feeder_limits_kw=self.feeder_limits_kw)
+        inputs = PlanInputs(self.interval, self.shift_w / 1000)
         for index, site in enumerate(self.scenario.sites):
             inputs.states[site.id] = self._describe_states(index)
             if self.previous_w is not None:

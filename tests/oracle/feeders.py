@@ -11,7 +11,7 @@ from functools import partial
 
 import numpy as np
 
-from tests.oracle.central import solve_central
+from tests.oracle.central import compute_overloads, solve_central
 from tests.oracle.differential import Verdict, judge_solve, print_summary
 from tests.oracle.driver import Driver, load_district
 
@@ -41,11 +41,10 @@ def run_district(name, steps, peak_share, fault="none", **parameter_values):
         fields = len(driver.keys), result.kind, result.round_count, result.is_published
         verdicts.append(Verdict(driver.scenario.seed, index, *fields, *judgement))
         if result.is_published:
-            flows_kw = sum_flows(driver, driver.state.schedule.plan.power_w / 1000)
-            for card, flow_kw in zip(driver.genesis.feeders, flows_kw, strict=True):
-                limits_kw = driver.feeder_limits_kw.get(card.feeder)
-                if limits_kw is not None and np.abs(flow_kw).max() > limits_kw[1, 0, 0] + 1e-6:
-                    verdicts[-1] = verdicts[-1]._replace(is_tolerable=False)
+            site_ids = (site.id for site in driver.scenario.sites)
+            rows_kw = dict(zip(site_ids, driver.state.schedule.plan.power_w / 1000, strict=True))
+            if max(compute_overloads(driver.scenario, driver.interval, rows_kw).values(), default=0) > 1e-6:
+                verdicts[-1] = verdicts[-1]._replace(is_tolerable=False)
         if violations := verdicts[-1].list_violations():
             print(f"{', '.join(violations)}: {verdicts[-1]} {driver.solve_end.failure or ''}", flush=True)
     logging.disable(logging.NOTSET)
@@ -56,7 +55,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("districts", nargs="+", help="a directory, or SITES:SEASON:SEED")
     parser.add_argument("--steps", default="rdrrdr")
-    parser.add_argument("--peak-share", type=float, default=0.85, help="0 for no limits")
+    parser.add_argument("--peak-share", type=float, default=0.85, help="0 for the scenario's limits only")
     parser.add_argument("--fault", default="none")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()

@@ -25,8 +25,6 @@ class PlanInputs:
     held_kw: dict = field(default_factory=dict)
     previous_kw: dict = field(default_factory=dict)
     """Site id to its row of the schedule in force, aligned with this plan; NaN where that has ended."""
-    feeder_limits_kw: dict = field(default_factory=dict)
-    """Feeder id to its lowest and its highest flow."""
 
 
 class SiteModel:
@@ -214,8 +212,8 @@ class SiteModel:
     def _add_grid(self, device, state):
         import_price = self._get_series(device.import_price)
         export_price = np.minimum(self._get_series(device.export_price), import_price)
-        imported = self._add_variables(0, device.max_import_kw, import_price)
-        exported = self._add_variables(0, device.max_export_kw, -export_price)
+        imported = self._add_variables(0, self._get_series(device.max_import_kw), import_price)
+        exported = self._add_variables(0, self._get_series(device.max_export_kw), -export_price)
         self._draws["electricity"].append(exported - imported)
         if device.peak_charge_per_kw:
             self._add_peak_charge(device, imported, state.get("peak_kw") or 0.0)
@@ -225,7 +223,9 @@ class SiteModel:
         months = [datetime.datetime.fromtimestamp(time, self._forecast.timezone).month for time in times]
         first_indexes = np.array([months.index(month) for month in months])
         is_first = first_indexes == np.arange(INTERVAL_COUNT)
-        excess = self._add_variables(0, is_first * grid.max_import_kw, grid.peak_charge_per_kw / DT)
+        excess = self._add_variables(
+            0, is_first * self._get_series(grid.max_import_kw).max(), grid.peak_charge_per_kw / DT
+        )
         paid_kw = np.maximum(np.where(first_indexes == 0, peak_kw, 0), grid.base_peak_kw)
         self._program.require_between(imported - excess[first_indexes], upper=paid_kw)
 
@@ -235,7 +235,7 @@ class SiteModel:
             0,
             np.where(is_charged, np.inf, 0),
             grid.rescheduling_cost_per_kwh,
-            scale=0.05 * grid.max_import_kw,
+            scale=0.05 * self._get_series(grid.max_import_kw).max(),
         )
         change = (self.draw_kw[0] - previous_kw)[is_charged]
         self._program.require_between(change - distance[is_charged], upper=0.0)

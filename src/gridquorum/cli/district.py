@@ -30,6 +30,15 @@ Fingerprint = Annotated[
 ]
 
 
+def find_feeder(members: "Members", name: str) -> int:
+    from gridquorum.config.validation import suggest_name
+
+    names = [card.feeder for card in members.feeders]
+    if name not in names:
+        raise InputError(f"the district has no feeder {name!r}{suggest_name(name, names)}")
+    return names.index(name)
+
+
 def find_site(sites: "Sequence[SiteCard]", site_id: str) -> int:
     for site, card in enumerate(sites):
         if card.site_id == site_id:

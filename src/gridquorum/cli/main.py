@@ -19,6 +19,7 @@ from gridquorum.cli import (
     meter,
     payments,
     read,
+    restrict,
     scenario,
     serve,
     simulate,
@@ -101,6 +102,7 @@ app.command("account")(payments.run_account)
 app.command("payment")(payments.run_payment)
 app.command("dispute")(cases.run_dispute)
 app.command("ruling")(cases.run_ruling)
+app.command("restrict")(restrict.run_restrict)
 app.command("read")(read.run_read)
 app.command("serve")(serve.run_serve)
 app.command("worker")(simulate.run_worker)

@@ -86,20 +86,23 @@ def describe_change(members: Members, change: Change) -> str:
         case FeederAddition():
             return f"add {describe_card(change.card)}"
         case FeederLimits():
-            return (
-                f"limit feeder {members.feeders[change.feeder].feeder} to {_describe_bounds(change.bounds)}"
-            )
+            return f"limit feeder {members.feeders[change.feeder].feeder} to {_describe_limits(change)}"
         case ConnectionIncrease():
             return f"raise the connection limits of {describe_card(change.card)}"
         case MeterExchange():
             return f"meter {change.card.serial} with key {format_fingerprint(change.card.key)} is installed"
 
 
-def _describe_bounds(bounds: tuple[Bounds | None, Bounds | None]) -> str:
+def _describe_limits(limits: FeederLimits) -> str:
+    firm = f"; its owner may restrict it down to {_describe_bounds(limits.firm_bounds, 'the same')}"
+    return _describe_bounds(limits.bounds) + (firm if any(limits.firm_bounds) else "")
+
+
+def _describe_bounds(bounds: tuple[Bounds | None, Bounds | None], absent_text: str = "any") -> str:
     return ", ".join(
         f"{market} {-item.max_supply_w / 1000:g} to {item.max_draw_w / 1000:g} kW"
         if item
-        else f"any {market}"
+        else f"{absent_text} {market}"
         for market, item in zip(MARKETS, bounds, strict=True)
     )
 
@@ -110,7 +113,11 @@ def describe_members(members: Members) -> list[str]:
         lines.append(f"{site:4d} {describe_card(card)}, bidding key {format_fingerprint(card.bidding_key)}")
         if (final_interval := members.final_intervals.get(site)) is not None:
             lines[-1] += f"; has left, final bill for {format_time(final_interval * INTERVAL_MS)}"
-    lines += [f"{index:4d} {describe_card(card)}" for index, card in enumerate(members.feeders)]
+    for index, feeder in enumerate(members.feeders):
+        lines.append(f"{index:4d} {describe_card(feeder)}")
+        lines += [
+            f"     limits: {_describe_limits(item)}" for item in members.feeder_limits.get(index, [])[-1:]
+        ]
     lines += [f"{i:4d} auditor: key {format_fingerprint(key)}" for i, key in enumerate(members.auditor_keys)]
     return lines + [
         f"Height {applied.height}: {describe_change(members, applied.change)}" for applied in members.changes

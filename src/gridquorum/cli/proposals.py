@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Final
 
 import typer
 
-from gridquorum.cli.district import DistrictPath, Fingerprint, KeyPath, find_site, load_members
+from gridquorum.cli.district import DistrictPath, Fingerprint, KeyPath, find_feeder, find_site, load_members
 from gridquorum.cli.times import get_time_ms, parse_time_ms
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import MAX_POWER_W
@@ -176,22 +176,26 @@ def run_feeder_limits(
     output_path: OutputPath,
     electricity_kw: LimitsOption = None,
     heat_kw: LimitsOption = None,
+    firm_electricity_kw: LimitsOption = None,
+    firm_heat_kw: LimitsOption = None,
     key_path: KeyPath = None,
     fingerprint: Fingerprint = None,
 ) -> None:
-    """Propose to record a feeder's limits. A market without the option has none. Solves do not apply them."""
-    from gridquorum.config.validation import suggest_name
+    """Propose a feeder's limits, and the firm ones below which its owner cannot restrict it.
+
+    A market without the first option has no limits. Without the second, its owner cannot restrict it.
+    """
     from gridquorum.protocol.changes import FeederLimits
 
-    bounds = (_convert_limits("--electricity-kw", electricity_kw), _convert_limits("--heat-kw", heat_kw))
-    members = load_members(district_path, fingerprint, key_path)
-    names = [card.feeder for card in members.feeders]
-    if name not in names:
-        raise InputError(f"the district has no feeder {name!r}{suggest_name(name, names)}")
-    feeder = names.index(name)
-    _write_proposal(
-        members, FeederLimits(feeder, len(members.feeder_limits.get(feeder, ())), bounds), output_path
+    bounds = (convert_limits("--electricity-kw", electricity_kw), convert_limits("--heat-kw", heat_kw))
+    firm_bounds = (
+        convert_limits("--firm-electricity-kw", firm_electricity_kw),
+        convert_limits("--firm-heat-kw", firm_heat_kw),
     )
+    members = load_members(district_path, fingerprint, key_path)
+    feeder = find_feeder(members, name)
+    revision = len(members.feeder_limits.get(feeder, ()))
+    _write_proposal(members, FeederLimits(feeder, revision, bounds, firm_bounds), output_path)
 
 
 @app.command("raise-limit")
@@ -228,7 +232,7 @@ def run_replace_grid(
     _write_proposal(load_members(district_path, fingerprint, key_path), GridReplacement(card), output_path)
 
 
-def _convert_limits(option: str, limits_kw: tuple[float, float] | None) -> "Bounds | None":
+def convert_limits(option: str, limits_kw: tuple[float, float] | None) -> "Bounds | None":
     from gridquorum.protocol.genesis import Bounds
 
     if limits_kw is None:

@@ -18,11 +18,14 @@ def run_generate(
     day_count: Annotated[int, typer.Option("--days", help="Days that can be simulated.")] = 3,
     seed: Annotated[int, typer.Option(help="The same seed gives the same district.")] = 1,
     is_flat: Annotated[bool, typer.Option("--flat", help="Spread the supply over many equal sites.")] = False,
+    has_feeder_limits: Annotated[
+        bool, typer.Option("--feeder-limits", help="Give a fifth of the feeders a limit that binds.")
+    ] = False,
 ) -> None:
     """Generate a district. Existing files are never overwritten."""
     from gridquorum.simulation.generator import generate_scenario
 
-    generate_scenario(directory, site_count, season.lower(), day_count, seed, is_flat)
+    generate_scenario(directory, site_count, season.lower(), day_count, seed, is_flat, has_feeder_limits)
     typer.echo(f"Wrote a {site_count:,}-site, {day_count}-day {season.lower()} scenario to {directory}")
 
 

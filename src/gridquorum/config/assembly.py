@@ -54,6 +54,10 @@ def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> 
     _check_membership(located_cards)
     _check_feeder_ratings(located_cards)
     cards = sorted((card for _, card in located_cards), key=get_card_name)
+    feeder_ids = {card.feeder for card in cards if isinstance(card, FeederCard)}
+    for name in charter.feeder_ids:
+        if name not in feeder_ids:
+            raise InputError(f"the charter's feeder {name!r} has no card{suggest_name(name, feeder_ids)}")
     return Genesis(
         name=charter.name,
         first_interval=charter.first_interval,

@@ -10,10 +10,40 @@ from gridquorum.config.parameter_table import convert_table, define_table_type
 from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.founding_limits import store_limits
+from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.parameters import Currency
 from gridquorum.protocol.stored_parameters import ParameterValues
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS, MAX_POWER_W
+
+_PowerKw = Annotated[float, msgspec.Meta(ge=0, le=MAX_POWER_W // 1000)]
+
+
+class _FlowLimits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    max_draw_kw: _PowerKw
+    max_supply_kw: _PowerKw
+    # The least to which the feeder's owner may restrict each limit. By default it may not lower it.
+    firm_draw_kw: _PowerKw | None = None
+    firm_supply_kw: _PowerKw | None = None
+
+    def __post_init__(self) -> None:
+        if (self.firm_draw_kw or 0) > self.max_draw_kw or (self.firm_supply_kw or 0) > self.max_supply_kw:
+            raise ValueError(
+                "`firm_draw_kw` and `firm_supply_kw` must not exceed `max_draw_kw` and `max_supply_kw`"
+            )
+
+    def convert_to_bounds(self) -> tuple[Bounds, Bounds | None]:
+        limits_kw, firm_kw = (self.max_draw_kw, self.max_supply_kw), (self.firm_draw_kw, self.firm_supply_kw)
+        lowest_kw = (limit if firm is None else firm for limit, firm in zip(limits_kw, firm_kw, strict=True))
+        bounds, firm_bounds = (Bounds(*(round(1000 * kw) for kw in pair)) for pair in (limits_kw, lowest_kw))
+        return bounds, None if firm_kw == (None, None) else firm_bounds
+
+
+class _Feeder(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    id: str
+    electricity: _FlowLimits | None = None
+    heat: _FlowLimits | None = None
 
 
 class Charter(NamedTuple):
@@ -21,6 +51,8 @@ class Charter(NamedTuple):
     first_interval: int
     # Only those that the file sets.
     parameter_values: ParameterValues
+    # Those whose limits are among `parameter_values`.
+    feeder_ids: tuple[str, ...] = ()
 
 
 def read_charter(path: Path) -> Charter:
@@ -30,6 +62,7 @@ def read_charter(path: Path) -> Charter:
         ("start", Timestamp),
         ("typical_price_per_kwh", Annotated[float, msgspec.Meta(gt=0, le=1e6)] | None, None),
         ("currency", Currency, ""),
+        ("feeders", tuple[_Feeder, ...], ()),
         ("parameters", table_type, table_type()),
     ]
     file: Any = read_toml(path, msgspec.defstruct("CharterFile", fields, forbid_unknown_fields=True))
@@ -48,4 +81,11 @@ def read_charter(path: Path) -> Charter:
         values.setdefault(
             "billing.price_cap_micros_per_kwh", unit.compute_price_cap(file.typical_price_per_kwh)
         )
-    return Charter(file.name, first_interval, values)
+    feeder_ids = tuple(feeder.id for feeder in file.feeders)
+    for feeder in file.feeders:
+        if feeder_ids.count(feeder.id) > 1:
+            raise InputError(f"{path}: two `feeders` have the `id` {feeder.id!r}")
+        for market in MARKETS:
+            if limits := getattr(feeder, market):
+                values |= store_limits(feeder.id, market, *limits.convert_to_bounds())
+    return Charter(file.name, first_interval, values, feeder_ids)

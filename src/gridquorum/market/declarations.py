@@ -1,4 +1,4 @@
-"""Applies the entries that are neither bids nor readings: sites' declarations and validators' notices."""
+"""Applies the entries that are neither bids nor readings: declarations, restrictions and notices."""
 
 from collections.abc import Sequence
 from typing import Final
@@ -6,11 +6,13 @@ from typing import Final
 from msgspec import structs
 
 from gridquorum.market.block import Findings, IndexedEntry
+from gridquorum.market.feeder_limits import compute_feeder_limits
+from gridquorum.market.restrictions import apply_restriction, find_replay_reason, is_signed_by_owner
 from gridquorum.market.standing import Declaration, apply_declaration, is_fresh, limit_request_rate
 from gridquorum.market.state import State
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Flag, Reason
-from gridquorum.protocol.payloads import Rejoin, SolveRequest, VoteEvidence
+from gridquorum.protocol.payloads import FeederRestriction, Rejoin, SolveRequest, VoteEvidence
 
 # Older nonces are forgotten; committing one again is harmless.
 MAX_REJOIN_COUNT: Final = 256
@@ -35,6 +37,8 @@ def apply_declarations(
             elif reason is None and isinstance(payload, SolveRequest):
                 standings[site], reason = limit_request_rate(standings[site], time_ms)
                 state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
+        elif reason is None and isinstance(payload, FeederRestriction):
+            state, reason = _restrict_feeder(state, entry, payload, time_ms)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
             reason = _find_notice_error(state, payload)
             if reason is None:
@@ -50,6 +54,8 @@ def is_declaration_pending(state: State, entry: Entry) -> bool:
         return False
     if isinstance(payload, Declaration):
         return is_fresh(state.standings[payload.site], payload)
+    if isinstance(payload, FeederRestriction):
+        return find_replay_reason(state.restrictions, entry, payload) is None
     return isinstance(payload, Rejoin | VoteEvidence) and _find_notice_error(state, payload) is None
 
 
@@ -57,6 +63,8 @@ def _find_key_error(state: State, entry: Entry) -> Reason | None:
     payload, roster = entry.payload, state.roster
     if isinstance(payload, Declaration):
         is_authorized = roster.is_bidding_key(payload.site, entry.public_key)
+    elif isinstance(payload, FeederRestriction):
+        is_authorized = is_signed_by_owner(roster.members, entry.public_key, payload)
     elif isinstance(payload, Rejoin):
         cards = roster.committee.cards
         is_authorized = (
@@ -66,6 +74,20 @@ def _find_key_error(state: State, entry: Entry) -> Reason | None:
         # Evidence proves itself, so anyone may submit it.
         is_authorized = isinstance(payload, VoteEvidence)
     return None if is_authorized else Reason.WRONG_KEY
+
+
+def _restrict_feeder(
+    state: State, entry: Entry, payload: FeederRestriction, time_ms: int
+) -> tuple[State, Reason | None]:
+    """Ask for a solve if a limit of the latest plan changes."""
+    members = state.roster.members
+    restrictions, reason = apply_restriction(members, state.restrictions, entry, payload, time_ms)
+    old_w, new_w = (
+        compute_feeder_limits(members, item, payload.feeder, state.rolled_interval)
+        for item in (state.restrictions, restrictions)
+    )
+    is_requested = state.is_solve_requested or bool((old_w != new_w).any())
+    return structs.replace(state, restrictions=restrictions, is_solve_requested=is_requested), reason
 
 
 def _find_notice_error(state: State, notice: Rejoin | VoteEvidence) -> Reason | None:

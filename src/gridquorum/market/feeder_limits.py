@@ -4,16 +4,46 @@ import numpy as np
 
 from gridquorum.market.exchange.zones import UNLIMITED_W, Zones
 from gridquorum.market.members.topology import Topology
-from gridquorum.protocol.units import HORIZON
+from gridquorum.market.restrictions import Restrictions
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
 
 
-def create_zones(topology: Topology) -> Zones:
-    limits_w = {}
-    for feeder, revisions in topology.members.feeder_limits.items():
-        if any(bounds := revisions[-1].bounds):
-            ranges_w = [
-                (-item.max_supply_w, item.max_draw_w) if item else (-UNLIMITED_W, UNLIMITED_W)
-                for item in bounds
-            ]
-            limits_w[feeder] = np.array(ranges_w, np.int64).T[:, :, None].repeat(HORIZON, 2)
+def create_zones(topology: Topology, restrictions: Restrictions, first_interval: int) -> Zones:
+    limits_w = compute_limits(topology, restrictions, first_interval)
     return Zones.create(topology.meter_feeders[: topology.site_count], limits_w)
+
+
+def compute_limits(
+    topology: Topology, restrictions: Restrictions, first_interval: int
+) -> dict[int, Int64Array]:
+    """Return `compute_feeder_limits` of each feeder that has limits."""
+    return {
+        feeder: compute_feeder_limits(topology.members, restrictions, feeder, first_interval)
+        for feeder, revisions in topology.members.feeder_limits.items()
+        if any(revisions[-1].bounds)
+    }
+
+
+def compute_feeder_limits(
+    members: Members, restrictions: Restrictions, feeder: int, first_interval: int
+) -> Int64Array:
+    """Return the lowest and the highest flow, each by market and interval of a plan from `first_interval`."""
+    limits_w = np.full((2, *VECTOR_SHAPE), UNLIMITED_W, np.int64)
+    for approved in members.feeder_limits.get(feeder, ())[-1:]:
+        for market, (bounds, firm_bounds) in enumerate(
+            zip(approved.bounds, approved.firm_bounds, strict=True)
+        ):
+            if bounds is None:
+                continue
+            pairs_w = np.array((bounds.max_supply_w, bounds.max_draw_w))
+            if firm_bounds and (restriction := restrictions[market].get(feeder)):
+                intervals = range(first_interval, first_interval + HORIZON)
+                items = (restriction.bounds_by_interval.get(interval, bounds) for interval in intervals)
+                # The members may have raised the firm limits since.
+                pairs_w = np.array([(item.max_supply_w, item.max_draw_w) for item in items]).clip(
+                    (firm_bounds.max_supply_w, firm_bounds.max_draw_w), pairs_w
+                )
+            limits_w[:, market] = np.atleast_2d(pairs_w).T
+    limits_w[0] *= -1
+    return limits_w

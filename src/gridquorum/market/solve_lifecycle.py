@@ -82,7 +82,11 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         task=task,
         is_cold=state.warm_start is None,
         exchange=start_exchange(
-            parameters, upper_w - lower_w, state.warm_start, task.first_interval, create_zones(topology)
+            parameters,
+            upper_w - lower_w,
+            state.warm_start,
+            task.first_interval,
+            create_zones(topology, state.restrictions, task.first_interval),
         ),
         bids=bids.contain_sites(get_quarantined_sites(cases)),
         participation=Participation.create(state.is_site_expected),

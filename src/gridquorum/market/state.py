@@ -10,6 +10,7 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange.update import WarmStart
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.restrictions import Restrictions
 from gridquorum.market.schedule import Schedule
 from gridquorum.market.settlement.accounts import Accounts, create_accounts
 from gridquorum.market.solve.solve import Solve
@@ -18,6 +19,7 @@ from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_bytes, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.units import MARKET_COUNT
 
 RecordT = TypeVar("RecordT", bound=Record)
 
@@ -45,6 +47,7 @@ class State(Record, frozen=True):
     rejoins: tuple[tuple[int, bytes], ...] = ()
     # Whether no block of today's rules has followed the migration yet.
     is_migrated: bool = False
+    restrictions: Restrictions = ({},) * MARKET_COUNT
 
 
 def create_state(genesis: Genesis) -> State:

@@ -162,6 +162,9 @@ def _find_limits_error(members: Members, limits: FeederLimits) -> str | None:
         return f"the district has no feeder {limits.feeder}"
     if limits.revision != len(members.feeder_limits.get(limits.feeder, ())):
         return "the feeder's limits have changed since the proposal was written"
+    for bounds, firm_bounds in zip(limits.bounds, limits.firm_bounds, strict=True):
+        if firm_bounds and not (bounds and bounds.covers(firm_bounds)):
+            return "a market's firm limits need limits that are at least as high"
     return None
 
 

@@ -75,6 +75,8 @@ class FeederLimits(Record, frozen=True, tag=9):
     # The number of earlier FeederLimits of this feeder.
     revision: Counter
     bounds: tuple[Bounds | None, Bounds | None]
+    # The least to which its owner may restrict it; None if the owner may not.
+    firm_bounds: tuple[Bounds | None, Bounds | None] = (None, None)
 
 
 class ConnectionIncrease(Record, frozen=True, tag=10):

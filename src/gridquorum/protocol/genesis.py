@@ -30,6 +30,9 @@ class Bounds(Record, frozen=True):
     max_draw_w: PowerLimit
     max_supply_w: PowerLimit
 
+    def covers(self, other: "Bounds") -> bool:
+        return self.max_draw_w >= other.max_draw_w and self.max_supply_w >= other.max_supply_w
+
 
 class ValidatorCard(Record, frozen=True):
     name: Name

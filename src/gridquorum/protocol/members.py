@@ -24,6 +24,7 @@ from gridquorum.protocol.changes import (
 )
 from gridquorum.protocol.encoding import PublicKey, decode, encode
 from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.founding_limits import load_limits
 from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.stored_parameters import replace_parameters
@@ -55,7 +56,9 @@ class Members:
         # By meter number.
         self.service_counts: dict[int, int] = {}
         # By feeder, oldest first.
-        self.feeder_limits: dict[int, list[FeederLimits]] = {}
+        self.feeder_limits: dict[int, list[FeederLimits]] = {
+            item.feeder: [item] for item in load_limits(genesis)
+        }
         self.parameter_revision = 0
         # Including the revoked ones.
         self.used_keys = {

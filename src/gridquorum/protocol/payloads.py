@@ -1,14 +1,22 @@
 """What sites, meters and validators write to the ledger."""
 
+from typing import Annotated
+
+from msgspec import Meta
+
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import Counter, Digest, Index, PowerVector, Record
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.payments import PaymentBatch, Tariff
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT
 from gridquorum.protocol.votes import Vote
 
 # How far a reading may be ahead of its block. Block time is within 2 s of the validators' clocks.
 MAX_CLOCK_SKEW_MS = 10_000
+# In intervals: how many fit one FeederRestriction, and how far ahead it may end.
+MAX_RESTRICTION_LENGTH = 2 * HORIZON
+MAX_RESTRICTION_LEAD_COUNT = 8 * HORIZON
 # Solve and round.
 RoundId = tuple[int, int]
 
@@ -73,6 +81,18 @@ class VoteEvidence(Record, frozen=True, tag=7):
     second: Vote
 
 
+class FeederRestriction(Record, frozen=True, tag=8):
+    """A feeder owner's limits for consecutive intervals. They replace its earlier ones for those only."""
+
+    feeder: Index
+    # Increases for each feeder and market.
+    sequence: Counter
+    market: Annotated[int, Meta(ge=0, lt=MARKET_COUNT)]
+    first_interval: Counter
+    # At least the feeder's firm limits. The approved limits apply where they are lower.
+    bounds: Annotated[tuple[Bounds, ...], Meta(max_length=MAX_RESTRICTION_LENGTH)]
+
+
 Payload = (
     Bid
     | Fallback
@@ -87,4 +107,5 @@ Payload = (
     | Proposal
     | PaymentBatch
     | Tariff
+    | FeederRestriction
 )

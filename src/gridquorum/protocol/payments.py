@@ -4,7 +4,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Index, PowerLimit, Record, Vector32
+from gridquorum.protocol.encoding import Counter, Index, PowerVector, Record, Vector32
 
 # So that a batch fits one entry.
 MAX_PAYMENT_COUNT: Final = 200
@@ -40,6 +40,6 @@ class Tariff(Record, frozen=True, tag=31):
     first_interval: Counter
     # Two rows: the import price, then the export price.
     prices_micros_per_kwh: Vector32
-    # The site's other devices may trade more, on which it keeps the whole price.
-    max_import_w: PowerLimit
-    max_export_w: PowerLimit
+    # Two rows: the import limit, then the export limit. The site's other devices may trade more, on which it
+    # keeps the whole price.
+    limits_w: PowerVector

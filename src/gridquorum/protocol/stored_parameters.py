@@ -86,7 +86,7 @@ def store_parameters(parameters: MarketParameters | ParameterValues) -> StoredPa
         )
 
     positional = pop_values(_POSITIONAL_DEFAULTS, "")
-    named = {name: value for name, value in sorted(values.items()) if value != DEFAULT_VALUES[name]}
+    named = {name: value for name, value in sorted(values.items()) if value != DEFAULT_VALUES.get(name)}
     return (*positional, named) if named else positional
 
 

@@ -12,11 +12,12 @@ from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.genesis import FeederCard, Genesis, MeterCard, SiteCard, ValidatorCard, sign_card
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.stored_parameters import store_parameters
+from gridquorum.protocol.stored_parameters import flatten_table, store_parameters
 from gridquorum.protocol.units import MARKET_COUNT, MARKETS, PRICE_SCALE, Int64Array
 from gridquorum.simulation.account_unit import choose_account_unit, find_highest_price, find_typical_price
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.simulation.scenario_feeders import store_feeder_limits
 from gridquorum.site.inputs.device_file import create_site_card, is_grid_connection
 from gridquorum.site.specification import SiteSpecification
 
@@ -87,7 +88,10 @@ def found_district(
             for name, feeder_keys in zip(feeder_names, keys.feeders, strict=True)
         ),
         auditor_keys=(keys.auditor.public_key,),
-        stored_parameters=store_parameters(_fit_parameters(parameters, scenario)),
+        stored_parameters=store_parameters(
+            dict(flatten_table(_fit_parameters(parameters, scenario)))
+            | store_feeder_limits(scenario.feeders, scenario.forecast)
+        ),
     )
     return District(genesis, keys)
 

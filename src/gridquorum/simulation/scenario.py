@@ -12,8 +12,9 @@ from gridquorum.config.toml_files import read_toml
 from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.parameters import Currency
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MINUTE_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, INTERVAL_SECONDS, MARKETS, MINUTE_MS
 from gridquorum.simulation.events import DeviceOutage, Event
+from gridquorum.simulation.scenario_feeders import FeederSpecification, list_limits
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
@@ -42,6 +43,7 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     meter_noise_fraction: Fraction = 0.0
     feeder_loss_fraction: Fraction = 0.0
     sites: Annotated[tuple[SiteSpecification, ...], Meta(min_length=1, max_length=MAX_SITE_COUNT)]
+    feeders: Annotated[tuple[FeederSpecification, ...], Meta(max_length=MAX_SITE_COUNT)] = ()
     events: Annotated[tuple[Event, ...], Meta(max_length=MAX_EVENT_COUNT)] = ()
 
     @property
@@ -55,7 +57,7 @@ class ScenarioFile(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
 
 class Scenario(ScenarioFile, frozen=True, kw_only=True):
-    """A checked scenario. `forecast` begins at `start_interval` and has the columns that devices use."""
+    """A checked scenario. `forecast` begins at `start_interval` and has the columns that series name."""
 
     forecast: Forecast
     end_interval: int | None = None
@@ -76,11 +78,16 @@ def load_scenario(directory: Path) -> Scenario:
         )
     timezone = load_timezone(path, file.timezone)
     _check_sites(path, file.sites)
+    _check_feeders(path, file)
     _check_events(path, file)
+    limit_columns = {
+        f"feeder {feeder_id!r}, `{MARKETS[market]}`": limits.get_columns()
+        for feeder_id, market, limits in list_limits(file.feeders)
+    }
     sources = [ProfileSource(path=item) if isinstance(item, str) else item for item in file.profiles]
     profiles = read_profiles(
         {directory / source.path: source for source in sources},
-        list_column_names(file.sites),
+        list_column_names(file.sites).union(*(item.values() for item in limit_columns.values())),
         timezone,
         file.start_interval,
         range(file.start_interval, file.start_interval + HORIZON),
@@ -89,6 +96,8 @@ def load_scenario(directory: Path) -> Scenario:
     checker = SiteChecker(path, profiles, forecast)
     for site in file.sites:
         checker.check_site(site)
+    for subject, column_by_key in limit_columns.items():
+        checker.check_limit_columns(subject, column_by_key)
     file = msgspec.structs.replace(file, name=file.name or directory.resolve().name)
     return Scenario(
         **msgspec.structs.asdict(file),
@@ -115,6 +124,17 @@ def _check_sites(path: Path, sites: tuple[SiteSpecification, ...]) -> None:
                 raise InputError(f"{location}: site {grid_site_id!r} is already the grid connection")
             grid_site_id = site.id
         check_site_identity(location, site.id, site.feeder, is_grid_connection(site))
+
+
+def _check_feeders(path: Path, file: ScenarioFile) -> None:
+    site_feeders, feeder_ids = {site.feeder for site in file.sites if site.feeder is not None}, set()
+    for feeder in file.feeders:
+        location = f"{path}, feeder {feeder.id!r}"
+        if feeder.id not in site_feeders:
+            raise InputError(f"{location}: no site has this `feeder`{suggest_name(feeder.id, site_feeders)}")
+        if feeder.id in feeder_ids:
+            raise InputError(f"{location}: an earlier feeder has the same `id`")
+        feeder_ids.add(feeder.id)
 
 
 def _check_events(path: Path, file: ScenarioFile) -> None:

@@ -27,6 +27,7 @@ Fraction = Annotated[float, Meta(ge=0, le=1)]
 PowerKw = Annotated[float, Meta(ge=0, le=MAX_POWER_KW)]
 Series = Number | Name
 """A constant, or the name of a forecast column."""
+PowerSeries = PowerKw | Name
 
 
 class _Device(msgspec.Struct, frozen=True, kw_only=True, tag_field="type", forbid_unknown_fields=True):
@@ -177,8 +178,8 @@ class HeatDump(_Device, frozen=True, tag="heat_dump"):
 
 
 class Grid(_Device, frozen=True, tag="grid"):
-    max_import_kw: PowerKw
-    max_export_kw: PowerKw
+    max_import_kw: PowerSeries
+    max_export_kw: PowerSeries
     import_price: Series
     export_price: Series
     rescheduling_cost_per_kwh: NonNegative = 0.03

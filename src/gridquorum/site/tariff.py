@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.encoding import encode_vector32
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, MAX_POWER_W
 from gridquorum.site.planner import SitePlanner
@@ -22,15 +22,16 @@ def create_tariff(planner: SitePlanner, site: int, first_interval: int) -> Tarif
     grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
     if not grids:
         return None
-    prices = np.array(
+    values = np.array(
         [
             [
                 planner.forecast.get_series(item, first_interval, HORIZON)
-                for item in (grid.import_price, grid.export_price)
+                for item in (grid.import_price, grid.export_price, grid.max_import_kw, grid.max_export_kw)
             ]
             for grid in grids
         ]
     )
+    prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
     micros = (
         np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
         * MICROS_PER_CURRENCY
@@ -43,6 +44,5 @@ def create_tariff(planner: SitePlanner, site: int, first_interval: int) -> Tarif
         encode_vector32(
             np.rint(micros).clip(-_MAX_PRICE_MICROS_PER_KWH, _MAX_PRICE_MICROS_PER_KWH).astype(np.int64)
         ),
-        min(round(1000 * sum(grid.max_import_kw for grid in grids)), MAX_POWER_W),
-        min(round(1000 * sum(grid.max_export_kw for grid in grids)), MAX_POWER_W),
+        encode_power_vector(np.rint(1000 * limits_kw).clip(0, MAX_POWER_W).astype(np.int64)),
     )

@@ -14,8 +14,9 @@ TRADE, DEVIATION, DEVIATION_ADDER, RESTITUTION, PENALTY, RENT, DEFAULT, MISSED_R
 
 Bill = namedtuple(
     "Bill",
-    "site interval scheduled_w metered_wh correction_wh is_estimated lines held deposit salt account",
-    defaults=(0, 0, b"", None),
+    "site interval scheduled_w metered_wh correction_wh is_estimated lines held deposit salt account "
+    "feeder_prices",
+    defaults=(0, 0, b"", None, None),
 )
 Account = namedtuple("Account", "uninvoiced invoices required arrears payment payable")
 Summary = namedtuple("Summary", "prices shadow_prices caps is_unplanned batch_number reference_prices")
@@ -60,7 +61,9 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
             verdict.fail("billed", f"interval {document.interval} has {error}")
         if position is None:
             zeros = np.zeros((len(document.bills), 2), np.int64)
-            position = Position(zeros, zeros, document.summary.prices, None, None)
+            position = Position(
+                zeros, zeros, document.summary.prices, None, None, zeros + document.summary.prices
+            )
         for site, bill in enumerate(document.bills):
             errors = _list_errors(district, signed, position, document.summary, bill)
             if bill[:2] != (site, document.interval):
@@ -135,7 +138,10 @@ def _list_errors(district, signed, position, summary, bill):
         or (amounts_micros[RENT, 0] and not is_grid)
     ):
         errors.append("congestion rent that does not go from the grid connection to the members")
-    for market, price in enumerate(position.prices_micros_per_kwh):
+    prices = position.site_prices[bill.site].tolist()
+    if prices != (bill.feeder_prices or summary)[0]:
+        errors.append("other prices than its feeder's")
+    for market, price in enumerate(prices):
         deviation_qwh = 4 * bill.metered_wh[market] - bill.scheduled_w[market]
         row_w = bill.scheduled_w[market]
         missed_qwh = sorted((0, -deviation_qwh, row_w))[1]

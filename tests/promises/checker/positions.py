@@ -7,8 +7,10 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 
-# The first two are by site and market, and the others by market.
-Position = namedtuple("Position", "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices")
+# The first two and the last are by site and market, and the others by market.
+Position = namedtuple(
+    "Position", "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices site_prices"
+)
 
 
 def compute_positions(district, ledger, documents):
@@ -23,21 +25,29 @@ def compute_positions(district, ledger, documents):
         leaves = ledger.get_schedule_leaves(solve.last_height) or []
         if len(leaves) != 1 + len(district.sites):
             continue  # `balanced` reports this.
-        prices = np.frombuffer(decode(leaves[0])[2], "<i8").reshape(2, wire.HORIZON)
-        prices = (prices * 1_000_000 + (1 << wire.PRICE_BITS - 1)) >> wire.PRICE_BITS
+        summary = decode(leaves[0])
+        prices = _convert_prices(summary[2])
+        feeder_prices = {feeder: _convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
+        site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
         power_w = np.array([row.power_w for row in wire.decode_rows(leaves)])
         shift_w = wire.decode_vector(solve.shift)
         for column in range(wire.HORIZON):
             if (interval := solve.first_interval + column) > successor.time_ms // wire.INTERVAL_MS:
-                old = positions.get(interval, Position(0, 0, None, None, None))
+                old = positions.get(interval, Position(0, 0, None, None, None, None))
                 cap = caps.get(interval, district.price_cap_micros_per_kwh)
-                billed_prices = prices[:, column].clip(-cap, cap)
+                billed_prices = site_prices[..., column].clip(-cap, cap)
                 trade_micros = (power_w[..., column] - old.power_w) * billed_prices // wire.QWH_PER_KWH
                 positions[interval] = Position(
                     power_w[..., column],
                     old.traded_micros + trade_micros,
-                    billed_prices.tolist(),
+                    prices[:, column].clip(-cap, cap).tolist(),
                     shift_w[:, column],
                     prices[:, column].tolist(),
+                    billed_prices,
                 )
     return positions
+
+
+def _convert_prices(*vectors):
+    prices = sum(np.frombuffer(vector, "<i8").reshape(2, wire.HORIZON) for vector in vectors)
+    return (prices * 1_000_000 + (1 << wire.PRICE_BITS - 1)) >> wire.PRICE_BITS

@@ -12,7 +12,7 @@ from msgspec.msgpack import decode, encode
 
 HEADER_QUERY, BLOCK_QUERY, SCHEDULE_QUERY = range(3)
 READ_FAILURE_TAG, BLOCK_TAG = 4, 3
-BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG = 1, 2, 3, 5
+BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG, RESTRICTION_TAG = 1, 2, 3, 5, 8
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED, UNCONVERGED = range(4)
 HORIZON = 96
@@ -24,7 +24,7 @@ MERKLE_FANOUT = 8
 
 ReadResult = namedtuple("ReadResult", "headers certificate batches leaves")
 Row = namedtuple("Row", "site first_interval round power_w")
-Site = namedtuple("Site", "name key meter_key is_grid_connection bounds")
+Site = namedtuple("Site", "name key meter_key feeder is_grid_connection bounds")
 Flag = namedtuple("Flag", "site rule validator")
 
 
@@ -123,7 +123,11 @@ class District:
         self.fingerprint = sha256(encode([b"genesis", genesis])).digest()
         self.first_interval = genesis[1]
         self.validator_keys = [card[2] for card in genesis[2]]
-        self.sites = [Site(card[0], card[2], card[3][1], *card[5:7]) for card in genesis[3]]
+        feeders = {card[0]: index for index, card in enumerate(genesis[4])}
+        self.feeder_keys = [card[1] for card in genesis[4]]
+        self.sites = [
+            Site(card[0], card[2], card[3][1], feeders.get(card[4]), *card[5:7]) for card in genesis[3]
+        ]
         meters = [card[3] for card in genesis[3]] + [card[2] for card in genesis[4]]
         self.meter_ratings_w = {key: ratings_w for _, key, ratings_w in meters}
         self.tolerance_w = genesis[6][0]
@@ -133,6 +137,13 @@ class District:
         self.price_cap_micros_per_kwh = named.get("billing.price_cap_micros_per_kwh", 4_000_000)
         scarcity_cap_ppm = named.get("billing.scarcity_cap_ppm", 250_000)
         self.scarcity_cap_micros_per_kwh = self.price_cap_micros_per_kwh * scarcity_cap_ppm // 1_000_000
+        # By feeder and market: the draw and the supply limit.
+        self.feeder_limits_w = {
+            (feeder, market): named[key]
+            for name, feeder in feeders.items()
+            for market, market_name in enumerate(("electricity", "heat"))
+            if (key := f"feeders.{name}.{market_name}.max_w") in named
+        }
         self.validator_count = len(self.validator_keys)
         self.quorum = self.validator_count - (self.validator_count - 1) // 3
 

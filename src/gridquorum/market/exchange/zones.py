@@ -20,7 +20,7 @@ from gridquorum.protocol.units import PRICE_BITS, VECTOR_SHAPE, Int64Array
 UNLIMITED_W: Final = 1 << 60
 # A solve aims this share of a limit below it, so that it can end without an overload.
 LIMIT_SLACK_DIVISOR: Final = 2000
-# Where that slack is less, the rounding of the rows may pass the limit by the rest.
+# It aims at least this far below. The rounding of the rows may pass a smaller limit, such as 0, by the rest.
 MIN_TOLERANCE_W: Final = 100
 MAX_CLEARING_ITERATION_COUNT: Final = 16
 MAX_IMBALANCE_W: Final = 1 << 37
@@ -48,7 +48,8 @@ class Zones(Struct, frozen=True, dict=True):
             np.array([-UNLIMITED_W, UNLIMITED_W])[:, None, None], (2, *VECTOR_SHAPE)
         )
         bounds_w = np.stack([unlimited_w, *(limits_w[feeder] for feeder in feeders)], 1)
-        slack_w = np.abs(bounds_w) // LIMIT_SLACK_DIVISOR
+        slack_w = np.maximum(np.abs(bounds_w) // LIMIT_SLACK_DIVISOR, MIN_TOLERANCE_W * (bounds_w != 0))
+        slack_w = np.minimum(slack_w, np.abs(bounds_w))
         zone_by_feeder = np.zeros(max((int(site_feeders.max()), *feeders)) + 2, np.int64)
         zone_by_feeder[list(feeders)] = np.arange(1, len(feeders) + 1)
         lower_w, upper_w = bounds_w[0] + slack_w[0], bounds_w[1] - slack_w[1]

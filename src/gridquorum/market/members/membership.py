@@ -18,6 +18,7 @@ from gridquorum.protocol.changes import (
     Change,
     ConnectionIncrease,
     FeederAddition,
+    FeederLimits,
     GridReplacement,
     Handover,
     KeyReplacement,
@@ -111,6 +112,8 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
             state = add_site(state, change.card, (block.time_ms // INTERVAL_MS + 1) * INTERVAL_MS - 1)
         case FeederAddition():
             state = add_feeder(state, block.time_ms)
+        case FeederLimits():
+            state = replace(state, is_solve_requested=True)
         case SiteExit():
             state = _stop_trading(state, change.site)
         case SeatReplacement():

@@ -13,7 +13,7 @@ from gridquorum.market.metering.usage import sum_rows
 from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
-from gridquorum.market.settlement.rent import Rent, Tariffs, compute_rent_micros, get_terms
+from gridquorum.market.settlement.rent import Rent, Tariffs, get_terms, trade_rent
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, Int64Array
 
@@ -134,15 +134,10 @@ def trade_plan(
         old = positions.get(interval) or create_empty_position(len(power_w), prices)
         old_w, rents = old.power_w, {}
         for site, tariff in tariffs.items():
-            terms, earlier_micros = (
-                get_terms(tariff, interval),
-                old.rents[site].amount_micros if site in old.rents else 0,
+            powers_w = int(old_w[site, ELECTRICITY]), int(power_w[site, ELECTRICITY])
+            rents[site] = trade_rent(
+                old.rents.get(site), get_terms(tariff, interval), prices[ELECTRICITY], *powers_w
             )
-            new_micros, old_micros = (
-                compute_rent_micros(terms, prices[ELECTRICITY], int(item_w[site, ELECTRICITY]))
-                for item_w in (power_w, old_w)
-            )
-            rents[site] = Rent(earlier_micros + new_micros - old_micros, terms)
         change_w, feeders = power_w - old_w, {}
         site_prices = zone_prices.take(zones, 0) if plan.premiums else zone_prices
         if plan.premiums or old.feeders:

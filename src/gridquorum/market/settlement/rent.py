@@ -4,12 +4,13 @@ from collections.abc import Iterable
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.members.topology import Topology
-from gridquorum.protocol.encoding import PublicKey, Record, decode_vector32
+from gridquorum.protocol.encoding import PublicKey, Record, decode_power_vector, decode_vector32
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON, QWH_PER_KWH, Int64Array
+from gridquorum.protocol.units import HORIZON, MAX_POWER_W, QWH_PER_KWH, Int64Array
 
 # A price within this fraction of the tariff differs from it only by the solve's accuracy.
 TARIFF_TOLERANCE_DIVISOR: Final = 64
@@ -55,7 +56,17 @@ def get_import_prices(tariffs: Iterable[Tariff], intervals: range) -> Int64Array
 def get_terms(tariff: Tariff, interval: int) -> GridTerms:
     column = (interval - tariff.first_interval) % HORIZON
     import_price, export_price = decode_vector32(tariff.prices_micros_per_kwh)[:, column].tolist()
-    return GridTerms(import_price, export_price, tariff.max_import_w, tariff.max_export_w)
+    limits_w = decode_power_vector(tariff.limits_w)[:, column].clip(0, MAX_POWER_W).tolist()
+    return GridTerms(import_price, export_price, *limits_w)
+
+
+def trade_rent(old: Rent | None, terms: GridTerms, price_micros_per_kwh: int, old_w: int, new_w: int) -> Rent:
+    """The old position counts within its own limits, so that the rent pays for buying back a lower limit."""
+    old = old or Rent(0, terms)
+    old_terms = replace(terms, max_import_w=old.terms.max_import_w, max_export_w=old.terms.max_export_w)
+    change_micros = compute_rent_micros(terms, price_micros_per_kwh, new_w)
+    change_micros -= compute_rent_micros(old_terms, price_micros_per_kwh, old_w)
+    return Rent(old.amount_micros + change_micros, terms)
 
 
 def compute_rent_micros(terms: GridTerms, price_micros_per_kwh: int, power_w: int) -> int:

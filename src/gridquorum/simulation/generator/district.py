@@ -9,13 +9,14 @@ and generate most of what the grid connection would import.
 
 import collections
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from gridquorum.protocol.units import HORIZON, MARKETS, FloatArray
 from gridquorum.simulation.generator.devices import DeviceGenerator
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site import specification as spec
 from gridquorum.site.inputs.input_limits import list_power_ranges
 
@@ -24,6 +25,8 @@ STANDBY_FACTORY_SHARE = 0.15
 STANDBY_MARGIN = 1.1  # Also covers a demand-response shift.
 CONNECTION_MARGIN = 1.15
 GRID_LIMIT_SHARE = 0.9  # Of the first day's peak import, so that the limit binds.
+FEEDER_LIMIT_SHARE = 0.85  # Likewise of a limited feeder's.
+LIMITED_FEEDER_SHARE = 0.2
 FLAT_SITES_PER_CENTRE = 10
 FLAT_GRID_SHARE = 0.08
 MIN_SIZE_KW, MAX_SIZE_KW = 15.0, 6000.0
@@ -114,6 +117,40 @@ def generate_sites(
         devices=(spec.Grid(import_kw, export_kw, "import_price", "export_price"),),
     )
     return (*sites, grid)
+
+
+def limit_feeders(
+    sites: Sequence[spec.SiteSpecification], columns: Mapping[str, FloatArray]
+) -> tuple[FeederSpecification, ...]:
+    """Limit the draw of the fifth of the feeders that can best stay below their first day's peak."""
+    drafts: dict[str, _SiteDraft] = collections.defaultdict(lambda: _SiteDraft("feeder", 0.0, []))
+    for site in sites:
+        if site.feeder is not None:
+            drafts[site.feeder].devices += site.devices
+    candidates = []
+    for feeder, draft in drafts.items():
+        demand_kw = _estimate_demand_kw([draft], "electricity", columns)
+        relief_kw = np.zeros_like(demand_kw)
+        for device in draft.devices:
+            match device:
+                case spec.Generator(market="electricity"):
+                    relief_kw += device.max_kw
+                case spec.CurtailableLoad(market="electricity"):
+                    relief_kw += (1 - device.min_fraction) * device.scale_kw * columns[str(device.profile)]
+                case spec.Pv():
+                    demand_kw = demand_kw - device.peak_kw * columns[str(device.profile)]
+        peak_kw = float(demand_kw[:HORIZON].max())
+        needed_kw = float(np.max(STANDBY_MARGIN * demand_kw - relief_kw))
+        # A feeder with a CHP draws far less than its demand, so such a limit would not bind.
+        has_chp = any(isinstance(device, spec.Chp) for device in draft.devices)
+        candidates.append(
+            (has_chp, needed_kw / peak_kw, feeder, max(FEEDER_LIMIT_SHARE * peak_kw, needed_kw))
+        )
+    limited = sorted(candidates)[: math.ceil(LIMITED_FEEDER_SHARE * len(candidates))]
+    return tuple(
+        FeederSpecification(feeder, FlowLimits(max_draw_kw=float(math.ceil(limit_kw))))
+        for feeder, limit_kw in sorted(item[2:] for item in limited)
+    )
 
 
 def _generate_consumers(count: int, generator: DeviceGenerator, rng: np.random.Generator) -> list[_SiteDraft]:

@@ -13,7 +13,7 @@ import tomli_w
 
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, FloatArray
-from gridquorum.simulation.generator.district import generate_sites
+from gridquorum.simulation.generator.district import generate_sites, limit_feeders
 from gridquorum.simulation.generator.profiles import generate_profiles
 from gridquorum.simulation.scenario import MAX_SITE_COUNT, SCENARIO_FILE_NAME, ScenarioFile
 from gridquorum.site.inputs.input_checks import list_column_names
@@ -40,6 +40,7 @@ def generate_scenario(
     day_count: int = 3,
     seed: int = 1,
     is_flat: bool = False,
+    has_feeder_limits: bool = False,
 ) -> None:
     """Write `scenario.toml` and `profiles.csv` into `directory`, unless either exists."""
     _check_arguments(site_count, season, day_count, seed)
@@ -51,6 +52,7 @@ def generate_scenario(
     ]
     profile_rng, site_rng = np.random.default_rng(seed).spawn(2)
     columns = generate_profiles(timestamps, TIMEZONE, profile_rng)
+    sites = generate_sites(site_count, columns, site_rng, is_flat)
     file = ScenarioFile(
         name=f"birchmoor-{season}-{site_count}{'-flat' if is_flat else ''}",
         start=START_BY_SEASON[season],
@@ -62,7 +64,8 @@ def generate_scenario(
         meter_error_fraction=0.005,
         meter_noise_fraction=0.003,
         feeder_loss_fraction=0.015,
-        sites=generate_sites(site_count, columns, site_rng, is_flat),
+        sites=sites,
+        feeders=limit_feeders(sites, columns) if has_feeder_limits else (),
     )
     used_names = list_column_names(file.sites)
     used_columns = {name: values for name, values in columns.items() if name in used_names}

@@ -138,6 +138,8 @@ class _Run:
 
     async def _prepare_first_solve(self) -> None:
         await self._wait_until(self._are_sites_ready, "the sites to connect and to save their fallbacks")
+        # The pacer waits for the feeders' restrictions, so the first solve has them.
+        self._meters.advance(self._clock.get_time_ms())
         events, slots = self._scenario.events, self._fleet.validators
         if any(isinstance(event, ValidatorFault) and event.mode == "rollback" for event in events):
             await asyncio.wait([slot.worker.request(control.CopyDisk(slot.index)) for slot in slots])

@@ -52,7 +52,7 @@ async def compute_savings(scenario: Scenario, fleet: Fleet, time_ms: int) -> Sav
         standalone_cost,
         peak_kw,
         standalone_peak_kw,
-        grid.max_import_kw,
+        float(scenario.forecast.get_series(grid.max_import_kw, scenario.start_interval, HORIZON).max()),
         charge,
         standalone_charge,
         rows,

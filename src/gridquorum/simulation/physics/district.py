@@ -12,6 +12,7 @@ from gridquorum.simulation.events import Event, LoadStep, SiteAttack
 from gridquorum.simulation.founding import District
 from gridquorum.simulation.physics.buildings import Buildings, Disturbance
 from gridquorum.simulation.physics.disturbances import ExtraLoad, PhantomSupplier
+from gridquorum.simulation.physics.feeder_owners import FeederOwners
 from gridquorum.simulation.physics.meter_adversaries import (
     ForgedMeter,
     MeterAdversary,
@@ -50,6 +51,7 @@ class PhysicalDistrict:
         meter_keys = [site.meter for site in keys.sites] + [feeder.check_meter for feeder in keys.feeders]
         self.meters = [SimulatedMeter(key, genesis.fingerprint) for key in meter_keys]
         self._fleet = MeterFleet(scenario, self.meters, reading_period_ms)
+        self._owners = FeederOwners(scenario, district)
         self._scenario = scenario
         self._site_keys = keys.sites
         self._site_indexes = {site.id: index for index, site in enumerate(scenario.sites)}
@@ -65,7 +67,7 @@ class PhysicalDistrict:
         self._adversaries: dict[int, dict[int, MeterAdversary]] = {}
 
     def advance(self, time_ms: int) -> list[DueReading]:
-        """Run until `time_ms`, and return the readings that became due, in order of time."""
+        """Run until `time_ms`, and return the readings and feeder restrictions that became due, in order."""
         readings = []
         if self._time_ms < self._start_ms <= time_ms:
             self._set_time(self._start_ms)
@@ -75,7 +77,7 @@ class PhysicalDistrict:
             end_ms = min(time_ms, (interval + 1) * INTERVAL_MS)
             readings += self._fleet.measure(self.compute_power_w(), self._time_ms, end_ms)
             self._set_time(end_ms)
-        return readings
+        return readings + self._owners.advance(time_ms)
 
     def get_state(self) -> PhysicalState:
         return PhysicalState(self._time_ms, self._fleet.get_states(), self.buildings.encode_set_points())

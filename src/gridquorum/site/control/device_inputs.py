@@ -50,7 +50,8 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
     elif isinstance(device, EvCharger):
         ranges["delivered_kwh"] = (0.0, math.inf)
     elif isinstance(device, Grid) and device.peak_charge_per_kw:
-        ranges["peak_kw"] = (0.0, MAX_PEAK_PER_LIMIT * device.max_import_kw)
+        limit_kw = math.inf if isinstance(device.max_import_kw, str) else device.max_import_kw
+        ranges["peak_kw"] = (0.0, MAX_PEAK_PER_LIMIT * limit_kw)
     state = None
     for key in _STATE_KEYS:
         if (value := getattr(measurement, key)) is None:

@@ -33,6 +33,8 @@ _SERIES_KEYS = (
     "max_c",
     "import_price",
     "export_price",
+    "max_import_kw",
+    "max_export_kw",
 )
 
 
@@ -65,15 +67,22 @@ class SiteChecker:
         """Raise an InputError for the site's first error, and append its warnings to `warnings`."""
         for number, device in enumerate(site.devices, start=1):
             self._subject = f"site {site.id!r}, device {number} ({device.type_name})"
-            self._check_columns_exist(device)
+            self._check_columns_exist(_get_columns(device))
             self._check_device(device)
         self._subject = f"site {site.id!r}"
         if violation := find_limit_violation(site, self._get_range, self._get_values):
             raise InputError(self._describe(violation.problem, violation.series, violation.interval_index))
 
-    def _check_columns_exist(self, device: spec.Device) -> None:
+    def check_limit_columns(self, subject: str, column_by_key: dict[str, str]) -> None:
+        """Raise an InputError for a column of limits in kW that is missing or has a negative value."""
+        self._subject = subject
+        self._check_columns_exist(column_by_key)
+        for key, name in column_by_key.items():
+            self._check_non_negative(key, name)
+
+    def _check_columns_exist(self, column_by_key: dict[str, str]) -> None:
         headers = self._profiles.headers
-        for key, name in _get_columns(device).items():
+        for key, name in column_by_key.items():
             if name in self._forecast.columns:
                 continue
             hint = suggest_name(name, (cell.strip() for header in headers.values() for cell in header))
@@ -132,6 +141,8 @@ class SiteChecker:
             self._warn("price", problem, series, 0)
 
     def _check_grid(self, grid: spec.Grid) -> None:
+        self._check_non_negative("max_import_kw", grid.max_import_kw)
+        self._check_non_negative("max_export_kw", grid.max_export_kw)
         if (index := self._find_excess(grid.export_price, grid.import_price)) is not None:
             problem = (
                 f"`export_price` {self._get_values(grid.export_price)[index]:g} exceeds `import_price` "

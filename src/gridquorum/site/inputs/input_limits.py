@@ -97,4 +97,6 @@ def list_power_ranges(device: spec.Device) -> Iterator[PowerRange]:
         case spec.HeatDump():
             yield PowerRange("heat", 0.0, device.max_kw)
         case spec.Grid():
-            yield PowerRange("electricity", -device.max_import_kw, device.max_export_kw)
+            for sign, limit_kw in ((-1, device.max_import_kw), (1, device.max_export_kw)):
+                factor, series = (sign, limit_kw) if isinstance(limit_kw, str) else (sign * limit_kw, 1.0)
+                yield PowerRange("electricity", min(factor, 0.0), max(factor, 0.0), series)

@@ -23,6 +23,8 @@ def _check_grid_directions(path: Path, site: SiteSpecification) -> None:
     for device in site.devices:
         if (
             isinstance(device, Grid)
+            and not isinstance(device.max_import_kw, str)
+            and not isinstance(device.max_export_kw, str)
             and device.max_export_kw < draw_kw
             and supply_kw < min(draw_kw, device.max_import_kw)
         ):

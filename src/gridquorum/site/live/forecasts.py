@@ -18,7 +18,7 @@ from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
 from gridquorum.site.inputs.profiles import Column, Profiles, read_profiles
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner
-from gridquorum.site.specification import SiteSpecification, ThermalZone
+from gridquorum.site.specification import Grid, SiteSpecification, ThermalZone
 
 MAX_STORED_INTERVAL_COUNT: Final = 14 * HORIZON
 # A smaller change in the next interval, per a column's largest magnitude, waits for the next roll.
@@ -55,6 +55,9 @@ class ForecastStore:
         self._setup = setup
         self._path = setup.state_directory / "forecast.json"
         self._column_names = list_column_names([setup.specification])
+        grids = [device for device in setup.specification.devices if isinstance(device, Grid)]
+        # Any change of a limit within the plan is material.
+        self._limit_names = {name for grid in grids for name in (grid.max_import_kw, grid.max_export_kw)}
         # None until there is one with every column that the devices use.
         self.forecast: Forecast | None = None
         self.end_interval: int | None = None
@@ -67,7 +70,7 @@ class ForecastStore:
                 self._use(stored)
 
     def accept(self, source: str, data: bytes, interval: int) -> bool:
-        """Replace what `data` covers after `interval`. Return whether the next interval changed materially.
+        """Replace what `data` covers after `interval`. Return whether that calls for a solve.
 
         An InputError leaves the previous forecast in force.
         """
@@ -90,6 +93,10 @@ class ForecastStore:
         for name, values in new.columns.items():
             current, upcoming = values[[0, 0]] if old is None else old.get_series(name, interval, 2)
             is_material |= bool(abs(values[0] - upcoming) > MATERIAL_CHANGE_FRACTION * np.abs(values).max())
+            if old is not None and name in self._limit_names:
+                is_material |= not np.array_equal(
+                    values[:HORIZON], old.get_series(name, interval + 1, HORIZON)
+                )
             columns[name] = [float(current), *values.tolist()]
         stored = _StoredForecast(interval, end_interval, columns)
         replace_file(self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)

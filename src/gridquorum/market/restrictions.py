@@ -1,0 +1,81 @@
+"""The lower limits that a feeder's owner has announced for single intervals.
+
+The members approve a feeder's limits, and its *firm* limits. Its owner chooses only between the two.
+"""
+
+from typing import Final
+
+from msgspec import field
+from msgspec.structs import replace
+
+from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, PublicKey, Record
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import MAX_RESTRICTION_LEAD_COUNT, FeederRestriction
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT
+
+# Each entry can open a solve. An owner may send this many for a market at once, and then one per period.
+MAX_BURST_COUNT: Final = 8
+RATE_PERIOD_MS: Final = 60_000
+
+
+class Restriction(Record, frozen=True):
+    """One feeder and market."""
+
+    # Of the last entry. The digest is ZERO_DIGEST if it was rejected.
+    signer: PublicKey = ZERO_DIGEST
+    sequence: int = -1
+    digest: Digest = ZERO_DIGEST
+    rate_debt_end_ms: int = 0
+    bounds_by_interval: dict[int, Bounds] = field(default_factory=dict)
+
+
+# By market, and then by feeder.
+Restrictions = tuple[dict[int, Restriction], ...]
+
+
+def is_signed_by_owner(members: Members, signer: PublicKey, payload: FeederRestriction) -> bool:
+    return payload.feeder < len(members.feeders) and members.feeders[payload.feeder].owner_key == signer
+
+
+def find_replay_reason(restrictions: Restrictions, entry: Entry, payload: FeederRestriction) -> Reason | None:
+    """A new owner key begins a new sequence, since a stolen one may have used the highest number."""
+    last = restrictions[payload.market].get(payload.feeder, Restriction())
+    if last.signer != entry.public_key or payload.sequence > last.sequence:
+        return None
+    return Reason.DUPLICATE if entry.digest == last.digest else Reason.REPLAY
+
+
+def apply_restriction(
+    members: Members, restrictions: Restrictions, entry: Entry, payload: FeederRestriction, time_ms: int
+) -> tuple[Restrictions, Reason | None]:
+    """A fresh entry uses up its sequence number even if it is rejected, so a replay cannot apply it later."""
+    if reason := find_replay_reason(restrictions, entry, payload):
+        return restrictions, reason
+    last, interval = restrictions[payload.market].get(payload.feeder, Restriction()), time_ms // INTERVAL_MS
+    restriction = replace(last, signer=entry.public_key, sequence=payload.sequence, digest=ZERO_DIGEST)
+    debt_end_ms = max(last.rate_debt_end_ms, time_ms) + RATE_PERIOD_MS
+    if not _is_permitted(members, payload, interval):
+        reason = Reason.OUT_OF_BOUNDS
+    elif debt_end_ms > time_ms + MAX_BURST_COUNT * RATE_PERIOD_MS:
+        reason = Reason.RATE_LIMITED
+    else:
+        merged = last.bounds_by_interval | dict(enumerate(payload.bounds, payload.first_interval))
+        upcoming = {key: bounds for key, bounds in merged.items() if key >= interval}
+        restriction = Restriction(entry.public_key, payload.sequence, entry.digest, debt_end_ms, upcoming)
+    return tuple(
+        restrictions[market] | ({payload.feeder: restriction} if market == payload.market else {})
+        for market in range(MARKET_COUNT)
+    ), reason
+
+
+def _is_permitted(members: Members, payload: FeederRestriction, interval: int) -> bool:
+    revisions = members.feeder_limits.get(payload.feeder)
+    firm_bounds = revisions[-1].firm_bounds[payload.market] if revisions else None
+    return (
+        firm_bounds is not None
+        and payload.first_interval + len(payload.bounds) <= interval + MAX_RESTRICTION_LEAD_COUNT
+        and all(bounds.covers(firm_bounds) for bounds in payload.bounds)
+    )
