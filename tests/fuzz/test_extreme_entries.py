@@ -15,7 +15,14 @@ from gridquorum import market
 from gridquorum.market.metering.readings import MAX_RATING_W, MAX_STEP_WH
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
-from gridquorum.protocol.encoding import ZERO_DIGEST, decode, decode_power_vector, encode, encode_power_vector
+from gridquorum.protocol.encoding import (
+    VECTOR32_SIZE,
+    ZERO_DIGEST,
+    decode,
+    decode_power_vector,
+    encode,
+    encode_power_vector,
+)
 from gridquorum.protocol.entries import parse_entry, sign_entry
 from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard
 from gridquorum.protocol.outcome import DocumentKind, Outcome, ScheduleSummary
@@ -148,7 +155,7 @@ class ExtremeDistrict(District):
                 site,
                 self.height + 1,
                 interval,
-                vector,
+                vector[:VECTOR32_SIZE],
                 encode_power_vector(self._draw_vector(random.choice([self.limit_w, MAX_POWER_W]))),
             ),
         ]

@@ -22,7 +22,7 @@ from gridquorum.protocol.changes import (
     Upgrade,
 )
 from gridquorum.protocol.genesis import Bounds, FeederCard, sign_card
-from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.outcome import Reason, Trigger
 from gridquorum.protocol.payloads import BoundsChange
 from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import INTERVAL_MS
@@ -131,6 +131,9 @@ def test_feeder_limits_are_recorded_in_order():
     changes = [FeederLimits(0, 0, (Bounds(5000, 0), None)), FeederLimits(0, 1, (None, None))]
     for change in changes:
         apply_change(district, change)
+        assert district.outcome.open_solve.trigger == Trigger.REQUEST
+        while district.outcome.open_solve:
+            district.run_solve()
     assert district.members.feeder_limits == {0: changes}
 
 

@@ -13,6 +13,7 @@ from gridquorum.cli.district import (
     KeyPath,
     SiteId,
     create_reader,
+    find_feeder,
     load_credentials,
     run_reads,
 )
@@ -39,6 +40,9 @@ def run_read(
     proof_path: Annotated[
         Path | None, typer.Option("--proof-file", help="Save the height's proof, for `audit --compare`.")
     ] = None,
+    feeder_name: Annotated[
+        str | None, typer.Option("--feeder", help="Print the prices of this feeder.")
+    ] = None,
     fingerprint: Fingerprint = None,
 ) -> None:
     """Read from the ledger, and verify the answer against the genesis."""
@@ -47,6 +51,8 @@ def run_read(
     from gridquorum.config.times import format_offset_time
     from gridquorum.protocol.rules import RULES_VERSION, describe_rules
 
+    if feeder_name is not None and subject != "prices":
+        raise InputError("--feeder applies only to `read prices`")
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
     reader = create_reader(district_path, credentials)
     methods: dict[str, Callable[[int | None, int | None], Awaitable[Verified[Any]]]] = {
@@ -78,17 +84,25 @@ def run_read(
     elif result.value is None:
         raise ServiceError(f"no schedule has been published up to height {result.height}")
     else:
-        write_csv(sys.stdout, _create_table(subject, reader.members, result))
+        write_csv(sys.stdout, _create_table(subject, reader.members, result, feeder_name))
 
 
-def _create_table(subject: str, members: "Members", result: "Verified[Any]") -> list[list[str]]:
+def _create_table(
+    subject: str, members: "Members", result: "Verified[Any]", feeder_name: str | None
+) -> list[list[str]]:
+    from msgspec.structs import replace
+
     from gridquorum.audit.formatting import escape_cell
     from gridquorum.config.times import format_offset_time
     from gridquorum.protocol.units import HORIZON, INTERVAL_MS
     from gridquorum.simulation.launcher.output import PRICES, SCHEDULES, create_schedule_tables
 
-    first_interval = result.value.summary.first_interval
+    schedule, summary = result.value, result.value.summary
+    if feeder_name is not None:
+        prices = summary.compute_feeder_prices().get(find_feeder(members, feeder_name), summary.prices)
+        schedule = schedule._replace(summary=replace(summary, prices=prices))
+    first_interval = summary.first_interval
     starts = [format_offset_time((first_interval + column) * INTERVAL_MS) for column in range(HORIZON)]
     site_ids = [escape_cell(card.site_id) for card in members.sites]
-    tables = create_schedule_tables(result.value, site_ids, starts, members.genesis.parameters.account_unit)
+    tables = create_schedule_tables(schedule, site_ids, starts, members.genesis.parameters.account_unit)
     return tables[PRICES if subject == "prices" else SCHEDULES]

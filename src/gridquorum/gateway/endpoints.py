@@ -113,7 +113,7 @@ class Endpoints:
             with self._admit_read(height):
                 result = await self._follower.reader.read_schedule_summary(height)
             summary = _require_schedule(result.value, height)
-        return views.describe_prices(height, summary, self._unit)
+        return views.describe_prices(height, summary, self._follower.members)
 
     async def get_schedule(self, parameters: HeightParameters) -> models.ScheduleAnswer:
         """Every site's row in the schedule in force."""

@@ -78,11 +78,15 @@ class DistrictAnswer(Answer):
 
 
 class PricesAnswer(Answer):
-    """The prices of the schedule in force, for 96 intervals of 15 minutes from `start`."""
+    """The prices of the schedule in force, for 96 intervals of 15 minutes from `start`.
+
+    The sites on a congested feeder pay its prices, which `feeder_prices_per_kwh` has by the feeder's name.
+    """
 
     solve: int
     start: datetime
     prices_per_kwh: ByMarket[list[float]]
+    feeder_prices_per_kwh: dict[str, ByMarket[list[float]]]
 
 
 class Row(Struct):
@@ -143,7 +147,10 @@ class PlanAnswer(Answer):
 
 
 class Failure(Struct):
-    """A positive imbalance is a shortage. `site_ids` has the first of `site_count` named sites."""
+    """A positive imbalance is a shortage. `site_ids` has the first of `site_count` named sites.
+
+    With `feeder`, the imbalance is what that feeder would draw beyond its limit, or supply if negative.
+    """
 
     cause: str
     market: str
@@ -151,6 +158,7 @@ class Failure(Struct):
     imbalance_kw: float
     site_ids: list[str]
     site_count: int
+    feeder: str | None
 
 
 class Solve(Struct):

@@ -40,8 +40,7 @@ async def read_schedule_answer(reader: Reader, height: int) -> models.ScheduleAn
         await reader.read_members(height)
     # At 40,000 sites this takes a second, in which the other endpoints must still answer.
     rows = await asyncio.to_thread(_encode_rows, reader.members, result.value)
-    unit = reader.members.genesis.parameters.account_unit
-    return views.describe_schedule(height, result.value.summary, rows, unit)
+    return views.describe_schedule(height, result.value.summary, rows, reader.members)
 
 
 def _encode_rows(members: Members, schedule: Schedule) -> Raw:

@@ -62,4 +62,5 @@ def _describe_failure(members: Members, failure: SolveFailure) -> models.Failure
         failure.imbalance_w / 1000,
         [members.sites[site].site_id for site in sites],
         len(failure.sites),
+        failure.feeder_name,
     )

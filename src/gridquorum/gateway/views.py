@@ -29,17 +29,28 @@ def convert_optional_time(time_ms: int | None) -> datetime | None:
     return None if time_ms is None else convert_time(time_ms)
 
 
-def describe_prices(height: int, summary: ScheduleSummary, unit: AccountUnit) -> models.PricesAnswer:
+def describe_prices(height: int, summary: ScheduleSummary, members: Members) -> models.PricesAnswer:
+    unit = members.genesis.parameters.account_unit
+    feeder_prices = {
+        members.feeders[feeder].feeder: convert_prices(prices, unit)
+        for feeder, prices in summary.compute_feeder_prices().items()
+        # The summary is ahead while the roster with a new feeder is being read.
+        if feeder < len(members.feeders)
+    }
     return models.PricesAnswer(
-        height, summary.solve, convert_interval(summary.first_interval), convert_prices(summary.prices, unit)
+        height,
+        summary.solve,
+        convert_interval(summary.first_interval),
+        convert_prices(summary.prices, unit),
+        feeder_prices,
     )
 
 
 def describe_schedule(
-    height: int, summary: ScheduleSummary, encoded_rows: Raw, unit: AccountUnit
+    height: int, summary: ScheduleSummary, encoded_rows: Raw, members: Members
 ) -> models.ScheduleAnswer:
     return models.ScheduleAnswer(
-        **structs.asdict(describe_prices(height, summary, unit)),
+        **structs.asdict(describe_prices(height, summary, members)),
         shift_kw=convert_power(summary.shift_w),
         rows=cast("list[models.Row]", encoded_rows),
     )

@@ -92,6 +92,12 @@ def _describe_failure(end: SolveEnd) -> str:
         return f"it timed out after {end.round_count} rounds"
     if failure.cause is FailureCause.UNCONVERGED:
         return f"it did not converge in {end.round_count} rounds"
+    if failure.feeder_name is not None:
+        return (
+            f"feeder {failure.feeder_name!r} would pass its {MARKETS[failure.market]} "
+            f"{'draw' if failure.imbalance_w > 0 else 'supply'} limit "
+            f"by {abs(failure.imbalance_w) / 1000:,.1f} kW at {format_time(failure.interval * INTERVAL_MS)}"
+        )
     kind = "shortage" if failure.imbalance_w > 0 else "surplus"
     return (
         f"a {kind} of {abs(failure.imbalance_w) / 1000:,.0f} kW "

@@ -120,6 +120,10 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     else:
         tolerance_w = state.roster.parameters.balance_tolerance_w
         failure = describe_failure(solve, _compute_standing_vectors(state, task), tolerance_w)
+        if failure is not None and failure.feeder is not None:
+            failure = structs.replace(
+                failure, feeder_name=state.roster.members.feeders[failure.feeder].feeder
+            )
         if failure is not None and failure.cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED):
             state = _retry_infeasible(state, solve, failure, block)
     findings.solve_end = SolveEnd(

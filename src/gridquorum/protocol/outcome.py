@@ -140,6 +140,8 @@ class SolveFailure(Record, frozen=True):
     sites: tuple[Index, ...] = ()
     # The feeder whose limit `imbalance_w` passes; None if it is the district's imbalance.
     feeder: Index | None = None
+    # Its name, so that a status or a log needs no roster.
+    feeder_name: Name | None = None
 
 
 class SolveEnd(Record, frozen=True):
@@ -243,6 +245,10 @@ class ScheduleSummary(Record, frozen=True):
     # Each congested feeder, with what its prices add to `prices`.
     premiums: tuple[tuple[Index, Vector64], ...] = ()
 
+    def compute_feeder_prices(self) -> dict[int, Vector64]:
+        """Return the prices of each congested feeder."""
+        return {feeder: _add_vectors(self.prices, premiums) for feeder, premiums in self.premiums}
+
 
 class ScheduleRow(Record, frozen=True):
     site: Index
@@ -259,6 +265,8 @@ class ScheduleRow(Record, frozen=True):
 
     def add_premiums(self, prices: Vector64) -> Vector64:
         """Return the site's prices, given the district's."""
-        if self.premiums is None:
-            return prices
-        return encode_vector64(decode_vector64(prices) + decode_vector64(self.premiums))
+        return prices if self.premiums is None else _add_vectors(prices, self.premiums)
+
+
+def _add_vectors(first: Vector64, second: Vector64) -> Vector64:
+    return encode_vector64(decode_vector64(first) + decode_vector64(second))

@@ -11,6 +11,7 @@ def describe_solve(solve: SolveReport) -> str:
     )
     if failure := solve.failure:
         location = f"{failure.imbalance_kw:+,.1f} kW of {failure.market} at {failure.interval_start}"
+        location += f", beyond the limit of feeder {failure.feeder}" if failure.feeder else ""
         return f"{text}; {failure.cause}: {location}"
     held = f", {solve.held_site_count} sites held" if solve.held_site_count else ""
     return f"{text}, imbalance {solve.max_imbalance_kw:.1f} kW{held}"

@@ -21,6 +21,8 @@ class FailureReport(Struct):
     imbalance_kw: float
     # The contained and suspected sites, and then those that moved towards the imbalance.
     site_ids: list[str]
+    # The feeder that `imbalance_kw` overloads.
+    feeder: str | None = None
 
 
 class SolveReport(Struct, kw_only=True):

@@ -10,6 +10,8 @@ from tests.promises.checker.caps import compute_cap_w, compute_metered_range_w
 
 # A bid counts for 12 rounds after its own, and its site is then treated as heard for 12 more.
 MAX_ROW_AGE_ROUNDS = 24
+# A feeder limit of 0 holds only to the rounding of its sites' rows.
+MIN_LIMIT_W = 100
 
 
 def check_schedule_in_force(ledger, verdict):
@@ -42,6 +44,7 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
         imbalance_w = np.abs(sum(row.power_w for row in rows) - wire.decode_vector(solve.shift)).max()
         if imbalance_w > district.tolerance_w or decode(leaves[0])[3] != solve.shift:
             verdict.fail("balanced", f"solve {solve.number} misses its target by {imbalance_w} W")
+        _check_feeders(district, solve, rows, signed, verdict)
         lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
             previous_row = previous_rows and previous_rows[row.site]
@@ -53,6 +56,15 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
             _check_row(solve, row, previous_row, caps_w, signed, verdict)
         _check_inclusion(solve, rows, timeline, verdict)
         previous_rows = rows
+
+
+def _check_feeders(district, solve, rows, signed, verdict):
+    for feeder, market in district.feeder_limits_w:
+        verdict.count("limited feeders")
+        flow_w = sum(row.power_w[market] for row in rows if district.sites[row.site].feeder == feeder)
+        max_draw_w, max_supply_w = signed.compute_feeder_limits_w(feeder, market, solve).clip(MIN_LIMIT_W)
+        if (overload_w := np.maximum(flow_w - max_draw_w, -flow_w - max_supply_w).max()) > 0:
+            verdict.fail("bounded", f"solve {solve.number} overloads feeder {feeder} by {overload_w} W")
 
 
 def _check_row(solve, row, previous_row, caps_w, signed, verdict):

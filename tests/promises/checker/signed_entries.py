@@ -12,6 +12,8 @@ class SignedEntries:
     def __init__(self, district, ledger):
         self._district = district
         self._bids, self._declarations = {}, {}
+        # By feeder and market: each restriction's height, first interval and limits.
+        self._restrictions = {}
         # By meter key and by the interval that begins at the reading.
         self._registers_wh = {}
         for height, block in ledger.blocks.items():
@@ -21,6 +23,10 @@ class SignedEntries:
                     self._bids[site, *fields[:2]] = entry
                 elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG):
                     self._declarations.setdefault((tag, site), []).append((height, entry))
+                elif tag == wire.RESTRICTION_TAG and district.is_entry_signed_by(
+                    entry, district.feeder_keys[site]
+                ):
+                    self._restrictions.setdefault((site, fields[1]), []).append((height, *fields[2:]))
                 elif tag == wire.READING_TAG and fields[0] % wire.INTERVAL_MS == 0:
                     self._registers_wh[entry[:32], fields[0] // wire.INTERVAL_MS] = np.array(fields[1])
 
@@ -33,6 +39,15 @@ class SignedEntries:
         change = self._find_declaration(wire.BOUNDS_TAG, site, height)
         bounds = np.array(change[3] if change else self._district.sites[site].bounds)
         return -bounds[:, 1:], bounds[:, :1]
+
+    def compute_feeder_limits_w(self, feeder, market, solve):
+        """Return the draw and the supply limit of each interval, as they were when the solve opened."""
+        approved_w, restricted_w = self._district.feeder_limits_w[feeder, market], {}
+        for height, first_interval, pairs_w in self._restrictions.get((feeder, market), []):
+            if height <= solve.first_height:
+                restricted_w.update(enumerate(pairs_w, first_interval))
+        intervals = range(solve.first_interval, solve.first_interval + wire.HORIZON)
+        return np.minimum([restricted_w.get(interval, approved_w) for interval in intervals], approved_w).T
 
     def compute_held_w(self, row, previous_row, height):
         """The last schedule where it reaches, and beyond it the fallback or else its own daily repeat."""

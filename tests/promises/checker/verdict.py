@@ -13,7 +13,7 @@ PROMISES = {
     "identical": "honest replicas serve the same bytes for a height",
     "no_invention": "clients accept only what the ledger holds",
     "balanced": "a published schedule balances within the tolerance",
-    "bounded": "each row is within its site's signed bounds",
+    "bounded": "each row is within its site's signed bounds, and each feeder within its limits",
     "signed": "each row is its site's signed bid, or its last row and signed fallback",
     "in_force": "only a successful solve replaces the schedule",
     "repaid": "drift is accounted for exactly, and repaid by the shifts that were published",

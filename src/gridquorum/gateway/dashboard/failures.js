@@ -11,9 +11,13 @@ import {
 import { formatCount, formatDayTime, formatInterval, formatList, formatPower } from "./format.js";
 import { FAILURE_CAUSES, findTerm } from "./terms.js";
 
-function describeImbalance({ market, imbalance_kw: imbalanceKw, start }) {
+function describeImbalance({ market, imbalance_kw: imbalanceKw, start, feeder }) {
   const kind = imbalanceKw > 0 ? "shortage" : "surplus";
   const amount = `${formatPower(Math.abs(imbalanceKw))} of ${market}`;
+  if (feeder) {
+    const verb = imbalanceKw > 0 ? "drawn" : "supplied";
+    return `Feeder ${feeder} would have ${verb} ${amount} beyond its limit on ${formatInterval(start)}.`;
+  }
   return imbalanceKw ? `The largest imbalance was a ${kind} of ${amount} on ${formatInterval(start)}.` : "";
 }
 

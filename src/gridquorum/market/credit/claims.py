@@ -28,6 +28,8 @@ class Claim(Record, frozen=True):
     imbalance_w: int
     bids_w: Annotated[Int64Array, BY_SITE]
     positions_w: Annotated[Int64Array, BY_SITE]
+    # The overloaded feeder, whose sites alone can be liable; None for the district's imbalance.
+    feeder: int | None
 
 
 def record_claim(
@@ -40,7 +42,15 @@ def record_claim(
     """Keep one claim per roll, so that requests for a solve cannot multiply what an outage costs."""
     if claims and claims[-1].first_interval == first_interval:
         return tuple(claims)
-    claim = Claim(first_interval, failure.interval, failure.market, failure.imbalance_w, bids_w, positions_w)
+    claim = Claim(
+        first_interval,
+        failure.interval,
+        failure.market,
+        failure.imbalance_w,
+        bids_w,
+        positions_w,
+        failure.feeder,
+    )
     return (*claims, claim)
 
 
@@ -58,6 +68,8 @@ def find_liable_power(
     # The grid connection's meter shows the other sites' deviations.
     is_contradicted[topology.grid_sites] = False
     liable_w = np.maximum(withdrawn_w, overstated_w * is_contradicted)
+    if claim.feeder is not None:
+        liable_w *= topology.meter_feeders[: len(liable_w)] == claim.feeder
     if liable_w.sum() < imbalance_w - topology.members.parameters.balance_tolerance_w:
         return {}
     sites = np.argsort(-liable_w, kind="stable")

@@ -156,6 +156,7 @@ class Recorder:
                 self.output.format_interval(end.failure.interval),
                 end.failure.imbalance_w / 1000,
                 [self.genesis.sites[site].site_id for site in end.failure.sites],
+                end.failure.feeder_name,
             )
         )
         return SolveReport(
