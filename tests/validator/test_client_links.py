@@ -1,9 +1,10 @@
 import time
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
-from gridquorum.validator.hosting.client_links import IDLE_SLICE_S, ClientLinks
+from gridquorum.validator.hosting import client_links
+from gridquorum.validator.hosting.client_links import IDLE_SLICE_S, RESERVED_DESCRIPTOR_COUNT, ClientLinks
 
 AUDITOR_KEY, SITE_KEY = bytes([1]) * 32, bytes([2]) * 32
 FRAME_S = 0.002
@@ -19,7 +20,7 @@ def flood_idle_validator(monkeypatch, key, cpu_share):
         times_s["wall"] += FRAME_S
         times_s["cpu"] += cpu_share * FRAME_S
 
-    node, connection, bursts_s = Mock(), Mock(remote_key=key), [0.0]
+    node, connection, bursts_s = MagicMock(), Mock(remote_key=key), [0.0]
     node.dissemination.collection = node.offloader = None
     node.roster.members = Mock(auditor_keys=(AUDITOR_KEY,), validators=())
     links = ClientLinks(node, Mock(), Mock(), receive)
@@ -40,3 +41,19 @@ def test_flood_between_solves_cannot_block_the_event_loop(monkeypatch, key, cpu_
     longest_burst_s, time_share = flood_idle_validator(monkeypatch, key, cpu_share)
     assert longest_burst_s < IDLE_SLICE_S + 2 * FRAME_S
     assert time_share > 0.8 if key == AUDITOR_KEY else 0.4 < time_share < 0.7
+
+
+def test_clients_leave_descriptors_for_the_disk_and_one_key_cannot_take_the_rest(monkeypatch):
+    monkeypatch.setattr(client_links, "divide_descriptors", lambda: (0, RESERVED_DESCRIPTOR_COUNT + 3))
+    links = ClientLinks(MagicMock(), Mock(), Mock(), Mock())
+
+    def open_connection(key):
+        links.handle_connect(connection := Mock(remote_key=key))
+        return connection
+
+    connections = [open_connection(key) for key in "aaaabcd"]
+    assert [item.close.called for item in connections] == [False, True, True, True, False, False, True]
+    assert [problem.code for problem in links.list_problems()] == ["connection_limit"]
+    for connection in connections[:4]:
+        links.handle_disconnect(connection)
+    assert not links.list_problems() and not open_connection("d").close.called

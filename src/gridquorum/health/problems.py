@@ -26,6 +26,7 @@ class ProblemCode(StrEnum):
     NOT_VOTING = "not_voting"
     CATCHING_UP = "catching_up"
     DISK_SPACE = "disk_space"
+    CONNECTION_LIMIT = "connection_limit"
     UPGRADE_NEEDED = "upgrade_needed"
     EARLIER_RELEASE_NEEDED = "earlier_release_needed"
     PEERS_NOT_UPGRADED = "peers_not_upgraded"
@@ -77,6 +78,10 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.NOT_VOTING: ("it votes from the next term on", "wait"),
     ProblemCode.CATCHING_UP: ("it is fetching blocks that it lacks", "wait"),
+    ProblemCode.CONNECTION_LIMIT: (
+        "it refuses further clients",
+        "raise `LimitNOFILE` or `ulimit -Hn`, and restart it",
+    ),
     ProblemCode.DISK_SPACE: ("its disk is almost full", "enlarge it or run `validator move-segments`"),
     ProblemCode.UPGRADE_NEEDED: (
         "the district has upgraded to a later release",

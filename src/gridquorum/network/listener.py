@@ -20,6 +20,13 @@ ACCEPT_BACKLOG: Final = 4096
 Authorize = Callable[[PublicKey], tuple[ConnectionLimits, Handler] | None]
 
 
+def divide_descriptors() -> tuple[int, int]:
+    """Return how many file descriptors strangers may use, and how many that leaves for everything else."""
+    descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    unauthenticated_count = min(MAX_UNAUTHENTICATED_COUNT, descriptor_count // 4)
+    return unauthenticated_count, descriptor_count - unauthenticated_count
+
+
 class Listener:
     """At a limit it evicts an old connection and never refuses a new one.
 
@@ -37,9 +44,7 @@ class Listener:
         self._unauthenticated: dict[str, list[TlsConnection]] = {}
         self._authenticated: dict[PublicKey, list[TlsConnection]] = {}
         self._unauthenticated_count = 0
-        # Strangers must leave file descriptors for the members and the disk.
-        descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._max_unauthenticated_count = min(MAX_UNAUTHENTICATED_COUNT, descriptor_count // 4)
+        self._max_unauthenticated_count = divide_descriptors()[0]
         # One per key, kept across connections, so that reconnecting gains no tokens.
         self._budgets: dict[PublicKey, ReceiveBudget] = {}
 

@@ -1,13 +1,15 @@
 """A validator's connections from clients, and the limits on what each client may send."""
 
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Final
 
 from gridquorum import network
 from gridquorum.common.token_bucket import TokenBucket
+from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.network import Connection
+from gridquorum.network.listener import MAX_CONNECTIONS_PER_KEY, divide_descriptors
 from gridquorum.protocol.access import may_read_blocks
 from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ServerMessage, Update
 from gridquorum.protocol.encoding import PublicKey, encode
@@ -26,6 +28,8 @@ IDLE_CPU_SHARE: Final = 0.5
 # After this much of such work, reading pauses for one iteration of the event loop, so that the node can step.
 IDLE_SLICE_S: Final = 0.01
 YIELD_PAUSE_S: Final = 0.001
+# File descriptors for the disk, the workers and the interpreter. The store fails without them.
+RESERVED_DESCRIPTOR_COUNT: Final = 128
 
 
 class ClientLinks:
@@ -38,6 +42,11 @@ class ClientLinks:
     ) -> None:
         self.connections: set[Connection] = set()
         self._node = node
+        reserved_count = RESERVED_DESCRIPTOR_COUNT + MAX_CONNECTIONS_PER_KEY * len(node.genesis.validators)
+        self._max_connection_count = divide_descriptors()[1] - reserved_count
+        self._connection_counts: Counter[PublicKey] = Counter()
+        # Those that were opened while their key had another.
+        self._extra_connections: dict[Connection, None] = {}
         self._stepper = stepper
         self._traffic = traffic
         self._receive = receive
@@ -48,6 +57,12 @@ class ClientLinks:
 
     def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         return (CLIENT_LIMITS, self) if self._node.recovery.has_seat and self._is_member(key) else None
+
+    def list_problems(self) -> list[Problem]:
+        if len(self.connections) < self._max_connection_count:
+            return []
+        cause = f"its limit on open files allows only {self._max_connection_count:,} client connections"
+        return [Problem(ProblemCode.CONNECTION_LIMIT, cause)]
 
     def close_connections(self) -> None:
         for connection in list(self.connections):
@@ -65,8 +80,12 @@ class ClientLinks:
         connection.send(encode(message), self._compressor, prefix_size)
 
     def handle_connect(self, connection: Connection) -> None:
-        if self._node.recovery.is_ready and self._is_member(connection.remote_key):
+        key = connection.remote_key
+        if self._node.recovery.is_ready and self._is_member(key) and self._try_making_room(key):
             self.connections.add(connection)
+            if self._connection_counts[key]:
+                self._extra_connections[connection] = None
+            self._connection_counts[key] += 1
             connection.traffic = self._traffic
         else:
             connection.close()
@@ -81,8 +100,21 @@ class ClientLinks:
             self._throttles[key].charge(connection, frame, measure_cpu_s(self._node) - start_cpu_s, weight)
 
     def handle_disconnect(self, connection: Connection) -> None:
-        self.connections.discard(connection)
+        if connection in self.connections:
+            self.connections.remove(connection)
+            self._connection_counts[connection.remote_key] -= 1
+            self._extra_connections.pop(connection, None)
         self._node.clients.disconnect(connection)
+
+    def _try_making_room(self, key: PublicKey) -> bool:
+        """At the limit, a key's first connection replaces another key's extra one."""
+        if len(self.connections) < self._max_connection_count:
+            return True
+        if self._connection_counts[key] or not self._extra_connections:
+            return False
+        self.handle_disconnect(evicted := next(iter(self._extra_connections)))
+        evicted.close()
+        return True
 
     def _try_discount(self, connection: Connection, start_s: float) -> bool:
         """By wall time: a process that gets under IDLE_CPU_SHARE of a core could never use up CPU time."""

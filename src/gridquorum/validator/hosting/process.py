@@ -116,7 +116,8 @@ class ValidatorProcess:
         return self.node.get_status()
 
     def list_problems(self) -> list[Problem]:
-        return self.health.list_problems(shutil.disk_usage(self._data_directory).free)
+        free_bytes = shutil.disk_usage(self._data_directory).free
+        return self.health.list_problems(free_bytes) + self.client_links.list_problems()
 
     def get_statistics(self) -> Statistics:
         stage_times, traffic = self.node.stage_times, self._traffic
