@@ -74,6 +74,7 @@ def build_district(scenario, inputs):
     for site in sites:
         for draw, limits in zip(models[site.id].draw_kw, (site.electricity, site.heat), strict=True):
             program.require_between(draw, -limits.max_supply_kw, limits.max_draw_kw)
+        models[site.id].add_grid_margins(site, inputs)
     excesses_kw = [
         sum_affines((model.draw_kw[market] for model in models.values()), INTERVAL_COUNT) - free_target_kw
         for market, free_target_kw in enumerate(inputs.target_kw - sum(inputs.held_kw.values()))
@@ -91,7 +92,8 @@ def solve_central(scenario, inputs=None, imbalance_kw=0.0, imbalance_prices=(0.0
     sites = [site for site in scenario.sites if site.id in models]
     for feeder, limits_kw in get_feeder_limits(scenario, inputs.first_interval).items():
         for market, flow_kw in enumerate(list_feeder_flows(scenario, inputs, models, feeder)):
-            program.require_between(flow_kw, *limits_kw[:, market])
+            supply_kw, draw_kw = inputs.subtract_margins(feeder, market, limits_kw[:, market] * [[-1], [1]])
+            program.require_between(flow_kw, -supply_kw, draw_kw)
     balance_rows = []
     for excess_kw, prices in zip(excesses_kw, imbalance_prices, strict=True):
         imbalance = program.add_variables(INTERVAL_COUNT, -imbalance_kw, imbalance_kw)

@@ -131,7 +131,7 @@ class RunChecker:
             state = read_json(state_path)
             if state["first_interval"] != schedule.first_interval:
                 raise RunFileError(f"{state_path}: first_interval differs from the schedule's")
-            inputs.states = state["sites"]
+            inputs.states, inputs.margins = state["sites"], state.get("margins", [])
             inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in state["held_sites"]}
             for site in scenario.sites:
                 if site.id not in inputs.held_kw and len(inputs.states.get(site.id) or ()) != len(

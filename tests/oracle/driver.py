@@ -57,7 +57,9 @@ class Result(NamedTuple):
 class Driver:
     def __init__(self, scenario, start_interval, fault="none", **parameter_values):
         parameters = MarketParameters(**parameter_values)
-        district = found_district(scenario, [("localhost", 1)], parameters, b"benchmark")
+        # Without surveyed losses the solves keep no margin, and compare with the optimum at the full limits.
+        lossless = structs.replace(scenario, feeder_loss_fraction=0.0)
+        district = found_district(lossless, [("localhost", 1)], parameters, b"benchmark")
         self.genesis = structs.replace(district.genesis, first_interval=start_interval)
         self.scenario, self.fault, self.interval = scenario, fault, start_interval
         self.keys = [keys.bidding for keys in district.keys.sites]

@@ -25,6 +25,18 @@ class PlanInputs:
     held_kw: dict = field(default_factory=dict)
     previous_kw: dict = field(default_factory=dict)
     """Site id to its row of the schedule in force, aligned with this plan; NaN where that has ended."""
+    margins: list = field(default_factory=list)
+    """As the state file lists them."""
+
+    def subtract_margins(self, feeder, market, limits_kw):
+        """`limits_kw` has the largest supply and draw by interval. The grid's `feeder` is None."""
+        for margin in self.margins:
+            if (margin["feeder"], margin["market"]) == (feeder, MARKETS[market]):
+                margins_kw = np.minimum([[margin["supply_kw"]], [margin["draw_kw"]]], limits_kw / 10)
+                if feeder is None:
+                    margins_kw = margins_kw + (self.target_kw[market] * [[-1], [1]]).clip(0)
+                return (limits_kw - margins_kw).clip(0)
+        return limits_kw
 
 
 class SiteModel:
@@ -36,6 +48,7 @@ class SiteModel:
         self._first_interval = inputs.first_interval
         self._draws = {market: [] for market in MARKETS}
         self._costs = []
+        self._grids = []  # Each one's net export, and its export and import limits.
         self._device_index = 0
         self._trajectories = {}  # Device index to its state key and the value at each interval's end.
         self._windows = {}  # Device index to the power, and each window's start, end and undelivered kWh.
@@ -52,6 +65,20 @@ class SiteModel:
                 self._add_rescheduling_cost(
                     site.devices[index], inputs.target_kw[0], inputs.previous_kw[site.id][0]
                 )
+
+    def add_grid_margins(self, site, inputs):
+        if not (self._grids and inputs.margins):
+            return
+        connection_kw = np.array([[site.electricity.max_draw_kw], [site.electricity.max_supply_kw]])
+        contract_kw = sum(limits_kw for _, limits_kw in self._grids)
+        limits_kw = np.minimum(contract_kw, connection_kw)
+        margins_kw = limits_kw - inputs.subtract_margins(None, 0, limits_kw)
+        exported = sum_affines((draw for draw, _ in self._grids), INTERVAL_COUNT)
+        for draw, (export_kw, import_kw) in (
+            (exported, contract_kw - margins_kw),
+            (self.draw_kw[0], connection_kw - margins_kw),
+        ):
+            self._program.require_between(draw, -import_kw, export_kw)
 
     def compute_cost_terms(self, solution):
         """Return the cost of each device (rows) in each interval (columns)."""
@@ -215,6 +242,10 @@ class SiteModel:
         imported = self._add_variables(0, self._get_series(device.max_import_kw), import_price)
         exported = self._add_variables(0, self._get_series(device.max_export_kw), -export_price)
         self._draws["electricity"].append(exported - imported)
+        limits_kw = np.array(
+            [self._get_series(item) for item in (device.max_export_kw, device.max_import_kw)]
+        )
+        self._grids.append((exported - imported, limits_kw))
         if device.peak_charge_per_kw:
             self._add_peak_charge(device, imported, state.get("peak_kw") or 0.0)
 

@@ -2,16 +2,11 @@
 
 import numpy as np
 
-from gridquorum.market.exchange.zones import UNLIMITED_W, Zones
+from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.restrictions import Restrictions
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
-
-
-def create_zones(topology: Topology, restrictions: Restrictions, first_interval: int) -> Zones:
-    limits_w = compute_limits(topology, restrictions, first_interval)
-    return Zones.create(topology.meter_feeders[: topology.site_count], limits_w)
 
 
 def compute_limits(

@@ -20,7 +20,13 @@ from gridquorum.protocol.encoding import (
     encode_vector64,
 )
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import ScheduleReference, ScheduleRow, ScheduleSummary, ScheduleTotals
+from gridquorum.protocol.outcome import (
+    Margin,
+    ScheduleReference,
+    ScheduleRow,
+    ScheduleSummary,
+    ScheduleTotals,
+)
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
 
 
@@ -35,6 +41,7 @@ class Plan(Record, frozen=True):
     # The round of each site's bid; 0 if the site is held.
     rounds: Annotated[Int64Array, BY_SITE]
     premiums: Premiums = ()
+    margins: tuple[Margin, ...] = ()
 
 
 class Schedule(Record, frozen=True):
@@ -66,6 +73,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         encode_power_vector(plan.shift_w),
         totals,
         tuple((feeder, encode_vector64(premium)) for feeder, premium in plan.premiums),
+        plan.margins,
     )
     vectors = split_vectors(plan.power_w)
     premiums: dict[int | None, Vector64] = dict(summary.premiums)

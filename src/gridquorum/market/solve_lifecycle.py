@@ -10,7 +10,8 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
 from gridquorum.market.exchange.update import start_exchange
-from gridquorum.market.feeder_limits import create_zones
+from gridquorum.market.limits import list_limits
+from gridquorum.market.margins import compute_margins
 from gridquorum.market.schedule import compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable, Submission
@@ -19,6 +20,7 @@ from gridquorum.market.solve.participation import Grace, Participation, start_gr
 from gridquorum.market.solve.phases import advance_time, close_round
 from gridquorum.market.solve.solve import Solve, Task
 from gridquorum.market.state import State
+from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
@@ -77,6 +79,10 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     if task.is_narrowed is not None:
         limits = limits.remove_excess(task.is_narrowed)
     bids = BidTable.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
+    errors_w = state.accounts.metering.flow_errors_w
+    margins = compute_margins(topology, list_limits(state, task.first_interval), errors_w, task.shift_w)
+    margins = margins if task.has_margins else margins.remove()
+    grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
@@ -86,7 +92,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             upper_w - lower_w,
             state.warm_start,
             task.first_interval,
-            create_zones(topology, state.restrictions, task.first_interval),
+            margins.create_zones(topology),
         ),
         bids=bids.contain_sites(get_quarantined_sites(cases)),
         participation=Participation.create(state.is_site_expected),
@@ -96,6 +102,8 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             parameters.grace_ms, len(lower_w), block.time_ms, 1, is_connecting=False, last=Grace()
         ),
         salts=tuple([standing.salt for standing in state.standings]),
+        margins=margins,
+        grid_margins_w={site: encode_power_vector(margins.grid_margins_w) for site in grid_sites},
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
 
@@ -140,8 +148,10 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
 
 def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
     """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
-    task = solve.task
-    is_narrowed = find_containable_excess(solve, state.roster.parameters.balance_tolerance_w)
+    task, tolerance_w = solve.task, state.roster.parameters.balance_tolerance_w
+    if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
+        return _open_solve(state, block, structs.replace(task, has_margins=False))
+    is_narrowed = find_containable_excess(solve, tolerance_w)
     if task.is_narrowed is None and is_narrowed.any():
         return _open_solve(state, block, structs.replace(task, is_narrowed=is_narrowed))
     if task.shift_w.any():

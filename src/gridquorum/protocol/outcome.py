@@ -214,6 +214,8 @@ class Request(Record, frozen=True):
     premiums: Vector64 | None = None
     # The latest round of this solve that did not ask the site; 0 if none.
     last_skipped_round: Counter = 0
+    # Only for the grid connection: what it is to keep free of its export limit, and of its import limit.
+    margins_w: PowerVector | None = None
 
     @property
     def last_settled_round(self) -> int:
@@ -232,6 +234,16 @@ class ScheduleTotals(Record, frozen=True):
     held_site_count: Counter
 
 
+class Margin(Record, frozen=True):
+    """What a plan keeps free of a limit, but in no interval more than a tenth of it."""
+
+    # None for the grid connection, which also keeps the shift free.
+    feeder: Index | None
+    market: Index
+    draw_w: Counter
+    supply_w: Counter
+
+
 class ScheduleSummary(Record, frozen=True):
     """Leaf 0 of a schedule document. Leaf 1 + site is that site's ScheduleRow."""
 
@@ -244,6 +256,7 @@ class ScheduleSummary(Record, frozen=True):
     totals: ScheduleTotals | None = None
     # Each congested feeder, with what its prices add to `prices`.
     premiums: tuple[tuple[Index, Vector64], ...] = ()
+    margins: tuple[Margin, ...] = ()
 
     def compute_feeder_prices(self) -> dict[int, Vector64]:
         """Return the prices of each congested feeder."""

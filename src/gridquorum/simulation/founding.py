@@ -62,6 +62,11 @@ class District:
     keys: DistrictKeys
 
 
+def list_feeder_ids(scenario: Scenario) -> list[str]:
+    """In the order of the genesis."""
+    return sorted({site.feeder for site in scenario.sites if site.feeder is not None})
+
+
 def found_district(
     scenario: Scenario,
     addresses: Sequence[tuple[str, int]],
@@ -72,7 +77,7 @@ def found_district(
 
     Sites keep the scenario's order. `parameters` are fitted to its currency, tolerance, meters and losses.
     """
-    feeder_names = sorted({site.feeder for site in scenario.sites if site.feeder is not None})
+    feeder_names = list_feeder_ids(scenario)
     keys = _derive_keys(secret_seed, len(addresses), len(scenario.sites), len(feeder_names))
     ratings_w = _compute_meter_ratings_w(scenario)
     feeder_ratings_w: dict[str | None, Int64Array] = defaultdict(lambda: np.zeros(MARKET_COUNT, np.int64))

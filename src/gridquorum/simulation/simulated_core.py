@@ -12,7 +12,6 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request
-from gridquorum.protocol.units import Int64Array
 from gridquorum.simulation.control import DeviceState
 from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
 from gridquorum.simulation.site_attacks import Outgoing, create_adversary
@@ -104,8 +103,8 @@ class SimulatedCore(AgentCore):
             for model, state, outage_length in start[1]
         ]
 
-    def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:
-        problem = super()._create_problem(solve, limits_w)
+    def _create_problem(self, solve: OpenSolve, request: Request) -> LocalProblem:
+        problem = super()._create_problem(solve, request)
         self._plan_starts.put(solve.solve, (solve.first_interval, list(problem.devices)))
         return problem
 

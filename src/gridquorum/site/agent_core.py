@@ -106,8 +106,7 @@ class AgentCore:
         if self._history is None or self._history.solve != solve.solve:
             limits = request.limits
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
-            allowed_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
-            self._history = SolveHistory(solve.solve, self._create_problem(solve, allowed_w))
+            self._history = SolveHistory(solve.solve, self._create_problem(solve, request))
             self.controller.freeze_inputs()
             self._is_change_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
@@ -234,14 +233,19 @@ class AgentCore:
         self._held_request_times_ms, self._held_request_solve = [*times_ms, time_ms], solve
         return True
 
-    def _create_problem(self, solve: OpenSolve, limits_w: Int64Array | None) -> LocalProblem:
+    def _create_problem(self, solve: OpenSolve, request: Request) -> LocalProblem:
+        limits = request.limits
+        limits_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
+        margins_w = None if request.margins_w is None else decode_power_vector(request.margins_w)
         if self.row is None:
-            return self.planner.create_problem(solve.first_interval, trading_limits_w=limits_w)
+            return self.planner.create_problem(solve.first_interval, None, None, limits_w, margins_w)
         offset = solve.first_interval - self.row.first_interval
         is_scheduled = np.arange(HORIZON) + offset < HORIZON
         shifted_mask = (decode_power_vector(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
         scheduled_w = rotate_profile(decode_power_vector(self.row.power_w), offset)
-        return self.planner.create_problem(solve.first_interval, shifted_mask, scheduled_w, limits_w)
+        return self.planner.create_problem(
+            solve.first_interval, shifted_mask, scheduled_w, limits_w, margins_w
+        )
 
     def take_sequence(self) -> int:
         # Starting from the clock keeps the numbers increasing across restarts, without a disk write.

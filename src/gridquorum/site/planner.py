@@ -70,18 +70,21 @@ class SitePlanner:
         shifted_mask: NDArray[np.bool_] | None = None,
         scheduled_w: Int64Array | None = None,
         trading_limits_w: Int64Array | None = None,
+        margins_w: Int64Array | None = None,
     ) -> LocalProblem:
         """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
 
         `shifted_mask` has HORIZON entries, and marks the intervals whose electricity target is shifted and
         which the schedule in force covers. `scheduled_w` is the site's row in that schedule. Both begin at
-        `first_interval`, and only a grid connection uses them.
+        `first_interval`, and only a grid connection uses them, as it does its request's `margins_w`.
         """
         self._trading_limits_w = trading_limits_w
+        rescheduling = None
         if self._has_grid and shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
-            return self._build_problem(first_interval, rescheduling, trading_limits_w)
-        return self._reuse_problem(first_interval)
+        if rescheduling is None and margins_w is None:
+            return self._reuse_problem(first_interval)
+        return self._build_problem(first_interval, rescheduling, trading_limits_w, margins_w)
 
     def prepare_problem(self, first_interval: int) -> None:
         """Build a problem ahead of `create_problem`, which returns it if no input has changed by then."""
@@ -174,8 +177,11 @@ class SitePlanner:
         first_interval: int,
         rescheduling: Rescheduling | None = None,
         trading_limits_w: Int64Array | None = None,
+        margins_w: Int64Array | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
+        if margins_w is not None:
+            context.grid_margins_kw = margins_w / W_PER_KW
         devices = self._list_devices(first_interval)
         problem = LocalProblem(self.specification, context, devices, rescheduling, trading_limits_w)
         if self._last_plan is not None:

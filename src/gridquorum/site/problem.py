@@ -90,6 +90,9 @@ class LocalProblem:
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
 
+        lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
+        upper_kw[ELECTRICITY] = (upper_kw[ELECTRICITY] - context.grid_margins_kw[0]).clip(0)
+        lower_kw[ELECTRICITY] = (lower_kw[ELECTRICITY] + context.grid_margins_kw[1]).clip(max=0)
         fixed_kw, terms = self._add_devices(context, devices)
         self._fixed_power_w = (
             np.rint(fixed_kw * W_PER_KW).clip(limits_w[:, :1], limits_w[:, 1:]).astype(np.int64)
@@ -99,7 +102,7 @@ class LocalProblem:
         for market, name in enumerate(MARKETS):
             description = f"the {name} connection limit"
             if market in markets:
-                exchanges[market] = context.builder.add_variable(*(limits_w[market] / W_PER_KW))
+                exchanges[market] = context.builder.add_variable(lower_kw[market], upper_kw[market])
                 relaxation = Relaxation(description, _ALL_INTERVALS_MASK, CONNECTION_PENALTY)
                 context.builder.add_row(
                     [Term(exchanges[market], 1.0), *terms[market]], fixed_kw[market], relaxation

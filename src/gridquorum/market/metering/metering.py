@@ -12,6 +12,7 @@ from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering import gap_checks, readings
 from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
 from gridquorum.market.metering.gap_checks import Finding, GapChecks
+from gridquorum.market.metering.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
 from gridquorum.market.metering.readings import Meter, Violation
 from gridquorum.market.metering.usage import METER, Deliveries, Usage, add_spans, create_usage, settle_usage
 from gridquorum.protocol.cases import MeterService
@@ -34,6 +35,7 @@ class Metering(Record, frozen=True):
     usage: Usage
     drift: Drift
     gap_checks: GapChecks
+    flow_errors_w: FlowErrors
     # The sum of the meters' service counts.
     service_count: int = 0
     # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
@@ -56,6 +58,7 @@ def create_metering(topology: Topology) -> Metering:
         create_usage(len(cards), interval),
         drift_rules.create_drift(topology.site_count),
         gap_checks.create_gap_checks(topology),
+        create_flow_errors(topology),
     )
 
 
@@ -138,6 +141,9 @@ def measure_interval(
     checks, findings, undecided_feeders = gap_checks.check_gaps(
         topology, metering.gap_checks, deliveries, scheduled_w, is_incomplete, is_suspended, height
     )
+    errors_w = metering.flow_errors_w
+    if any(position.draw_w):  # An interval without a plan has no forecast.
+        errors_w = record_flow_errors(topology, errors_w, scheduled_w[: topology.site_count], deliveries)
     metering = replace(
         metering,
         meters=tuple(meters),
@@ -145,6 +151,7 @@ def measure_interval(
         usage=usage,
         drift=drift_rules.record_repayment(topology, metering.drift, position, deliveries.net_wh),
         gap_checks=checks,
+        flow_errors_w=errors_w,
         last_interval=(deliveries.net_wh, deliveries.is_estimated),
     )
     return metering, MeasuredInterval(deliveries, findings, undecided_feeders)

@@ -10,6 +10,7 @@ from gridquorum.market.arrays import Mask, split_rows, split_vectors
 from gridquorum.market.exchange.accuracy import PriceMean
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
+from gridquorum.market.margins import Margins
 from gridquorum.market.schedule import Plan
 from gridquorum.market.solve.admission import BidTable, is_round_answerable
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
@@ -38,6 +39,8 @@ class Task(Struct, frozen=True):
     deadline_ms: int
     # In a retry, by market and direction: where the sites may bid only their metered ranges.
     is_narrowed: Mask | None = None
+    # False in a retry, since a margin gives way before planning stops.
+    has_margins: bool = True
 
 
 class Progress(Struct, frozen=True):
@@ -62,6 +65,9 @@ class Solve(Struct, frozen=True, dict=True):
     grace: Grace
     # By site.
     salts: tuple[bytes, ...]
+    margins: Margins
+    # By grid connection: `Request.margins_w`.
+    grid_margins_w: dict[int, bytes]
     # The round that sites are to answer now.
     round: int = 1
     progress: Progress = Progress()
@@ -146,7 +152,7 @@ class Solve(Struct, frozen=True, dict=True):
         ]
         premiums = map(zone_premiums.__getitem__, self.exchange.zones.site_zones.tolist())
         columns = (sites, heard_rounds, references, steps, limits, salts, premiums, skipped_rounds)
-        return Document(map(encode, map(Request, *columns)))
+        return Document(map(encode, map(Request, *columns, map(self.grid_margins_w.get, sites))))
 
     @cached_property
     def leaf_indexes(self) -> dict[int, int]:
@@ -188,7 +194,10 @@ class Solve(Struct, frozen=True, dict=True):
         if prices is None:
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
+        margins = self.margins.published
         return (
-            Plan(self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums),
+            Plan(
+                self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, margins
+            ),
             WarmStart(task.first_interval, prices[0], power_w, self.exchange.weights, premiums),
         )

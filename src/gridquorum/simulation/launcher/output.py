@@ -21,7 +21,7 @@ from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.account_unit import choose_account_unit
 from gridquorum.simulation.control import DeviceState
-from gridquorum.simulation.founding import DistrictKeys
+from gridquorum.simulation.founding import DistrictKeys, list_feeder_ids
 from gridquorum.simulation.report import MemberSavings, Report
 from gridquorum.simulation.scenario import Scenario
 
@@ -85,6 +85,7 @@ class Output:
         self._directory = directory
         self._timezone = ZoneInfo(scenario.timezone)
         self._site_ids = [site.id for site in scenario.sites]
+        self._feeder_ids = list_feeder_ids(scenario)
         self._unit = choose_account_unit(scenario)
 
     def claim_directory(self) -> None:
@@ -144,6 +145,15 @@ class Output:
         document = {
             "first_interval": schedule.summary.first_interval,
             "held_sites": [self._site_ids[row.site] for row in schedule.rows if row.is_held],
+            "margins": [
+                {
+                    "feeder": None if margin.feeder is None else self._feeder_ids[margin.feeder],
+                    "market": MARKETS[margin.market],
+                    "draw_kw": margin.draw_w / 1000,
+                    "supply_kw": margin.supply_w / 1000,
+                }
+                for margin in schedule.summary.margins
+            ],
             "sites": {self._site_ids[site]: states[site] for site in sorted(states)},
         }
         get_solve_path(self._directory, STATES, schedule.summary.solve).write_bytes(

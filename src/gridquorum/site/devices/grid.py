@@ -27,8 +27,13 @@ class GridModel(DeviceModel[Grid]):
         import_price = context.get_series(grid.import_price)
         # One connection cannot import and export at once, which a higher export price would pay for.
         export_price = np.minimum(context.get_series(grid.export_price), import_price)
-        imported = builder.add_variable(0.0, context.get_series(grid.max_import_kw), import_price)
-        exported = builder.add_variable(0.0, context.get_series(grid.max_export_kw), -export_price)
+        limits_kw = np.array([context.get_series(item) for item in (grid.max_export_kw, grid.max_import_kw)])
+        # Of several grids, a later one keeps free what an earlier one cannot.
+        margins_kw = np.minimum(context.grid_margins_kw, limits_kw)
+        context.grid_margins_kw = context.grid_margins_kw - margins_kw
+        max_export_kw, max_import_kw = limits_kw - margins_kw
+        imported = builder.add_variable(0.0, max_import_kw, import_price)
+        exported = builder.add_variable(0.0, max_export_kw, -export_price)
         if grid.peak_charge_per_kw:
             self._add_peak_charge(context, imported, require_state(state))
         return [imported, exported]

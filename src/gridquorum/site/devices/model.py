@@ -43,6 +43,8 @@ class PlanContext:
     account_unit_value: float = 1.0
     # Of the device that is being added: its controls will be 0 in this many first intervals.
     outage_length: int = 0
+    # What a grid keeps free of its export limit, and of its import limit, by interval.
+    grid_margins_kw: FloatArray = field(default_factory=lambda: np.zeros((2, HORIZON)))
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.

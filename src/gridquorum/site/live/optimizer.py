@@ -77,6 +77,7 @@ class OptimizerPlanner(SitePlanner):
         shifted_mask: NDArray[np.bool_] | None = None,
         scheduled_w: Int64Array | None = None,
         trading_limits_w: Int64Array | None = None,
+        margins_w: Int64Array | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, account_unit_value=self.account_unit_value)
         limits_w = self._limits_w

@@ -7,6 +7,7 @@ from gridquorum.market.arithmetic import ZERO_PAIR, unpack_array
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.metering.drift import Drift, create_drift
 from gridquorum.market.metering.gap_checks import create_gap_checks
+from gridquorum.market.metering.limit_flows import create_flow_errors
 from gridquorum.market.metering.metering import Metering, get_reported_until_ms
 from gridquorum.market.metering.readings import Glitch, Meter, Sample
 from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT, Usage
@@ -24,6 +25,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
         _migrate_usage(old.accounts),
         _migrate_drift(old.accounts.drift, len(roster.sites)),
         create_gap_checks(roster.topology),
+        create_flow_errors(roster.topology),
         sum(meter.service_count for meter in meters),
     )
     # Meters get the whole timeout after the pause, to deliver what they have queued.

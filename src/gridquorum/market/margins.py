@@ -1,0 +1,80 @@
+"""The margin that a solve keeps below the grid contract and each feeder's limit.
+
+Plans leave out losses and forecast errors, which the limit's meter sees. The margin is the usual error that
+the meters have shown, but at least the surveyed losses, and at most a tenth of the limit. Arrays are by limit
+and direction, as in `metering/limit_flows.py`, and then by interval.
+"""
+
+from typing import Final
+
+import numpy as np
+from msgspec import Struct, structs
+
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.credit.ranges import DRAW, SUPPLY
+from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, UNLIMITED_W, Zones
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, estimate_errors, sum_by_limit
+from gridquorum.protocol.outcome import Margin
+from gridquorum.protocol.units import ELECTRICITY, Int64Array
+
+MAX_MARGIN_DIVISOR: Final = 10
+
+
+class Margins(Struct, frozen=True):
+    """It has the rows of `limits` only, which begin with GRID_LIMIT."""
+
+    limits: Int64Array
+    limits_w: Int64Array
+    margins_w: Int64Array
+    published: tuple[Margin, ...]
+
+    @property
+    def grid_margins_w(self) -> Int64Array:
+        """What the grid connection keeps free of its export and its import limit."""
+        margins_w: Int64Array = self.margins_w[GRID_LIMIT, ELECTRICITY]
+        return margins_w
+
+    def create_zones(self, topology: Topology) -> Zones:
+        ranges_w = (self.limits_w - self.margins_w) * DIRECTION_SIGNS[:, None]
+        by_feeder = dict(zip((self.limits[1:] - 1).tolist(), ranges_w[1:].swapaxes(1, 2), strict=True))
+        return Zones.create(topology.meter_feeders[: topology.site_count], by_feeder)
+
+    def find_excesses(self, topology: Topology, power_w: Int64Array) -> Int64Array:
+        """Return how far the sites' vectors reach into each margin; negative where they leave room."""
+        draw_w = sum_by_limit(topology, power_w.astype(np.int64))[self.limits]
+        draw_w[GRID_LIMIT, ELECTRICITY] = -power_w[topology.grid_sites, ELECTRICITY].sum(0)
+        excess_w: Int64Array = draw_w[:, :, None] * DIRECTION_SIGNS[:, None] - self.limits_w + self.margins_w
+        return excess_w
+
+    def is_binding(self, topology: Topology, power_w: Int64Array, tolerance_w: int) -> bool:
+        is_reached = (
+            self.find_excesses(topology, power_w) > -tolerance_w - self.limits_w // LIMIT_SLACK_DIVISOR
+        )
+        return bool((is_reached & (self.margins_w > 0)).any())
+
+    def remove(self) -> "Margins":
+        return structs.replace(self, margins_w=np.zeros_like(self.margins_w), published=())
+
+
+def compute_margins(
+    topology: Topology, limits_w: dict[int, Int64Array], errors_w: Int64Array, shift_w: Int64Array
+) -> Margins:
+    """`limits_w` is by limit, and begins with GRID_LIMIT."""
+    limits, stacked_w = np.array(list(limits_w), np.int64), np.stack(list(limits_w.values()))
+    finite_w = stacked_w * (stacked_w < UNLIMITED_W)
+    largest_w, usual_w = finite_w.max(-1), estimate_errors(errors_w)[limits]
+    # Less than the slack that a solve leaves anyway is the rounding of registers and rows.
+    usual_w *= (usual_w > largest_w // LIMIT_SLACK_DIVISOR) & (largest_w > 0)
+    losses_w = largest_w[..., DRAW] * topology.parameters.feeder_loss_ppm // PPM
+    usual_w[..., DRAW] = np.maximum(usual_w[..., DRAW], losses_w)
+    margins_w = np.minimum(usual_w[..., None], finite_w // MAX_MARGIN_DIVISOR)
+    # The rows sum to the shift, so the connection carries its own row and the shift.
+    shifted_w = (shift_w[ELECTRICITY] * DIRECTION_SIGNS[:, None]).clip(0)
+    margins_w[GRID_LIMIT, ELECTRICITY] += shifted_w
+    margins_w = np.minimum(margins_w, finite_w)
+    published = tuple(
+        Margin(int(limits[row]) - 1 if row else None, market, *usual_w[row, market, [DRAW, SUPPLY]].tolist())
+        for row, market in np.argwhere(margins_w.any((2, 3))).tolist()
+    )
+    return Margins(limits, stacked_w, margins_w, published)

@@ -1,0 +1,90 @@
+"""What the meters show of the flows that limits apply to.
+
+Arrays *by limit* have the grid connection at GRID_LIMIT and feeder `f` at `1 + f`, and then the market.
+Arrays *by direction* continue with supply and draw, each positive its own way. The grid's draw is import.
+
+A flow counts only as far as the limit's own meter and the sum of the sites' meters both show it. No single
+meter can therefore invent one.
+"""
+
+from typing import Annotated, Final
+
+import numpy as np
+
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_FEEDER
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.usage import Deliveries, sum_rows
+from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
+
+GRID_LIMIT: Final = 0
+DIRECTION_SIGNS: Final = np.array([-1, 1], np.int64)
+# A margin is the ERROR_RANK-th largest of this many errors, so a few load steps do not change it.
+ERROR_INTERVAL_COUNT: Final = 32
+ERROR_RANK: Final = 8
+
+# By limit, direction and settled interval, oldest first: the metered flow less the scheduled one.
+FlowErrors = Annotated[Int64Array, BY_FEEDER]
+
+
+def create_flow_errors(topology: Topology) -> FlowErrors:
+    return np.zeros((1 + len(topology.feeder_sites), MARKET_COUNT, 2, ERROR_INTERVAL_COUNT), np.int64)
+
+
+def record_flow_errors(
+    topology: Topology, errors_w: FlowErrors, scheduled_w: Int64Array, deliveries: Deliveries
+) -> FlowErrors:
+    """Add a settled interval. `scheduled_w` is by site."""
+    flows_w = confirm_flows(topology, QWH_PER_WH * deliveries.net_wh, deliveries.is_estimated)
+    new_errors_w = flows_w - split_directions(sum_by_limit(topology, scheduled_w))
+    return np.concatenate((errors_w[..., 1:], new_errors_w[..., None]), -1)
+
+
+def estimate_errors(errors_w: FlowErrors) -> Int64Array:
+    """Return, by limit and direction, how far the flow usually passes the schedule."""
+    return np.sort(errors_w)[..., -ERROR_RANK].clip(0)
+
+
+def split_directions(draw_w: Int64Array) -> Int64Array:
+    return draw_w[..., None] * DIRECTION_SIGNS
+
+
+def sum_by_limit(topology: Topology, site_values: Int64Array) -> Int64Array:
+    """`site_values` is by site and market, and may continue with further axes."""
+    limits = 1 + topology.meter_feeders[: topology.site_count]
+    sums = sum_rows(site_values, limits, 1 + len(topology.feeder_sites))
+    sums[GRID_LIMIT] = sums.sum(0) - site_values[topology.grid_sites].sum(0)
+    sums[GRID_LIMIT, HEAT] = 0
+    return sums
+
+
+def list_limit_meters(topology: Topology) -> list[int]:
+    """Return each limit's own meter. A district without a grid connection has no such limit."""
+    return [max(topology.grid_sites, default=0), *range(topology.site_count, len(topology.meter_cards))]
+
+
+def get_own_flows(topology: Topology, meter_w: Int64Array) -> Int64Array:
+    """Return by limit the draw that its own meter shows. `meter_w` is by meter and market."""
+    flows_w = meter_w[list_limit_meters(topology)]
+    flows_w[GRID_LIMIT, ELECTRICITY] *= -bool(topology.grid_sites)
+    flows_w[GRID_LIMIT, HEAT] = 0
+    return flows_w
+
+
+def confirm_flows(topology: Topology, meter_w: Int64Array, is_unknown: Mask) -> Int64Array:
+    """Return the flows by limit and direction. `meter_w` and `is_unknown` are by meter.
+
+    Each is that of the limit's own meter, but at most what the sites' meters explain. An unknown site may be
+    anywhere within its connection. Without the limit's own meter, the flow is the sum of the sites'.
+    """
+    parameters, sites = topology.parameters, slice(topology.site_count)
+    site_w = split_directions(meter_w[sites])
+    slack_ppm = 2 * (parameters.meter_tolerance_ppm + parameters.meter_noise_ppm) + parameters.feeder_loss_ppm
+    largest_w = np.where(is_unknown[sites, None, None], topology.connections_w, site_w)
+    explained_w = sum_by_limit(topology, largest_w + np.abs(largest_w) * slack_ppm // PPM)
+    return np.where(
+        is_unknown[list_limit_meters(topology), None, None],
+        sum_by_limit(topology, site_w),
+        np.minimum(split_directions(get_own_flows(topology, meter_w)), explained_w),
+    )
