@@ -61,6 +61,17 @@ the goal of 110 bytes is missed on purpose, and the stream's one rule for a miss
 Two things defeated any window. Readings pushed the last round out of it between solves. And the answer to one peer's `BatchRequest` went through the shared
 stream, which then restarted for all others, so a faulty peer could keep every bid at its full size. Only batches with tags now join the stream.
 
+The same commit compares a batch's tags at once, and saves two copies of each frame. `python -m benchmarks.receive_round` has synthetic vectors, and counts a
+bid's tag. These are ms of CPU on a busy machine, for aa1ae1c and then e0b8b75 (92a828b at 40,000 sites), alternating:
+
+| Sites | Bytes per bid | Receiving a round, before | After |
+| --- | --- | --- | --- |
+| 400 | 156 to 160 | 2.8 / 4.7 / 4.5 / 3.7 | 2.7 / 5.1 / 2.7 / 2.8 |
+| 4,000 | 151 to 155 | 22.0 / 21.8 / 28.0 / 22.2 | 18.2 / 19.9 / 16.3 / 20.4 |
+| 40,000 | 686 to 156 | 319 / 303 / 320 | 261 / 337 / 277 |
+
+Three earlier runs at 4,000 sites, with 3 rounds instead of 30, were within their noise: 22 to 39 ms before, and 19 to 32 after.
+
 ### Without an object per bid
 
 The goal was to receive a round of 4,000 sites in 14 ms. A prototype of the inner work alone (hash, MAC, key check, bidders), over fixed-size rows
