@@ -15,6 +15,7 @@ from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, St
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store, compute_store_limits
@@ -63,16 +64,16 @@ class ValidatorProcess:
         data_directory: Path,
         clock: Clock,
         listen_host: str,
-        committee: Committee | None = None,
+        members: Members | None = None,
         earlier: EarlierRelease | None = None,
     ) -> None:
-        """`committee` has this validator's card, and is needed unless the genesis has it."""
-        committee = committee or Committee.from_genesis(genesis)
+        """`members` has this validator's card, and is needed unless the genesis has it."""
+        committee = members.epochs.committee if members else Committee.from_genesis(genesis)
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
         store = Store.open(self._disk, genesis.fingerprint, compute_store_limits(len(genesis.sites)))
         nonce = os.urandom(DIGEST_SIZE)
-        worker_count = choose_worker_count(len(genesis.sites))
+        worker_count = choose_worker_count(len((members or genesis).sites))
         self.workers = workers = Workers(worker_count) if worker_count else None
         checker = workers.signature_pool.check_signatures if workers else None
         self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, checker)

@@ -87,9 +87,9 @@ class _ServiceProcess(ValidatorProcess):
     def __init__(self, setup: ValidatorSetup) -> None:
         directory, start_ms = setup.data_directory, setup.genesis.first_interval * INTERVAL_MS
         self.clock = GuardedClock(BootClock(), directory / CLOCK_FILE_NAME, start_ms)
-        keys, committee = (setup.signing_key, setup.tls_key), setup.members.epochs.committee
+        keys, members = (setup.signing_key, setup.tls_key), setup.members
         host, earlier = setup.config.listen_host, open_earlier_release(directory, setup.genesis)
-        super().__init__(setup.genesis, setup.index, *keys, directory, self.clock, host, committee, earlier)
+        super().__init__(setup.genesis, setup.index, *keys, directory, self.clock, host, members, earlier)
         self.upgrades = UpgradeWatcher(self.node, self.port_probe, directory)
 
     def list_problems(self) -> list[Problem]:

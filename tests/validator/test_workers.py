@@ -1,0 +1,70 @@
+"""Real validators with threads and worker processes, which only a large district has by default."""
+
+import errno
+import sys
+import threading
+
+import pytest
+
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.storage import disk
+from gridquorum.storage.errors import StorageError
+from gridquorum.validator.hosting import process
+from tests.fixtures.district import RunningDistrict
+from tests.fixtures.generate import FOUNDER_NAMES, found_district
+from tests.network.support import run_in_loop
+
+
+@pytest.fixture
+def district(tmp_path, monkeypatch):
+    """Validator `i` has `i` workers."""
+    worker_counts = iter(range(len(FOUNDER_NAMES)))
+    monkeypatch.setattr(process, "choose_worker_count", lambda _: next(worker_counts))
+    monkeypatch.setattr(sys, "setswitchinterval", lambda _: None)
+    return RunningDistrict(tmp_path, (found_district(tmp_path).first_interval - 1) * INTERVAL_MS)
+
+
+async def publish_first_schedule(district):
+    for name in FOUNDER_NAMES:
+        district.start_validator(name)
+    district.start_site("grid")
+    district.start_site("cold-store")
+    await district.wait_for_bids(2)
+
+
+def list_worker_processes(district):
+    pools = [item.workers.signature_pool for item in district.validators.values() if item.workers]
+    return [worker.process for pool in pools for worker in pool.workers if worker.process]
+
+
+@run_in_loop
+async def test_ledger_is_the_same_for_any_number_of_workers_and_after_their_death(district):
+    async with district:
+        await publish_first_schedule(district)
+        killed_processes = await district.wait_until(lambda: list_worker_processes(district))
+        for worker_process in killed_processes:
+            worker_process.kill()
+        district.clock.set_time((district.clock.get_time_ms() // INTERVAL_MS + 1) * INTERVAL_MS)
+        height = (await district.wait_for_bids(2)).height
+        stores = [validator.node.store for validator in district.validators.values()]
+        await district.wait_until(lambda: all(store.height >= height for store in stores))
+        assert len({store.read_header(height).digest for store in stores}) == 1
+    assert not list_worker_processes(district)
+
+
+@run_in_loop
+async def test_failed_sync_on_a_thread_stops_the_validator_before_its_vote(district, monkeypatch):
+    sync_data = disk._sync_data
+
+    def fail_on_job_thread(descriptor):
+        if threading.current_thread().name.startswith("job"):
+            raise OSError(errno.EIO, "Input/output error")
+        sync_data(descriptor)
+
+    monkeypatch.setattr(disk, "_sync_data", fail_on_job_thread)
+    with pytest.raises(ExceptionGroup) as caught:
+        async with district:
+            await publish_first_schedule(district)
+    assert caught.group_contains(StorageError, match="cannot sync")
+    for validator in district.validators.values():
+        assert not any(validator.node.simplex.tally.get_latest_votes(signer) for signer in (1, 2, 3))
