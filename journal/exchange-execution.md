@@ -74,3 +74,20 @@ the floor is that of one pass per operation.
 `reduceat` is four times faster than `max` along a short axis (15 against 59 us), and copying a SHA-256 context a tenth
 faster than creating one. Both are in b98ffe9, and too small to see in the replay. A short "unchanged" bid was not built,
 because the batches' stream compression already removes most of a repeated vector.
+
+## Numba, measured and not adopted
+
+The pass that computes the price responses was written as one Numba loop, with the sums by zone fused in. It was bit-identical. CPU time in ms,
+medians of 60 calls in each of two runs on a busy machine:
+
+| Sites | numpy | Numba |
+| --- | --- | --- |
+| 400 | 0.29 and 0.47 | 0.053 and 0.067 |
+| 4,000 | 3.9 and 3.8 | 0.59 and 0.44 |
+
+A process with the compiled code in its cache took 1.2 s more to start, and 124 MB more. If the other passes gained as much, a 400-site round would lose
+about 3.5 ms of CPU, and a full round of 40,000 sites about 0.35 s. That is an estimate: the other passes were not written, and no district ran on it.
+
+It was left out for now, for three reasons. A 400-site validator would come close to its 300 MB. A site's agent shares the convexity code and must
+not pay that memory, so those two passes would stay in numpy or exist twice. And Numba's cache needs a writable directory, which the service's
+sandbox gives only below its data directory; without a cache every start compiles. It is the next step for large districts.
