@@ -287,3 +287,26 @@ chain were considered and not built:
 - **Sites choosing the relay that answers first.** A Byzantine relay wins that race (`relay-failover.md`), and the trace limits the gain to 8 ms.
 - **Local steps on the notarized block, overlapping the finalize votes.** It would hide up to 10 ms on shared site hosts, and under 3 ms for a site with its own
   CPU. It serves a block that is not finalized, which the protocol forbids.
+
+## Four more variants, for a target of 7 s
+
+02b4633 has them behind `GRIDQUORUM_ROUND_VARIANTS`, and b1cc766 removes them. The runs alternated, and every schedule was checked. The host was quiet only
+during the second repeat, so the stages are from that one.
+
+| Variant | 200 rounds, s | The median validator's CPU per round, ms | What it showed |
+| --- | --- | --- | --- |
+| None | 16.64 / 13.35 / 14.51 | 61.6 / 49.1 / 51.0 | Bids relayed 24 ms, collected 12, executed 18, both votes 13 |
+| Fewer messages: 8 relays, so 240 batch messages instead of 930 | 14.30 / 13.37 / 15.49 | 43.6 / 40.6 / 43.5 | The relays' CPU rose to 57 ms, and they set the pace. |
+| Fewer wake-ups: the loop sleeps 1 ms after each step that leaves nothing due | 15.55 / 13.13 / 15.42 | 54.4 / 46.2 / 52.5 | Up to 3 ms less CPU, and 1 ms more before each of the proposal and the notarization. |
+| Fewer checks: none for notarize votes, and syncs on a thread | 14.49 / 12.97 / 14.88 | 52.8 / 48.0 / 53.2 | Each wait for a certificate fell by 1.3 ms, and each vote left 1 to 2 ms later. |
+
+All are inside the range of the unchanged round, and none was kept. The last one is unsafe, and only bounds the gain of any cheaper
+authentication of those votes.
+
+I had expected the most from fewer relays. They save 17% of the median validator's CPU, but a round is a chain through its busiest validator, which then
+handles 50 bids and updates instead of 13.
+
+**7 s is 35 ms a round, and no change to consensus reaches it.** Without both votes, the quiet run would still take 54 ms. The sites and their
+relays take 36 ms before execution can start, and the site hosts alone use 15 ms of each vCPU. A new profile was as flat as the last: execution
+is 22% of a validator's time, and all signature checks 7%. For that reason a single voting phase when all 31 validators agree, as in SBFT, was not built. It would save
+at most 7 ms, wait for the slowest validator instead of the 21st, and need a new rule for leader changes.
