@@ -184,6 +184,21 @@ async def test_disconnect_resends_unconfirmed_entries_through_a_standby():
 
 
 @run_in_loop
+async def test_standby_that_claims_to_act_as_the_relay_gains_one_copy_of_the_open_rounds_bid():
+    cluster = await FakeCluster.start()
+    client, _ = await start_site(cluster)
+    standby = client.links.order[1]
+    await run_round(cluster)
+    frame = encode(structs.replace(cluster.ledger.create_update(SITE), is_acting_relay=True))
+    for _ in range(3):
+        client.links.receive_frame(standby, frame)
+        client.links.receive_frame(standby, frame)
+        await run_round(cluster)
+    assert [len(cluster.validators[index].entries) for index in (SITE, standby)] == [4, 1]
+    assert client.links.relay == SITE
+
+
+@run_in_loop
 async def test_site_returns_to_its_default_relay_when_that_delivers_a_schedule():
     cluster = await FakeCluster.start()
     client, _ = await start_site(cluster)

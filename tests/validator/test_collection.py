@@ -59,3 +59,11 @@ def test_batch_with_a_time_before_the_opening_leaves_the_slack():
     collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=SITES), 100.0)
     collection.add(create_batch(collection, 0, range(7)), 80.0)
     assert collection.window_end_ms == 100.0 + SLACK_MS
+
+
+def test_window_awaits_the_evenly_spread_bids_of_a_large_district():
+    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=frozenset(range(40_000))), 0.0)
+    for index in range(100):
+        now_ms = 30.0 * (index + 1)
+        assert now_ms < collection.window_end_ms
+        collection.add(create_batch(collection, 0, range(400 * index, 400 * (index + 1))), now_ms)

@@ -22,6 +22,7 @@ SITE_COUNT = 8
         pytest.param([0, 8, 16], 2000, 26, id="each bid restarts the delay"),
         pytest.param([0, 9, 18, 27, 36], 2000, 30, id="the total delay is limited"),
         pytest.param([0, 8, 16], 20 + SLACK_MS, 20, id="the batch precedes the window's end"),
+        pytest.param([1000, 1090], 5000, 1190, id="the delay grows with the round"),
     ],
 )
 def test_batch_delay(arrival_times_ms, window_end_ms, expected_ms):

@@ -95,6 +95,11 @@ class Pacemaker:
         if self._due_ms is None:
             self._due_ms = now_ms
 
+    def postpone_block(self, due_ms: float) -> None:
+        """A block that was proposed before `due_ms` is charged no more than if it had been proposed then."""
+        if self._due_ms is not None:
+            self._due_ms = max(self._due_ms, due_ms)
+
     def record_pending_work(self, work_ms: float) -> None:
         """What this validator has spent on the next block, which may cost ten times the previous one."""
         self._pending_work_ms = min(work_ms, _MAX_PENDING_WORK_MS)

@@ -29,9 +29,13 @@ from gridquorum.validator.updates import UpdateBuilder
 
 # Ranking all sessions takes milliseconds in a large district, and a faulty peer can go down at any rate.
 MIN_RANKING_INTERVAL_MS: Final = 50.0
+RANKING_INTERVAL_MS_PER_SESSION: Final = 0.02
 # Only the first standby serves a site after one missed round: f more updates would amplify an overload.
 FIRST_STANDBY_RANK: Final = 1
+# A standby gives a site's relay this many times longer to deliver a schedule that does not bind yet.
 UNBOUND_SCHEDULE_DELAY_FACTOR: Final = 4
+# A validator is a standby for a third of the sites, and their rows must not keep it from the next block.
+MAX_STANDBY_ROWS_PER_STEP: Final = 256
 # A site that has missed more rounds than it takes to change relay is silent, and gets fewer updates.
 FAILOVER_ROUND_COUNT: Final = 16
 SILENT_SITE_UPDATE_SPACING: Final = 4
@@ -68,6 +72,8 @@ class ClientService:
         self._updates = UpdateBuilder(chain, store)
         self._documents = DocumentCache(CACHED_DOCUMENT_COUNT)
         self._standby_deadline_ms: float | None = None
+        # Those that may still lack the row of the latest schedule.
+        self._unchecked_clients: list[Client] = []
         self._down_validators: Set[int] = frozenset()
         self._next_ranking_ms = -inf
 
@@ -128,21 +134,35 @@ class ClientService:
             if clients and self._chain.height and (tip.header.outcome.open_solve or _has_schedule_news(tip)):
                 self._push_tip(clients)
         if self._standby_deadline_ms is not None and timer.has_passed(self._standby_deadline_ms):
-            self._standby_deadline_ms = None
-            schedule = self._chain.tip.header.outcome.schedule
-            self._push_tip(
-                [client for client, item in self._sessions.items() if item.lacks_schedule(schedule)]
-            )
+            self._standby_deadline_ms, self._unchecked_clients = None, list(self._sessions)
+        if self._unchecked_clients:
+            self._push_missing_rows()
+            timer.request_wake(timer.now_ms)
+
+    def _push_missing_rows(self) -> None:
+        schedule, sessions = self._chain.tip.header.outcome.schedule, self._sessions
+        clients = self._unchecked_clients[-MAX_STANDBY_ROWS_PER_STEP:]
+        del self._unchecked_clients[-MAX_STANDBY_ROWS_PER_STEP:]
+        self._push_tip(
+            [item for item in clients if item in sessions and sessions[item].lacks_schedule(schedule)]
+        )
 
     def _rank_sessions(self, down_validators: Set[int], now_ms: float) -> list[Client]:
         """Return the clients for which this validator starts to act as the relay."""
         if down_validators == self._down_validators or now_ms < self._next_ranking_ms:
             return []
-        self._down_validators, self._next_ranking_ms = down_validators, now_ms + MIN_RANKING_INTERVAL_MS
-        standbys = [(client, session) for client, session in self._sessions.items() if session.rank]
+        changed, self._down_validators = down_validators ^ self._down_validators, down_validators
+        self._next_ranking_ms = (
+            now_ms + MIN_RANKING_INTERVAL_MS + RANKING_INTERVAL_MS_PER_SESSION * len(self._sessions)
+        )
+        clients = []
         for client, session in self._sessions.items():
-            self._set_subscription(client, session.subscription)
-        return [client for client, session in standbys if session.rank == 0]
+            subscription, previous_rank = session.subscription, session.rank
+            if subscription and not changed.isdisjoint(subscription.preferred_validators):
+                self._set_subscription(client, subscription)
+                if session.rank == 0 < previous_rank:
+                    clients.append(client)
+        return clients
 
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:
         outcome, closes_round = executed.header.outcome, executed.context.closes_round

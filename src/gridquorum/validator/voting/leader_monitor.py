@@ -48,7 +48,8 @@ class LeaderMonitor:
         pacemaker: Pacemaker,
         proposer: Proposer,
     ) -> None:
-        self._pace = PaceMonitor(simplex.committee.max_faulty)
+        # For rounds that await at most half of the sites, and for the others, which cost several times more.
+        self._paces = [PaceMonitor(simplex.committee.max_faulty) for _ in range(2)]
         self._postponement = PostponementMonitor(simplex.committee.max_faulty)
         self._index = index
         self._simplex = simplex
@@ -84,6 +85,7 @@ class LeaderMonitor:
         is_current_term = self._simplex.committee.get_term(context.view) == self._term
         charge_ms = -inf
         if collection and context.closes_round and is_current_term and len(blocks) == 1:
+            self._pacemaker.postpone_block(collection.due_ms)
             charge_ms = self._judge_round(blocks[0], collection, now_ms)
         self._pacemaker.record_block(now_ms, work_ms, context.closes_round, charge_ms)
 
@@ -95,7 +97,7 @@ class LeaderMonitor:
         if collection.opened_ms >= self._proposer.term_start_ms:
             duration_ms = now_ms - collection.opened_ms
             charge_ms = duration_ms - self.get_expected_round_ms(collection)
-            self._pace.record_round(RoundTiming(duration_ms, pacemaker.round_trip_ms))
+            self._get_pace(collection).record_round(RoundTiming(duration_ms, pacemaker.round_trip_ms))
         # Any other batch never arrived here, or its faulty relay has evicted it.
         batches = [pool[batch.digest] for batch in block.batches if batch.digest in pool]
         if self._postponement.judge_round(collection.find_omitted_relays(batches)):
@@ -107,7 +109,10 @@ class LeaderMonitor:
         if not collection.is_long_solve:
             return inf
         estimate_ms = collection.end_ms - collection.opened_ms + self._pacemaker.allowance_ms
-        return self._pace.get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms)
+        return self._get_pace(collection).get_expected_ms(estimate_ms, self._pacemaker.round_trip_ms)
+
+    def _get_pace(self, collection: Collection) -> PaceMonitor:
+        return self._paces[2 * len(collection.awaited_sites) > len(self._chain.tip.state.roster.sites)]
 
     def detect_down_peers(self, timer: Timer) -> None:
         """Between solves a delay matters less, and with little traffic TCP repairs a loss later."""
@@ -159,7 +164,8 @@ class LeaderMonitor:
     def _end_term(self) -> None:
         simplex, collection = self._simplex, self._dissemination.collection
         self._reputation.end_term(self._leader, self._term, self._is_leader_failing, self._is_term_healthy())
-        self._pace.end_term(self._leader)
+        for pace in self._paces:
+            pace.end_term(self._leader)
         self._postponement.end_term(self._leader)
         was_removed = self._term in simplex.nullifications and self._term != self._rejoin_term
         if collection and was_removed and not self._is_leader_down:

@@ -1,0 +1,147 @@
+"""Validators that are down cost one detection, and the shortcuts that this allows cannot be abused."""
+
+from collections import Counter
+
+import pytest
+
+from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
+from gridquorum.protocol.client_messages import Update
+from gridquorum.validator.clients import MIN_RANKING_INTERVAL_MS
+from gridquorum.validator.messages import BatchMessage, BlockProposal, Status
+from gridquorum.validator.peers import STATUS_INTERVAL_MS
+from tests.simulator.adversaries.base import Adversary
+from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
+from tests.simulator.scripting import FOREVER_MS, record_messages, run_to_height
+from tests.simulator.timing.timed_host import TimedHost
+from tests.simulator.timing.timed_site import TimedSite, connect_sites
+
+
+@pytest.fixture
+def timed_cluster(create_cluster):
+    """Ten validators and their sites' real clients, in the third round of a solve of at least 20."""
+    cluster = create_cluster(
+        validator_count=10,
+        site_count=30,
+        latency_ms=0.5,
+        min_round_count=20,
+        host_class=TimedHost,
+        site_class=TimedSite,
+    )
+    with connect_sites(cluster):
+        run_to_height(cluster, 4)
+        yield cluster
+
+
+def record_updates(cluster):
+    """Return a list that receives the validator, the site's key and the message of every later update."""
+    updates = []
+    for host in cluster.hosts:
+
+        def record_update(session, message, host=host, send=host.send_to_client):
+            if type(message) is Update:
+                updates.append((host.index, session.remote_key, message))
+            send(session, message)
+
+        host.send_to_client = record_update
+    return updates
+
+
+def count_missed_rounds(cluster):
+    """Run until every site's row binds, and return the most consecutive rounds that any site has missed."""
+    clients, max_count = [site.client for site in cluster.sites], 0
+
+    def has_every_site_its_row():
+        nonlocal max_count
+        if solve := cluster.hosts[-1].node.chain.tip.state.solve:
+            max_count = max(max_count, solve.round - 1 - int(solve.participation.heard_rounds.min()))
+        return all(client.row and client.row.binding_interval is not None for client in clients)
+
+    assert cluster.scheduler.run_until(has_every_site_its_row, SOLVE_TIMEOUT_MS, poll_interval_ms=5)
+    return max_count
+
+
+@pytest.mark.parametrize("paused_indexes", [(0, 1, 2), (3, 4, 5)], ids=["leaders", "followers"])
+def test_one_standby_serves_each_site_of_a_paused_relay(timed_cluster, paused_indexes):
+    cluster = timed_cluster
+    for index in paused_indexes:
+        cluster.hosts[index].is_paused = True
+    run_to_height(cluster, cluster.ledger.height + 4)
+    updates = record_updates(cluster)
+    assert count_missed_rounds(cluster) <= 1
+    counts = Counter(
+        (key, update.proof.header.context.height) for _, key, update in updates if update.request
+    )
+    assert len(counts) > 10 * len(cluster.sites)
+    assert sum(counts.values()) < 1.1 * len(counts)
+
+
+def test_peer_that_keeps_going_down_causes_few_updates(timed_cluster):
+    cluster, standby, duration_ms = timed_cluster, timed_cluster.hosts[5], 500
+    updates, height = record_updates(cluster), cluster.ledger.height
+    for _ in range(duration_ms // 4):
+        for change_state in (standby.disconnect_peer, standby.connect_peer):
+            for peer in (1, 2, 3):
+                change_state(peer)
+            cluster.scheduler.run_for(2)
+    counts = Counter(key for index, key, update in updates if index == 5 and update.is_acting_relay)
+    assert (
+        0
+        < max(counts.values())
+        <= duration_ms / MIN_RANKING_INTERVAL_MS / 2 + cluster.ledger.height - height + 1
+    )
+
+
+def test_terms_of_down_leaders_need_one_complaint(create_cluster):
+    cluster = create_cluster(validator_count=13, min_round_count=24)
+    run_to_height(cluster, 4)
+    transmissions = record_messages(cluster)
+    for host in cluster.hosts[3::-1]:
+        host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, cluster.ledger.height + 2)
+    complaints = {message.complaint_terms for _, _, message in transmissions if type(message) is Status}
+    assert range(4) in complaints
+    assert cluster.get_leader().index == 4
+
+
+def test_validator_is_never_silent_for_more_than_a_status_interval(create_cluster):
+    """Its peers rely on that. Statuses are sparse while rounds advance, and these stop without warning."""
+    cluster = create_cluster(validator_count=7, min_round_count=100)
+    run_to_height(cluster, 2)
+    sent_times_ms, gaps_ms = {}, []
+
+    def record_gap(sender, receiver, _message):
+        now_ms = cluster.scheduler.now_ms
+        gaps_ms.append(now_ms - sent_times_ms.get((sender, receiver), now_ms))
+        sent_times_ms[sender, receiver] = now_ms
+        return 0.0
+
+    cluster.network.conditions.append(record_gap)
+    run_to_height(cluster, 20)
+    for site in cluster.sites:
+        for session in site.sessions:
+            session.is_cut = True
+    cluster.scheduler.run_for(900)
+    assert STATUS_INTERVAL_MS / 2 < max(gaps_ms) < STATUS_INTERVAL_MS + 5
+
+
+class StallingLeader(Adversary):
+    def rewrite_message(self, peer, message):
+        return [] if type(message) is BlockProposal else [message]
+
+
+class WithholdingRelay(Adversary):
+    def rewrite_message(self, peer, message):
+        is_withheld = type(message) is BatchMessage and peer != self.node.simplex.leader
+        return [] if is_withheld else [message]
+
+
+@pytest.mark.parametrize(
+    "adversaries", [{0: [StallingLeader]}, {1: [WithholdingRelay]}], ids=["leader", "relay"]
+)
+def test_solve_ends_although_a_bare_quorum_is_wrongly_trusted(create_cluster, adversaries):
+    cluster = create_cluster(validator_count=7, adversaries=adversaries)
+    cluster.scheduler.run_for(50)
+    for host in cluster.hosts[-2:]:
+        host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    wait_until(cluster, "the first schedule", 20 * MIN_TIMEOUT_MS, lambda: cluster.ledger.schedules)
+    assert cluster.hosts[2].node.pacemaker.is_quorum_bare
