@@ -7,7 +7,7 @@ import pytest
 from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
 from gridquorum.protocol.client_messages import Update
 from gridquorum.validator.clients import MIN_RANKING_INTERVAL_MS
-from gridquorum.validator.messages import BatchMessage, BlockProposal, Status
+from gridquorum.validator.messages import BatchMessage, BlockProposal, Status, SyncRequest
 from gridquorum.validator.peers import STATUS_INTERVAL_MS
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, wait_until
@@ -145,3 +145,25 @@ def test_solve_ends_although_a_bare_quorum_is_wrongly_trusted(create_cluster, ad
         host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
     wait_until(cluster, "the first schedule", 20 * MIN_TIMEOUT_MS, lambda: cluster.ledger.schedules)
     assert cluster.hosts[2].node.pacemaker.is_quorum_bare
+
+
+def test_resumed_validators_catch_up_although_their_sources_are_paused_next(timed_cluster):
+    cluster, resumed_hosts = timed_cluster, timed_cluster.hosts[7:]
+    for host in resumed_hosts:
+        host.is_paused = True
+    run_to_height(cluster, cluster.ledger.height + 10)
+    sources = set()
+
+    def pause_source(sender, receiver, message):
+        if sender in resumed_hosts and type(message) is SyncRequest and len(sources) < len(resumed_hosts):
+            sources.add(receiver)
+            receiver.is_paused = True
+        return 0.0
+
+    cluster.network.conditions.append(pause_source)
+    for host in resumed_hosts:
+        host.resume()
+    wait_until(cluster, "three sources are paused", 1000, lambda: len(sources) == len(resumed_hosts))
+    assert all(host.node.pacemaker.timeout_ms < 1.5 * MIN_TIMEOUT_MS for host in resumed_hosts)
+    height = cluster.ledger.height
+    wait_until(cluster, "two more blocks", 1000, lambda: cluster.ledger.height >= height + 2)

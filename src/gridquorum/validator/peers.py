@@ -10,6 +10,8 @@ STATUS_INTERVAL_MS: Final = 200.0
 FORWARDING_MS: Final = 20_000.0
 # A key counts as duplicated for this long after the latest evidence.
 DUPLICATE_EXPIRY_MS: Final = 10_000.0
+# A validator that runs takes a step in every status interval.
+_MIN_PAUSE_MS: Final = 3 * STATUS_INTERVAL_MS
 _ROUND_TRIP_WEIGHT: Final = 0.25
 
 
@@ -45,6 +47,7 @@ class Peers:
         self.down_indexes: frozenset[int] = frozenset()
         # It never decreases, so a peer stays down until it is heard.
         self._silence_cutoff_ms = float("-inf")
+        self._running_ms = self._resumed_ms = float("-inf")
 
     def list_connected(self) -> list[int]:
         return [index for index, peer in self.by_index.items() if peer.is_connected]
@@ -60,9 +63,10 @@ class Peers:
                 peer.duplicated_ms = now_ms
             peer.previous_instance, peer.is_port_unreachable = peer.status.instance, False
         peer.status, peer.status_ms = status, now_ms
-        if status.echo_us is not None:
+        self._detect_own_pause(now_ms)
+        if status.echo_us is not None and status.echo_us / 1000 >= self._resumed_ms:
             sample_ms = max(now_ms - status.echo_us / 1000, 0.0)
-            # A pause of either side yields one huge sample, which must not stretch the timeouts for long.
+            # A pause of the peer yields huge samples, which must not stretch the timeouts for long.
             sample_ms = min(sample_ms, 4 * peer.round_trip_ms + STATUS_INTERVAL_MS)
             peer.round_trip_ms += _ROUND_TRIP_WEIGHT * (sample_ms - peer.round_trip_ms)
 
@@ -87,6 +91,7 @@ class Peers:
         return max(round_trips_ms[: self._committee.quorum - 1], default=0.0)
 
     def update_down_indexes(self, max_silence_ms: float, now_ms: float) -> None:
+        self._detect_own_pause(now_ms)
         self._silence_cutoff_ms = max(self._silence_cutoff_ms, now_ms - max_silence_ms)
         self.down_indexes = self.find_silent(self._silence_cutoff_ms)
 
@@ -107,3 +112,9 @@ class Peers:
             if peer.voting_view > view
             or (peer.status and (peer.status.height > height or peer.status.view > view))
         ]
+
+    def _detect_own_pause(self, now_ms: float) -> None:
+        """The statuses that have waited during a pause say nothing about the round trip."""
+        if now_ms - self._running_ms > _MIN_PAUSE_MS:
+            self._resumed_ms = now_ms
+        self._running_ms = now_ms

@@ -45,6 +45,10 @@ class TimedHost(Host):
         senders = self._send_frame, super().send_to_client
         self._fault = FAULTS[mode](FaultContext(self, self.key, request, *senders, None))
 
+    def resume(self):
+        self.is_paused = False
+        self._scheduler.call_later(0, self._drain_inbox)
+
     def create_node(self):
         super().create_node()
         self._fault = MessageFault(SimpleNamespace(validator=self))

@@ -24,6 +24,7 @@ from gridquorum.validator.peers import Peers
 from gridquorum.validator.timer import Timer
 
 MAX_RESPONSE_TIMEOUT_MS: Final = 20_000.0
+MAX_FAR_BEHIND_DELAY_MS: Final = 25.0
 
 
 class CatchUp:
@@ -65,10 +66,12 @@ class CatchUp:
         return self._simplex.finalized != self._chain.tip_id
 
     def step(self, is_lacking_ancestry: bool, has_proposal: bool, timer: Timer) -> None:
-        simplex, pacemaker = self._simplex, self._pacemaker
+        simplex, pacemaker, down_peers = self._simplex, self._pacemaker, self._peers.down_indexes
         ahead = self._peers.list_ahead(self._chain.height, simplex.view)
+        # Blocks that an honest peer finalized before its latest one are no longer on their way.
+        is_far_behind = len(self._peers.list_ahead(self._chain.height + 1)) > simplex.committee.max_faulty
         # A laggard follows the votes into each new view, which must not postpone its request.
-        position = (self._chain.height, 0 if self._is_behind else simplex.view)
+        position = (self._chain.height, 0 if self._is_behind or is_far_behind else simplex.view)
         missing_digests = self._list_missing_digests()
         is_certain = bool(missing_digests) or is_lacking_ancestry or len(ahead) > simplex.committee.max_faulty
         if position != self._position or not (is_certain or ahead):
@@ -77,7 +80,9 @@ class CatchUp:
             self._was_useful = False
             return
         if self._response_deadline_ms is not None:
-            if not timer.has_passed(self._response_deadline_ms):
+            # A large response on a slow link looks like silence, so that ends only the first f requests.
+            is_down = self._rotation.peer in down_peers and self._failure_count < simplex.committee.max_faulty
+            if not (is_down or timer.has_passed(self._response_deadline_ms)):
                 return
             self._record_response(is_useful=False)
         if self._lacking_since_ms is None:
@@ -87,6 +92,8 @@ class CatchUp:
         # Without a proposal, there are no batches under way that a fetched block would duplicate.
         if is_certain and not has_proposal and not self._failure_count:
             delay_ms /= 4
+        if is_far_behind:
+            delay_ms = min(delay_ms, MAX_FAR_BEHIND_DELAY_MS)
         candidates = [peer for peer in ahead if self._peers.by_index[peer].is_connected]
         if is_certain and len(candidates) <= simplex.committee.max_faulty:
             candidates = self._peers.list_connected()
@@ -95,6 +102,7 @@ class CatchUp:
             # Peers that withhold their votes would withhold the answer too.
             if is_certain and not (self._failure_count or is_continuing):
                 candidates = self._peers.list_latest_voters()
+            candidates = [peer for peer in candidates if peer not in down_peers] or candidates
             peer = self._rotation.select(candidates, keep_current=self._was_useful and self._was_page_full)
             # Slow links need longer for a snapshot, but f stalling peers in a row are no sign of that.
             factor = 1 + self._failure_count // (simplex.committee.max_faulty + 1)

@@ -189,6 +189,9 @@ class LeaderMonitor:
 
     def _is_skipped(self, term: int, is_disrupted: bool) -> bool:
         committee, collection = self._simplex.committee, self._dissemination.collection
+        # With f validators down, the others are honest.
+        if self._pacemaker.is_quorum_bare:
+            return False
         if is_disrupted and collection and not is_term_sampled(committee, collection.round_id[0], term):
             return True
         return self._reputation.is_skipped(committee.get_leader(committee.get_term_start(term)), term)
