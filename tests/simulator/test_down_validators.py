@@ -149,21 +149,27 @@ def test_solve_ends_although_a_bare_quorum_is_wrongly_trusted(create_cluster, ad
 
 def test_resumed_validators_catch_up_although_their_sources_are_paused_next(timed_cluster):
     cluster, resumed_hosts = timed_cluster, timed_cluster.hosts[7:]
-    for host in resumed_hosts:
-        host.is_paused = True
-    run_to_height(cluster, cluster.ledger.height + 10)
     sources = set()
+    for host in cluster.hosts:
 
-    def pause_source(sender, receiver, message):
-        if sender in resumed_hosts and type(message) is SyncRequest and len(sources) < len(resumed_hosts):
-            sources.add(receiver)
-            receiver.is_paused = True
-        return 0.0
+        def transmit(peer, message, frame, transmit=host.transmit):
+            receiver = cluster.hosts[peer]
+            if (
+                type(message) is SyncRequest
+                and receiver not in resumed_hosts
+                and len(sources) < len(resumed_hosts)
+            ):
+                sources.add(receiver)
+                receiver.is_paused = True
+            # A paused validator gets only statuses, as if its pool had evicted the rest.
+            if not receiver.is_paused or type(message) is Status:
+                transmit(peer, message, frame)
 
-    cluster.network.conditions.append(pause_source)
+        host.transmit, host.is_paused = transmit, host in resumed_hosts
+    run_to_height(cluster, cluster.ledger.height + 10)
     for host in resumed_hosts:
         host.resume()
     wait_until(cluster, "three sources are paused", 1000, lambda: len(sources) == len(resumed_hosts))
-    assert all(host.node.pacemaker.timeout_ms < 1.5 * MIN_TIMEOUT_MS for host in resumed_hosts)
+    assert all(host.node.peers.get_quorum_round_trip_ms() < 50 for host in resumed_hosts)
     height = cluster.ledger.height
     wait_until(cluster, "two more blocks", 1000, lambda: cluster.ledger.height >= height + 2)
