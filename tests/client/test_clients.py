@@ -199,6 +199,20 @@ async def test_standby_that_claims_to_act_as_the_relay_gains_one_copy_of_the_ope
 
 
 @run_in_loop
+async def test_silent_relay_gets_no_backlog_of_bids_while_a_standby_acts_for_it():
+    cluster = await FakeCluster.start()
+    client, _ = await start_site(cluster)
+    standby = client.links.order[1]
+    cluster.validators[SITE].mode = "hang"
+    for _ in range(5):
+        cluster.ledger.open_round()
+        update = structs.replace(cluster.ledger.create_update(SITE), is_acting_relay=True)
+        client.links.receive_frame(standby, encode(update))
+        await flush_connections()
+    assert [len(cluster.validators[index].entries) for index in (SITE, standby)] == [1, 5]
+
+
+@run_in_loop
 async def test_site_returns_to_its_default_relay_when_that_delivers_a_schedule():
     cluster = await FakeCluster.start()
     client, _ = await start_site(cluster)

@@ -77,6 +77,8 @@ class SiteClient(Client):
         self._bid_frame: bytes | None = None
         # The standbys that have asked for a copy of the open round's bid.
         self._acting_relays: set[int] = set()
+        # The latest requests in a row that only standbys have delivered.
+        self._undelivered_request_count = 0
         self._subscriptions: dict[int, Subscribe] = {}
         self._tracked_bids: BoundedMap[Digest, Entry] = BoundedMap(MAX_TRACKED_BID_COUNT)
         self._is_broadcast_due = self._is_notification_due = False
@@ -92,7 +94,9 @@ class SiteClient(Client):
             for connection in self.links.get_connections():
                 connection.send(frame)
         else:
-            self._send_bid(frame, {self.links.relay, *self._acting_relays})
+            # A paused relay would pass a backlog of stale bids on when it resumes.
+            is_relay_silent = self._acting_relays and self._undelivered_request_count > 1
+            self._send_bid(frame, {None if is_relay_silent else self.links.relay, *self._acting_relays})
         self._monitor.record_bid((bid.solve, bid.round), self._clock.get_monotonic_ms())
         if (bid.solve, bid.round) == self._open_round_id:
             self._bid_frame = frame
@@ -116,6 +120,7 @@ class SiteClient(Client):
 
     def handle_relay_change(self, previous_relay: int | None) -> None:
         self._monitor.record_relay_change()
+        self._undelivered_request_count = 0
         self._update_subscriptions()
         if self._bid_frame is not None:
             self._send_bid(self._bid_frame, {self.links.relay} - self._acting_relays)
@@ -171,7 +176,7 @@ class SiteClient(Client):
             self._acting_relays.clear()
 
     def _add_acting_relay(self, validator: int) -> None:
-        """The relay gets the bid too, so a standby that lies gains only a copy."""
+        """A relay that delivers the requests gets the bid too, so a standby that lies gains only a copy."""
         if self._bid_frame is not None:
             self._send_bid(self._bid_frame, {validator} - {self.links.relay, *self._acting_relays})
         self._acting_relays.add(validator)
@@ -186,6 +191,7 @@ class SiteClient(Client):
         request = inclusion.verify_leaf(solve.requests_root, inclusion.path.index, Request)
         if request.site != self.site:
             raise VerificationError(f"the request is for site {request.site}, expected site {self.site}")
+        self._undelivered_request_count = 0 if is_from_relay else self._undelivered_request_count + 1
         if is_from_relay:
             self._monitor.record_delivery(round_id)
         if is_new:
