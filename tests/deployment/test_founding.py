@@ -32,6 +32,28 @@ def test_order_of_cards_has_no_effect(root):
     assert b"freezer" not in (root / "genesis.json").read_bytes()
 
 
+@pytest.mark.parametrize(
+    ("feeder_id", "firm_kw", "error"),
+    [
+        ("feeder-1", 500, None),
+        ("feeder1", 500, "did you mean 'feeder-1'"),
+        ("feeder-1", 900, "must not exceed"),
+    ],
+)
+def test_charter_limits_a_feeder_from_the_first_solve(root, feeder_id, firm_kw, error):
+    (root / "genesis.json").unlink()
+    limits = f"max_draw_kw = 800, max_supply_kw = 100, firm_draw_kw = {firm_kw}"
+    with (root / "charter.toml").open("a") as file:
+        file.write(f'[[feeders]]\nid = "{feeder_id}"\nelectricity = {{ {limits} }}\n')
+    if error:
+        assert error in create_genesis(root, exit_code=2)
+        return
+    create_genesis(root)
+    assert (
+        "electricity -100 to 800 kW, any heat; its owner may restrict it down to electricity -100 to 500 kW"
+    ) in run_command("genesis", "show", root / "genesis.json")
+
+
 def test_charter_sets_nested_parameters(root):
     with (root / "charter.toml").open("a") as file:
         file.write("balance_tolerance_w = 500\n[parameters.metering]\nfeeder_loss_ppm = 7\n")

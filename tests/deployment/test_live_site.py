@@ -120,6 +120,19 @@ def test_short_forecasts_are_completed_and_continue_each_other(setup):
     assert list(restarted.forecast.get_series("base", START + 2, 96)) == [0.4] * 2 + [0.2] * 52 + [0.3] * 42
 
 
+def test_any_change_of_a_grid_limit_within_the_plan_asks_for_a_solve(root):
+    (root / "grid/devices.toml").write_text(
+        founders.GRID_DEVICES.replace("import_kw = 2000", 'import_kw = "base"')
+    )
+    setup = load_site_setup(root / "grid/site.toml")
+    initialize_site(setup)
+    forecasts = ForecastStore(setup, START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    assert not forecasts.accept("test", create_forecast(START, 2000), START)
+    assert forecasts.accept("test", create_forecast(START + 80, 1990, row_count=4), START)
+    assert list(forecasts.forecast.get_series("base", START + 79, 6)) == [2000, *[1990] * 4, 2000]
+
+
 def test_forecast_that_cannot_be_planned_is_not_stored(setup, monkeypatch):
     def fail_solver(planner, first_interval):
         raise ArithmeticError("diverged")

@@ -1,5 +1,6 @@
 """The terms of a running district change through the commands."""
 
+import datetime
 from contextlib import ExitStack
 
 import pytest
@@ -33,6 +34,14 @@ def wait_for_row(root, site, expected_w):
     wait_until(has_row)
 
 
+def restrict_feeder(root, *options, exit_code=0):
+    end = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=3)
+    owner = ("--key", root / "north/owner.key", "--feeder", "north")
+    return run_command(
+        "restrict", root / "genesis.json", *owner, "--until", end.date(), *options, exit_code=exit_code
+    )
+
+
 @pytest.mark.district
 def test_terms_change_while_solves_go_on(root):
     (root / "genesis.json").unlink()
@@ -62,7 +71,18 @@ def test_terms_change_while_solves_go_on(root):
         meter_card = founders.create_meter(root, "M-north")
         run_command("card", "feeder", root / "north", "--name", "north", "--meter-card", meter_card)
         apply_change(root, "add-feeder", "--card", root / "north/north.feeder.card")
-        apply_change(root, "feeder-limits", "--feeder", "north", "--electricity-kw", 800, 0)
+        apply_change(
+            root,
+            "feeder-limits",
+            "--feeder",
+            "north",
+            "--electricity-kw",
+            800,
+            0,
+            "--firm-electricity-kw",
+            60,
+            0,
+        )
         assert "limit feeder north to electricity 0 to 800 kW, any heat" in run_member(root, "list")
         assert "Saved at height" in founders.sign_reading(root, "M-north", 5, "--submit")
 
@@ -72,6 +92,15 @@ def test_terms_change_while_solves_go_on(root):
         run_command("site", "init", bakery.config)
         bakery.start()
         wait_for_row(root, BAKERY, 70_000)
+
+        assert "below the firm limits of feeder 'north', 60 and 0" in restrict_feeder(
+            root, "--limits-kw", 59, 0, exit_code=2
+        )
+        assert "saved at height" in restrict_feeder(root, "--limits-kw", 60, 0)
+        wait_until(lambda: any("feeder 'north' would pass" in str(line) for line in validators[0].read_log()))
+        solve = read(root, "read_schedule").summary.solve
+        restrict_feeder(root, "--lift")
+        wait_until(lambda: read(root, "read_schedule").summary.solve > solve)
 
         assert bakery.stop() == 0
         founders.write_private_file(

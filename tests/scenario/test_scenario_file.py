@@ -180,3 +180,19 @@ def test_price_per_mwh_is_kept_with_a_warning(tmp_path):
 def test_warning(tmp_path, device, expected_warning):
     (warning,) = build_scenario(tmp_path, build_document([device])).warnings
     assert expected_warning in warning
+
+
+@pytest.mark.parametrize(
+    ("feeders", "expected"),
+    [
+        ([{"id": "feeder1"}], "feeder 'feeder1': no site has this `feeder`.*did you mean 'feeder-1'"),
+        ([{"id": "feeder-1"}] * 2, "an earlier feeder has the same `id`"),
+        ([{"id": "feeder-1", "electricity": {"max_kw": 1}}], "feeder-1.*max_kw"),
+        ([{"id": "feeder-1", "electricity": {"max_draw_kw": -1}}], "feeder-1.*max_draw_kw"),
+        ([{"id": "feeder-1", "heat": {"max_draw_kw": "pipe"}}], "feeder 'feeder-1', `heat`.*not a column"),
+        ([{"id": "feeder-1", "heat": {"max_draw_kw": "export_price"}}], "line 2.*must not be negative"),
+    ],
+)
+def test_invalid_feeder_is_named(tmp_path, feeders, expected):
+    with pytest.raises(InputError, match=expected):
+        build_scenario(tmp_path, build_document() | {"feeders": feeders})
