@@ -17,7 +17,7 @@ from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Reason, Trigger
 from gridquorum.protocol.payloads import MAX_RESTRICTION_LEAD_COUNT, FeederRestriction
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MAX_POWER_W
-from gridquorum.simulation.events import LoadStep
+from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
 from gridquorum.site.forecast import Forecast
@@ -29,10 +29,11 @@ from gridquorum.site.specification import (
     SiteSpecification,
 )
 from tests.attacks.payments import compute_payments
+from tests.attacks.shells import add_shells
 from tests.attacks.test_money import PRICE_CAP, TARIFF, run_district, sum_lines
 from tests.market.metered_district import START, START_INTERVAL
 
-HOSPITAL, STORE, OFFICE, GRID = range(4)
+HOSPITAL, STORE, OFFICE, GRID, SHELL_SELLER, SHELL_BUYER = range(6)
 NORTH, FIRM_KW = 0, 300
 
 
@@ -114,6 +115,24 @@ def test_feeder_pays_its_own_price_and_its_rent_returns_to_all_members():
     assert payments[OFFICE] == pytest.approx(
         hour_count * (1000 * TARIFF - office_share), abs=0.03 * hour_count * office_share
     )
+
+
+@pytest.mark.parametrize("mode", ["shell_hold", "shell_ahead", "shell_trade"])
+@pytest.mark.parametrize("partner", [STORE, OFFICE], ids=["on_the_feeder", "sharing_the_rent"])
+def test_coalition_gains_nothing_when_its_shell_congests_a_feeder_and_defaults(mode, partner):
+    scenario, coalition = add_shells(create_scenario(1000)), [partner, SHELL_BUYER]
+    site_ids = tuple(scenario.sites[site].id for site in coalition)
+    honest = run_district(scenario, 9, end_minute=4)
+    district = run_district(
+        scenario, 9, SiteAttack(site_ids, mode, at_minute=14, duration_minutes=90), end_minute=4
+    )
+    prices, honest_payments = honest.list_prices(), compute_payments(honest.state)
+    collateral = district.state.accounts.clearing.deposits_micros[SHELL_BUYER] / 1e6
+    assert compute_payments(district.state)[SHELL_BUYER] > 2 * collateral, "the attack has not moved prices"
+
+    payments = compute_payments(district.state, {SHELL_BUYER: 0})
+    gains = district.compute_value(prices) - payments - honest.compute_value(prices) + honest_payments
+    assert gains[coalition].sum() < 1
 
 
 def test_feeder_price_is_billed_within_the_cap():

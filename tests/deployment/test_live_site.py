@@ -125,7 +125,7 @@ def test_any_change_of_a_grid_limit_within_the_plan_asks_for_a_solve(root):
         founders.GRID_DEVICES.replace("import_kw = 2000", 'import_kw = "base"')
     )
     setup = load_site_setup(root / "grid/site.toml")
-    initialize_site(setup)
+    run_command("site", "init", setup.config_path)
     forecasts = ForecastStore(setup, START)
     forecasts.accept("test", create_forecast(START, 2000), START)
     assert not forecasts.accept("test", create_forecast(START, 2000), START)

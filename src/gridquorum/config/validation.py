@@ -18,7 +18,13 @@ MAX_SUGGESTED_NAME_LENGTH = 256
 _ERROR_PARTS = re.compile(r"(.*?)(?: - at `\$(.*)`)?", re.DOTALL)
 _PATH_STEP = re.compile(r"\.(\w+)(?:\[(\d+)\])?")
 _UNKNOWN_KEY = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
-_ITEM_NAMES = {"sites": "site", "devices": "device", "events": "event", "sessions": "session"}
+_ITEM_NAMES = {
+    "sites": "site",
+    "feeders": "feeder",
+    "devices": "device",
+    "events": "event",
+    "sessions": "session",
+}
 _HINT_BY_PROBLEM = {
     "datetime": "write a time such as 2027-01-11T07:30:00Z",
     "encoded time": "write a time of day such as 22:00:00",

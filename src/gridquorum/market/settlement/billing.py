@@ -13,7 +13,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
-from gridquorum.market.settlement.amounts import compute_values, share_amount, sum_amounts
+from gridquorum.market.settlement.amounts import compute_values, sum_amounts
 from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.penalties import compute_fee_micros
@@ -177,8 +177,9 @@ def _record_trades(
         prices = np.stack((prices[0] - draft.premiums, *prices[1:]))
         adder = topology.parameters.deviation_adder_micros_per_kwh
         premiums = compute_premiums(np.array(district_prices), reference_prices, adder)
-        transfers_micros = draft.compute_rent_transfers(prices[0], (district_prices - premiums).tolist())
-        transfers_micros += share_amount(sum_amounts(premiums_micros), draft.weights_qwh)
+        transfers_micros = draft.compute_rent_transfers(
+            prices[0], (district_prices - premiums).tolist(), sum_amounts(premiums_micros)
+        )
         transfers_micros -= compute_values(metered_w - position.power_w, draft.premiums).sum(1)
         results = assess_trades(position, prices, delivered_w, transfers_micros)
         exposure = record_results(exposure, results._replace(undelivered_losses_micros=premiums_micros))

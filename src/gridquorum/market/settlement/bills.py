@@ -137,7 +137,8 @@ class Draft:
         )
         premiums = compute_premiums(meter_prices[0], reference_prices, adder)
         self.premiums, self._feeder_premiums = premiums[:site_count], premiums[site_count:]
-        self.feeder_rent_micros = 0
+        # The sum of the positive rents, and that of all rents with the shortfalls that were covered.
+        self.feeder_rent_micros = self._feeder_surplus = 0
         # The sites whose energy no meter confirms. `bill_gaps` adds those that may have invented some.
         self.is_unverified = deliveries.is_estimated[:site_count] & self._is_member
 
@@ -181,19 +182,28 @@ class Draft:
             if (shortfall := -rent - sum_amounts(missed[sites])) > 0:
                 charges[sites] = scale_amounts(gains[sites], shortfall, sum_amounts(gains[sites]))
             self.feeder_rent_micros += max(rent, 0)
+            self._feeder_surplus += rent + sum_amounts(charges[sites])
         self.add_line(LineKind.FEEDER_SHORTFALL, None, charges)
         self._rent += self.feeder_rent_micros
 
-    def compute_rent_transfers(self, prices: Int64Array, district_prices: Sequence[int]) -> Int64Array:
-        """Return what each site receives of the rents beyond those of trading all energy at these prices."""
+    def compute_rent_transfers(
+        self, prices: Int64Array, district_prices: Sequence[int], premium_micros: int = 0
+    ) -> Int64Array:
+        """Return what each site receives of the rents beyond those of trading all energy at these prices.
+
+        The members also share `premium_micros`, as far as it does not cover a feeder's negative rent.
+        """
         metered_w = self._metered_w[: len(prices)]
         rents = self._lines[LineKind.RENT, ELECTRICITY] - self._compute_rents(
             district_prices[ELECTRICITY], metered_w
         )
-        feeder_rent = self.feeder_rent_micros - sum_amounts(
-            self._compute_feeder_rents(metered_w, prices, district_prices)
+        surplus = (
+            premium_micros
+            + self._feeder_surplus
+            - sum_amounts(self._compute_feeder_rents(metered_w, prices, district_prices))
         )
-        shares = share_amount(sum_amounts(rents) + feeder_rent, self.weights_qwh)
+        # Rent that a feeder could have earned at its last price is no loss of the members outside it.
+        shares = share_amount(sum_amounts(rents) + max(surplus, 0), self.weights_qwh)
         return shares - rents - self._lines[LineKind.FEEDER_SHORTFALL, None]
 
     def pay_out_accounts(self) -> tuple[int, int]:
