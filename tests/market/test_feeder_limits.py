@@ -6,6 +6,7 @@ import pytest
 from gridquorum.market.exchange.zones import Zones, find_congestion
 from gridquorum.protocol.outcome import FailureCause
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.simulation.generator import generate_scenario
 from tests.oracle.driver import Driver, load_district
 from tests.oracle.feeders import run_district
 
@@ -74,3 +75,13 @@ def test_congested_feeder_pays_more_and_an_impossible_limit_is_named():
     assert not driver.run_step("c").is_published
     failure = driver.solve_end.failure
     assert (failure.cause, failure.feeder, failure.market) == (FailureCause.INFEASIBLE, feeder, ELECTRICITY)
+
+
+def test_generated_feeder_limits_bind_and_are_feasible(tmp_path):
+    generate_scenario(tmp_path, 60, day_count=1, has_feeder_limits=True)
+    driver = Driver(*load_district(str(tmp_path)))
+    assert driver.run_step("c").is_published
+    congested_ids = [
+        driver.genesis.feeders[feeder].feeder for feeder, _ in driver.state.schedule.plan.premiums
+    ]
+    assert congested_ids == [feeder.id for feeder in driver.scenario.feeders] != []

@@ -13,9 +13,17 @@ _FRACTION_BITS: Final = 31
 
 def compute_values(energy_qwh: Int64Array, prices_micros_per_kwh: Int64Array | int) -> Int64Array:
     """Return energy times price in micros, rounded down exactly."""
+    # Dividing a price per site costs more than the rest, and only a product beyond int64 needs it.
+    if _find_magnitude(energy_qwh) * _find_magnitude(prices_micros_per_kwh) < 1 << 63:
+        products: Int64Array = np.multiply(energy_qwh, prices_micros_per_kwh, dtype=np.int64) // QWH_PER_KWH
+        return products
     quotients, remainders = np.divmod(prices_micros_per_kwh, QWH_PER_KWH)
     values: Int64Array = energy_qwh * quotients + energy_qwh * remainders // QWH_PER_KWH
     return values
+
+
+def _find_magnitude(values: Int64Array | int) -> int:
+    return max(int(np.max(values, initial=1)), -int(np.min(values, initial=0)))
 
 
 def compute_rate(amount_micros: int, weight_qwh: int) -> int:

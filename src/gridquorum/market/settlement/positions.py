@@ -123,6 +123,7 @@ def trade_plan(
     """Return the positions after trading at the billed prices. Intervals that have begun keep theirs."""
     billed_prices, shadow_prices = compute_billed_prices(plan, caps), compute_shadow_prices(plan)
     zones = find_price_zones(topology, plan)
+    congested_sites = np.flatnonzero(zones)
     draw_w = compute_draw_w(plan.power_w, topology.grid_sites).T.tolist()
     grid_w = plan.power_w[topology.grid_sites, ELECTRICITY].sum(0, np.int64).tolist()
     columns_w = np.ascontiguousarray(plan.power_w.transpose(2, 0, 1))
@@ -141,7 +142,7 @@ def trade_plan(
         change_w, feeders = power_w - old_w, {}
         site_prices = zone_prices.take(zones, 0) if plan.premiums else zone_prices
         if plan.premiums or old.feeders:
-            flows_w = sum_rows(change_w, zones, len(zone_prices))
+            flows_w = sum_rows(change_w[congested_sites], zones[congested_sites], len(zone_prices))
             feeders = _trade_feeders(old, plan, flows_w, zone_prices, shadow_prices[..., column])
         traded[interval] = Position(
             pack_array(power_w),
@@ -164,7 +165,7 @@ def trade_plan(
 def _trade_feeders(
     old: Position, plan: Plan, change_w: Int64Array, billed_prices: Int64Array, shadow_prices: Int64Array
 ) -> dict[int, FeederTrades]:
-    """The arrays are by price zone and market. `change_w` is the change in the zone's flow."""
+    """The arrays are by price zone and market. `change_w` is the change in each feeder's flow."""
     rents_micros = compute_values(change_w, billed_prices - billed_prices[0]).sum(1).tolist()
     billed, shadow = (list(map(tuple, item.tolist())) for item in (billed_prices, shadow_prices))
     zones = {feeder: zone for zone, (feeder, _) in enumerate(plan.premiums, 1) if shadow[zone] != shadow[0]}

@@ -1,0 +1,53 @@
+# Feeder limits: who sets them, and who pays
+
+[feeder-clearing.md](feeder-clearing.md) has the solve's part.
+
+## Problem
+The exchange dispatched a congested feeder's sites at the feeder's price, but billed them at the district's. A store that was curtailed at
+0.50 would have been paid 0.20 for it, so its honest bid lost money. Limits were constant, and needed a quorum after the founding.
+
+## Who may sign a limit
+| Option | Why not, or why |
+| --- | --- |
+| Only a quorum | 21 owners cannot approve a congestion request within minutes. |
+| The feeder's owner, freely | A limit of 0 fails every solve of the whole district, and a low one sets its sites' price. Not built. |
+| The owner, between a limit and a firm limit that the members approve | Built. Without a firm limit the owner has no say. |
+
+An owner's entry replaces only the intervals that it lists. A daily repeating vector, like a tariff's, would have repeated one evening's
+request for ever. The genesis' layout is permanent, so founding limits are stored among its named parameters.
+
+The grid connection needed no new entry: its site can already withhold any supply by its bids, and pays if that fails a solve. Its limits
+became series, and any change within the plan counts as material. The old test, 5% in the next interval, ignored a request for the evening.
+
+## Negative rent
+While a limit is constant, a feeder's rent cannot be negative: a plan with a premium has the flow at the limit, which is at least the flow before.
+A falling limit breaks that. The sites sell back at a premium what they bought without one.
+
+| Who pays the shortfall | Effect |
+| --- | --- |
+| All members | An owner and one site could draw on the whole district. |
+| The feeder's sites, by metered energy | The site that sold everything back has no energy, and pays nothing. |
+| Each old position, cut pro rata in each plan | Right, but a statement would need a ratio per plan, feeder and interval. |
+| The feeder's sites, by what their positions gained, once per interval | Built. It equals the pro rata cut if all bought at one price. |
+
+With two sites of 400 kW and a limit cut from 800 to 600 kW, each pays half of the buyback, and a site on another feeder pays what it would have anyway.
+A site that can shed cheaply still earns from its neighbours in a restriction, as it does under any binding limit. The firm limit bounds that.
+
+All feeders share an interval's cap, and a feeder's scarcity counts against the district's 16 scarce intervals a week. A budget per feeder
+would be fairer to suppliers elsewhere, but needs a cap per feeder in every bill.
+
+## A shell that congests a feeder
+A shell bid its feeder up to the cap, never drew, and defaulted on 24,600. Its partner on the feeder then kept 25 more than the collateral of 3,000,
+by the upper bound that the attack tests use. A pair without a feeder limit keeps less than the collateral.
+
+1. Members on other feeders showed an undelivered loss of 1,376: the rent that the feeder would have earned had everything traded at its last price.
+   That was a real fault, and is fixed, but not the cause: the gain went from 25 to 27.
+2. I guessed that the partner's share of the rent was underrated, because it was curtailed in those intervals. Sharing by the period's energy made it 71. Reverted.
+3. The cause: the premium on the shell's missed row was counted as the members' gain, although it only covered the refund on its deviation. The gains then
+   summed to 1,200 against a loss of 720, so each site gave back only 60% of its own. With the signed rent the pair loses 650 to 1,520.
+
+## Cost of a price per site
+Booking a plan of 4,000 sites with 40 congested feeders took 88 ms of CPU against 41 ms without, mostly in dividing a price per site to avoid an overflow.
+Multiplying directly when the product fits, and summing only the congested feeders' sites, made that 40 ms and 26 ms (on a busy machine).
+
+A row repeats its feeder's premiums, 1.5 kB, so that an agent needs no second leaf for its fallback and its savings.
