@@ -52,7 +52,7 @@ class Operator:
         return {interval: _find_mode(values, 1) for interval, values in slopes.items()}
 
     def _observe_bid(self, solve, bid):
-        requests, index = solve.exchange.requests, (bid.site, ELECTRICITY)
+        requests, index = solve.exchange.requests, (solve.leaf_indexes[bid.site], ELECTRICITY)
         power_w = decode_power_vector(bid.power_w)[ELECTRICITY].astype(float)
         step_w = np.maximum(expand_steps(requests.step_bits[index]), 1)
         value = requests.prices[ELECTRICITY] / PRICE_SCALE - (requests.reference_w[index] - power_w) / step_w

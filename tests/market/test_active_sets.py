@@ -6,6 +6,7 @@ import pytest
 from gridquorum import market
 from gridquorum.market.solve import active_set
 from gridquorum.market.solve.active_set import MAX_ACTIVE_ROUND_COUNT
+from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.outcome import Reason
@@ -124,6 +125,15 @@ def test_omitted_site_stays_asked_and_the_others_miss_no_round():
     # The grace period outlasts the limit.
     assert count_max_active_rounds(asked_sets) == MAX_ACTIVE_ROUND_COUNT
     assert [row.site for row in district.get_rows() if row.round == 0] == [omitted_site]
+
+
+def test_active_rounds_do_not_shorten_the_time_for_a_late_bid():
+    district, late_site = create_district(), SITE_COUNT - 2
+    late_bid = district.create_bid(late_site)
+    for _ in range(2 * MAX_LATE_ROUND_COUNT):
+        district.commit(district.create_bids(excluded=[late_site]))
+    assert market.is_pending(district.state, late_bid)
+    assert district.commit([late_bid, *district.create_bids(excluded=[late_site])]).rejections == ()
 
 
 def test_forged_standing_answer_is_not_published():

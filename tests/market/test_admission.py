@@ -5,6 +5,7 @@ import pytest
 from msgspec import structs
 
 from gridquorum import market
+from gridquorum.market.solve.admission import EVIDENCE_ROUND_COUNT
 from gridquorum.protocol.encoding import decode_vector32, encode_vector32
 from gridquorum.protocol.entries import parse_entry, sign_entry
 from gridquorum.protocol.genesis import Bounds
@@ -53,6 +54,14 @@ def test_invalid_entries_that_anyone_can_send_change_nothing_and_flag_nobody(dis
     outcome = district.commit([*(entry for entry, _ in cases), *bids, bids[3]], forged_indexes=[0])
     assert get_reasons(outcome) == [*(reason for _, reason in cases), Reason.DUPLICATE]
     assert (outcome.prices, outcome.open_solve, outcome.flags) == (expected.prices, expected.open_solve, ())
+
+
+def test_second_bid_for_a_round_whose_evidence_is_gone_is_not_accepted(district):
+    bids, second_bid = district.create_bids(), district.create_bid(2, 1)
+    district.commit(bids)
+    for _ in range(EVIDENCE_ROUND_COUNT + 1):
+        district.commit(district.create_bids(excluded=[2]))
+    assert get_reasons(district.commit([second_bid])) == [Reason.SUPERSEDED]
 
 
 def test_bid_from_long_ago_is_a_replay(district):

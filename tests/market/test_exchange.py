@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
+from gridquorum.market.exchange import convexity, weights
 from gridquorum.market.exchange import update as exchange
-from gridquorum.market.exchange import weights
 from gridquorum.market.exchange.accuracy import is_infeasibility_proven, measure_accuracy
 from gridquorum.market.exchange.convexity import (
     HISTORY_LENGTH,
@@ -154,7 +154,9 @@ def test_convexity_check_matches_python_integers(bits):
     assert history.find_violations(sites, answers, is_checked, width_w).tolist() == expected
 
 
-def test_history_keeps_each_sites_last_accepted_answers():
+@pytest.mark.parametrize("max_wide_site_count", [0, 20])
+def test_history_keeps_each_sites_last_accepted_answers(monkeypatch, max_wide_site_count):
+    monkeypatch.setattr(convexity, "_MAX_WIDE_SITE_COUNT", max_wide_site_count)
     random = np.random.default_rng(3)
     history, accepted_rounds = AnswerHistory(np.zeros(20, np.int64)), [[] for _ in range(20)]
     for round_number in range(1, 30):

@@ -21,7 +21,10 @@ def compute_step_bits(step_w: Int64Array) -> StepBits:
 
 
 def expand_steps(step_bits: StepBits) -> Int64Array:
-    return (1 << step_bits.astype(np.int64)) >> 1
+    step_w = step_bits.astype(np.int64)
+    np.left_shift(1, step_w, out=step_w)
+    step_w >>= 1
+    return step_w
 
 
 def decode_steps(data: bytes) -> Int64Array:

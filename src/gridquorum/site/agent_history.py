@@ -6,12 +6,13 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, Answers, derive_answers, find_non_convex
+from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.steps import compute_step_bits
 from gridquorum.protocol.units import PRICE_SCALE, FloatArray, Int64Array
 from gridquorum.site.planner import LocalPlan, LocalProblem
 
 # Reached only while bids go unheard.
-MAX_RECORD_COUNT: Final = 16
+MAX_RECORD_COUNT: Final = HISTORY_LENGTH + MAX_LATE_ROUND_COUNT * FULL_ROUND_LENGTH
 
 
 class StepInput(NamedTuple):

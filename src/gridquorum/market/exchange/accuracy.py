@@ -25,8 +25,8 @@ from gridquorum.market.exchange.update import (
     Exchange,
     Observation,
     average_costs,
-    compute_price_responses,
     divide_by_steps,
+    iterate_price_responses,
     sum_steps,
 )
 from gridquorum.market.exchange.weights import (
@@ -134,14 +134,15 @@ def measure_accuracy(
     zones, congestion, answers = exchange.zones, observation.congestion, observation.answers
     prices, step_scale = exchange.requests.zone_prices, exchange.step_scale
     step_bits = compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
-    response_w, step_w = compute_price_responses(exchange, answers, prices, step_bits, is_counted)
-    response_w, step_w = zones.sum_rows(response_w), step_w - sum_steps(step_bits, ~is_counted, zones)
+    step_w, response_w = sum_steps(step_bits, zones, is_counted), np.zeros(zones.shape, np.int64)
+    for sites, block_w in iterate_price_responses(exchange, answers, prices, step_bits, is_counted):
+        zones.add_rows(response_w, sites, block_w)
+    total_step_w = step_w
     if standing is not None:
-        standing = standing.extrapolate(step_scale, standing.prices)
-        response_w += standing.extrapolate(step_scale, prices).response_w
-        step_w += standing.step_w
-    mean_prices = average_costs(congestion, prices, response_w, step_w, observation.is_exhausted)
-    sums, site_residuals_w = sum_answers(exchange, answers, mean_prices, step_bits, is_counted)
+        at_request = standing.extrapolate(step_scale, prices)
+        response_w, total_step_w = response_w + at_request.response_w, step_w + at_request.step_w
+    mean_prices = average_costs(congestion, prices, response_w, total_step_w, observation.is_exhausted)
+    sums, site_residuals_w = sum_answers(exchange, answers, mean_prices, step_bits, step_w, is_counted)
     if standing is not None:
         sums = sums.combine(standing.extrapolate(step_scale, mean_prices), 1)
     imbalance_w, prices = observation.accepted_imbalance_w, congestion.share_pool(prices)
@@ -157,17 +158,22 @@ def measure_accuracy(
 
 
 def sum_answers(
-    exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
+    exchange: Exchange,
+    answers: Answers,
+    prices: Int64Array,
+    step_bits: StepBits,
+    step_w: Int64Array,
+    is_counted: Mask,
 ) -> tuple[AnswerSums, Int64Array]:
-    """Also returns each site's sum of the magnitudes of its price responses."""
-    zones = exchange.zones
-    rows_w, step_w = compute_price_responses(exchange, answers, prices, step_bits, is_counted)
-    step_w -= sum_steps(step_bits, ~is_counted, zones)
-    response_w = zones.sum_rows(rows_w)
-    residual_w = zones.sum_rows(np.abs(rows_w, out=rows_w))
-    site_residuals_w = reduce_by_site(np.add, rows_w)
-    volume_w = zones.sum_rows(np.abs(answers.power_w, out=rows_w))
-    sums = AnswerSums(len(rows_w), exchange.step_scale, prices, step_w, response_w, residual_w, volume_w)
+    """`step_w` is the counted sites' sum. Also returns each site's sum of its price responses' magnitudes."""
+    zones, site_residuals_w = exchange.zones, np.empty(len(step_bits), np.int64)
+    response_w, residual_w, volume_w = np.zeros((3, *zones.shape), np.int64)
+    for sites, block_w in iterate_price_responses(exchange, answers, prices, step_bits, is_counted):
+        zones.add_rows(response_w, sites, block_w)
+        zones.add_rows(residual_w, sites, np.abs(block_w, out=block_w))
+        site_residuals_w[sites] = reduce_by_site(np.add, block_w)
+        zones.add_rows(volume_w, sites, np.abs(answers.power_w[sites], out=block_w))
+    sums = AnswerSums(len(step_bits), exchange.step_scale, prices, step_w, response_w, residual_w, volume_w)
     return sums, site_residuals_w
 
 

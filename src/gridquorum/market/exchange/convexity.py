@@ -20,6 +20,9 @@ from gridquorum.protocol.units import PRICE_BITS, PRICE_SCALE, Int64Array
 HISTORY_LENGTH: Final = 4
 # The sum of 192 terms below this, with their allowances, fits int64.
 _MAX_TERM: Final = 1 << 54
+_MAX_INT32: Final = (1 << 31) - 1
+# A round with more sites stores the earlier ones as int32, which costs a pass over each.
+_MAX_WIDE_SITE_COUNT: Final = 10_000
 
 
 class Answers(Struct, frozen=True, dict=True):
@@ -52,6 +55,15 @@ class Answers(Struct, frozen=True, dict=True):
         """Only for a value that nothing else refers to yet."""
         for array, source in zip(structs.astuple(self), structs.astuple(rows), strict=True):
             array[sites] = source
+
+    def narrow(self) -> "Answers":
+        """Halve the arrays that fit int32. Only for an operand beside one that is still int64."""
+        power_w, gradient = self.power_w, self.gradient
+        if power_w.dtype == np.int64 and max(power_w.max(), -power_w.min()) <= _MAX_INT32:
+            power_w = power_w.astype(np.int32)
+        if self.max_gradient.max() <= _MAX_INT32:
+            gradient = gradient.astype(np.int32, copy=False)
+        return Answers(power_w, gradient, self.step_bits, self.max_gradient)
 
     def replace_rows(self, sites: Mask | Int64Array, rows: "Answers") -> "Answers":
         replaced = self.copy()
@@ -159,8 +171,11 @@ class AnswerHistory(Struct, frozen=True):
     def append(self, sites: Int64Array, answers: Answers, is_accepted: Mask) -> "AnswerHistory":
         counts, layers = self.counts.copy(), []
         counts[sites] += is_accepted
+        earlier = self.layers
+        if len(sites) > _MAX_WIDE_SITE_COUNT:
+            earlier = tuple(structs.replace(layer, answers=layer.answers.narrow()) for layer in earlier)
         for layer in (
-            *self.layers,
+            *earlier,
             _Layer(sites, np.where(is_accepted, counts[sites], -HISTORY_LENGTH), answers),
         ):
             rows = np.flatnonzero(layer.find_recent(counts))

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from gridquorum.market.arrays import Mask, reduce_by_site, split_sites
 from gridquorum.market.exchange.accuracy import Accuracy, AnswerSums, compute_error, sum_answers
 from gridquorum.market.exchange.convexity import Answers
-from gridquorum.market.exchange.update import Exchange, Requests
+from gridquorum.market.exchange.update import Exchange, Requests, sum_steps
 from gridquorum.market.exchange.weights import compute_steps
-from gridquorum.protocol.steps import StepBits, compute_step_bits, expand_steps
+from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import Int64Array
 
 _WHOLE_SHARE: Final = 1 << 30
@@ -74,9 +74,13 @@ def split_exchange(
         zones=zones.select(sites, standing_w),
         width_w=exchange.width_w[sites],
         weights=exchange.weights[sites],
-        total_step_w=row_zones.sum_rows(expand_steps(requests.step_bits)),
+        total_step_w=sum_steps(requests.step_bits, row_zones),
     )
-    row_sums, _ = sum_answers(active, rows, sums.prices, _compute_adapted_steps(active), is_counted[sites])
+    step_bits, is_counted = _compute_adapted_steps(active), is_counted[sites]
+    step_w = sum_steps(step_bits, row_zones, is_counted)
+    row_sums, _ = sum_answers(active, rows, sums.prices, step_bits, step_w, is_counted)
+    # The standing sites have answered their references, so their answers can serve as those.
+    exchange = replace(exchange, requests=replace(exchange.requests, reference_w=answers.power_w))
     total_step_w = exchange.total_step_w - active.total_step_w
     standing_sums = sums.combine(row_sums, -1)
     return (

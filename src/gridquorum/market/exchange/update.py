@@ -4,6 +4,7 @@ docs/exchange.md gives the formulas, and journal/exchange-algorithm.md the evide
 The limits below keep every intermediate value within int64.
 """
 
+from collections.abc import Iterator
 from typing import Annotated, Final
 
 import numpy as np
@@ -144,7 +145,7 @@ def start_exchange(
         step_scale,
         step_scale,
         parameters.infeasible_price,
-        zones.sum_rows(expand_steps(step_bits)),
+        sum_steps(step_bits, zones),
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
         np.zeros(zones.shape, np.int64),
     )
@@ -168,7 +169,7 @@ def observe_round(
         assumed_w = assumed_w.copy()
         assumed_w[is_missing] = requests.reference_w[is_missing]
         flow_w = zones.sum_rows(assumed_w)
-    zone_step_w = exchange.total_step_w - sum_steps(requests.step_bits, is_held, zones)
+    zone_step_w = exchange.total_step_w - sum_steps(requests.step_bits, zones, is_held)
     # An answer to this round's request is its price response away from the reference.
     response_w = (
         zones.sum_rows((requests.reference_w - assumed_w) * ~is_held[:, None, None]) if zones.feeders else 0
@@ -232,11 +233,14 @@ def update_exchange(
     zones, prices, target_w = exchange.zones, exchange.requests.zone_prices, observation.target_w
     is_moving = observation.is_accepted & ~observation.is_held
     step_bits = weight_rules.compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
-    response_w, total_step_w = compute_price_responses(
+    response_w, zone_response_w = np.empty(step_bits.shape, np.int64), np.zeros(zones.shape, np.int64)
+    for sites, block_w in iterate_price_responses(
         exchange, observation.answers, prices, step_bits, is_moving
-    )
-    zone_step_w = total_step_w - sum_steps(step_bits, observation.is_held, zones)
-    zone_response_w = zones.sum_rows(response_w)
+    ):
+        response_w[sites] = block_w
+        zones.add_rows(zone_response_w, sites, block_w)
+    total_step_w = sum_steps(step_bits, zones)
+    zone_step_w = total_step_w - sum_steps(step_bits, zones, observation.is_held)
     congestion = find_congestion(zones, observation.flow_w - zone_response_w, zone_step_w, prices, target_w)
     free_step_w = congestion.sum_pool(zone_step_w)
     accepted_imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, target_w)
@@ -247,7 +251,7 @@ def update_exchange(
     correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices)) * 5 // 4
     if is_relaxed:
         correction += clip_values(next_prices - prices, MAX_PRICE_DIFFERENCE) >> 1
-    reference_w = _compute_references(observation, step_bits, correction, response_w if is_relaxed else None)
+    reference_w = _compute_references(observation, step_bits, correction, response_w, is_relaxed)
     return replace(
         exchange,
         requests=Requests(clip_values(next_prices, exchange.max_price), reference_w, step_bits),
@@ -270,36 +274,35 @@ def average_costs(
     return pool_prices + change * ~is_exhausted
 
 
-def compute_price_responses(
+def iterate_price_responses(
     exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
-) -> tuple[Int64Array, Int64Array]:
-    """Return how much less each counted site would draw at its zone's `prices`, and the zones' steps."""
-    zones = exchange.zones
-    response_w, total_step_w = np.empty(step_bits.shape, np.int64), np.zeros(VECTOR_SHAPE, np.int64)
+) -> Iterator[tuple[slice, Int64Array]]:
+    """Yield by block of sites how much less each counted one would draw at its zone's `prices`."""
     max_response_w = np.minimum(MAX_RESPONSE_PER_WIDTH * exchange.width_w, MAX_POWER_W)
     max_response_w[~is_counted] = 0
     min_response_w = -max_response_w
-    for sites in split_sites(len(response_w)):
+    for sites in split_sites(len(step_bits)):
+        difference = answers.gradient[sites] + exchange.zones.spread(prices, sites)
         shifts = step_bits[sites].astype(np.int64)
-        difference = answers.gradient[sites] + zones.spread(prices, sites)
         block_w = _multiply_by_steps(clip_values(difference, MAX_PRICE_DIFFERENCE), shifts)
         np.minimum(block_w, max_response_w[sites], out=block_w)
-        response_w[sites] = np.maximum(block_w, min_response_w[sites], out=block_w)
-        total_step_w += np.left_shift(1, shifts, out=shifts).sum(0)
-    # That sum has each step twice, and 1 for a step of 0.
-    total_step_w -= (exchange.width_w == 0).sum(0)
-    return response_w, zones.split_total(total_step_w >> 1, expand_steps(step_bits[zones.limited_sites]))
+        yield sites, np.maximum(block_w, min_response_w[sites], out=block_w)
 
 
 def _compute_references(
-    observation: Observation, step_bits: StepBits, correction: Int64Array, response_w: Int64Array | None
+    observation: Observation,
+    step_bits: StepBits,
+    correction: Int64Array,
+    response_w: Int64Array,
+    is_relaxed: bool,
 ) -> Int64Array:
-    reference_w = np.empty(step_bits.shape, np.int64)
+    """The result overwrites `response_w`."""
+    reference_w = response_w
     for sites in split_sites(len(reference_w)):
         share_w = _multiply_by_steps(
             observation.congestion.zones.spread(correction, sites), step_bits[sites].astype(np.int64)
         )
-        if response_w is not None:
+        if is_relaxed:
             share_w += response_w[sites] >> 1
         np.subtract(observation.assumed_w[sites], share_w, out=share_w)
         reference_w[sites] = clip_values(share_w, MAX_POWER_W)
@@ -308,10 +311,14 @@ def _compute_references(
     return reference_w
 
 
-def sum_steps(step_bits: StepBits, sites: Mask, zones: Zones) -> Int64Array:
-    limited = zones.limited_sites
-    limited_bits = step_bits[limited] * sites[limited, None, None]
-    return zones.split_total(expand_steps(step_bits[sites]).sum(0), expand_steps(limited_bits))
+def sum_steps(step_bits: StepBits, zones: Zones, is_selected: Mask | None = None) -> Int64Array:
+    """Return each zone's sum, of all sites by default."""
+    if is_selected is not None:
+        step_bits, zones = step_bits[is_selected], replace(zones, site_zones=zones.site_zones[is_selected])
+    step_w = np.zeros(zones.shape, np.int64)
+    for sites in split_sites(len(step_bits)):
+        zones.add_rows(step_w, sites, expand_steps(step_bits[sites]))
+    return step_w
 
 
 def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:

@@ -93,6 +93,15 @@ class Zones(Struct, frozen=True, dict=True):
     def sum_rows(self, rows: Int64Array) -> Int64Array:
         return self.split_total(rows.sum(0), rows[self.limited_sites])
 
+    def add_rows(self, sums: Int64Array, sites: slice, rows: Int64Array) -> None:
+        """Add the `rows` of `sites` to `sums`, which is by zone."""
+        if not self.feeders:
+            sums[0] += rows.sum(0)
+            return
+        order = np.argsort(self.site_zones[sites])
+        zones, offsets = np.unique(self.site_zones[sites][order], return_index=True)
+        sums[zones] += np.add.reduceat(rows[order], offsets)
+
     def find_overloads(self, flow_w: Int64Array) -> Int64Array:
         """Return how far each flow is above its range, or below it if negative; 0 within the tolerance."""
         excess_w = flow_w - flow_w.clip(self.lower_w, self.upper_w)

@@ -6,8 +6,8 @@
    the next round is full too.
 2. The error covers the standing answers at each round's prices. So the active set cannot publish prices that
    the others' signed marginal costs contradict, whoever is in it.
-3. A full round follows once the error exceeds its target, and the standing answers cause much of that. A
-   smaller part suffices after PROMPT_ROUND_COUNT active rounds, in which the set has done what it can.
+3. A full round follows once the standing answers cause a large error, unless closing is within its target. A
+   smaller one suffices after PROMPT_ROUND_COUNT active rounds, in which the set has done what it can.
 4. A full round follows after MAX_ACTIVE_ROUND_COUNT active rounds in any case, and `phases.py` can demand it.
 
 journal/active-sets.md has the evidence for the constants.
@@ -38,9 +38,8 @@ def choose_asked_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> So
         return _start_active_rounds(solve, accuracy, is_counted)
     round_count = solve.round - standing.full_round
     max_error_percent = STANDING_ERROR_PERCENTS[round_count >= PROMPT_ROUND_COUNT]
-    is_stale = (
-        accuracy.error_percent > TARGET_ERROR_PERCENT and standing.measure_error(accuracy) > max_error_percent
-    )
+    is_accurate = solve.is_closing and accuracy.error_percent <= TARGET_ERROR_PERCENT
+    is_stale = not is_accurate and standing.measure_error(accuracy) > max_error_percent
     return include_all_sites(solve) if is_stale or round_count >= MAX_ACTIVE_ROUND_COUNT else solve
 
 

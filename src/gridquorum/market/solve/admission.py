@@ -16,7 +16,7 @@ from gridquorum.market.credit.ranges import BidRanges
 from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
 from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.zones import Zones
-from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT, Participation
+from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT, Participation
 from gridquorum.protocol.encoding import Digest, encode_power_vector
 from gridquorum.protocol.entries import Entry, SignatureChecker, parse_entry
 from gridquorum.protocol.outcome import Reason
@@ -24,6 +24,8 @@ from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
 
 MAX_VIOLATION_COUNT: Final = 3
+# For this many full rounds, a second bid for a round is compared with the first. Later it is only rejected.
+EVIDENCE_ROUND_COUNT: Final = 3
 _ZERO_VECTOR: Final = encode_power_vector(np.zeros(VECTOR_SHAPE, np.int64))
 
 
@@ -43,6 +45,13 @@ class RoundRecord(Struct, frozen=True):
     requests: Requests
     # Not parsed, which would keep each vector twice.
     entries: dict[int, bytes]
+    # The length of the rounds that have closed since this one opened.
+    age: int = 0
+
+    def advance_age(self, length: int) -> "RoundRecord":
+        age = self.age + length
+        entries = self.entries if age <= EVIDENCE_ROUND_COUNT * FULL_ROUND_LENGTH else {}
+        return RoundRecord(self.sites, self.requests, entries, age)
 
     def select(self, is_kept: Mask) -> "RoundRecord":
         return RoundRecord(self.sites[is_kept], self.requests.select(is_kept), self.entries)
@@ -124,10 +133,6 @@ class BidTable(Struct, frozen=True):
         )
 
 
-def is_round_answerable(bid_round: int, open_round: int) -> bool:
-    return max(open_round - MAX_LATE_ROUND_COUNT, 1) <= bid_round <= open_round
-
-
 class Admission:
     """Builds the table that follows one round, without changing the one before it."""
 
@@ -151,11 +156,7 @@ class Admission:
         self, submissions: Sequence[Submission], exchange: Exchange, participation: Participation
     ) -> Int64Array:
         """Accept each site's newest bid if it is valid. Return the heard rounds with this block's bids."""
-        self._rounds = {
-            number: record
-            for number, record in self._rounds.items()
-            if is_round_answerable(number, self._round)
-        } | {self._round: RoundRecord(self._table.sites, exchange.requests, {})}
+        self._rounds = self._rounds | {self._round: RoundRecord(self._table.sites, exchange.requests, {})}
         heard: list[int] = participation.heard_rounds.tolist()
         newest = self._select_newest(submissions, heard, participation.skipped_rounds.tolist())
         for site in np.flatnonzero(self._violation_counts >= MAX_VIOLATION_COUNT).tolist():
@@ -166,6 +167,12 @@ class Admission:
         heard_rounds, record = np.array(heard, np.int64), self._rounds[self._round]
         # Only a late bid needs its request again.
         self._rounds[self._round] = record.select(heard_rounds[record.sites] < self._round)
+        length = FULL_ROUND_LENGTH if len(record.sites) == len(heard) else 1
+        self._rounds = {
+            number: record.advance_age(length)
+            for number, record in self._rounds.items()
+            if record.age + length <= MAX_LATE_ROUND_COUNT * FULL_ROUND_LENGTH
+        }
         return heard_rounds
 
     def build_table(self) -> BidTable:
@@ -202,7 +209,7 @@ class Admission:
                     copied_rounds.add(number)
                     record = self._rounds[number] = structs.replace(record, entries=dict(record.entries))
                 record.entries[site] = submission.entry.data
-                if number < heard[site]:
+                if number <= heard[site]:
                     self._reject(submission, Reason.SUPERSEDED)
                     continue
                 if site in newest:

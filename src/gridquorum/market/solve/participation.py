@@ -10,8 +10,10 @@ from gridquorum.market.arrays import Mask
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
 
-# A bid counts until this many rounds after the one that it answers.
+# A bid counts until this many full rounds after the one that it answers.
 MAX_LATE_ROUND_COUNT: Final = 12
+# Active rounds are quicker, and must not shorten that time. So a full round counts as this many of them.
+FULL_ROUND_LENGTH: Final = 3
 # A site without an accepted vector for more rounds than this is held, and takes no share of the imbalance.
 MAX_STALE_ROUND_COUNT: Final = 6
 # A site stays awaited for this many rounds after its last punctual bid.

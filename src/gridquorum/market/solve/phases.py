@@ -67,6 +67,9 @@ from gridquorum.protocol.units import Int64Array
 
 # Shrinking steps add noise, so this limit on `Accuracy.error_percent` is wider than the target.
 REOPENING_ERROR_PERCENT: Final = 400
+# Closing with a few sites moves the prices, and so the others' error. It therefore starts below the target,
+# by a margin that shrinks by 1 in every other step.
+ACTIVE_CLOSING_ERROR_PERCENT: Final = 75
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
 MAX_STEP_COUNT: Final = 160
@@ -149,13 +152,18 @@ def close_round(
     is_relaxed = solve.round > 1 and not solve.is_closing
     exchange = update_exchange(solve.exchange, observation, step_scale, is_relaxed)
     participation = solve.participation.skip_others(solve.bids.sites, solve.round + 1)
-    return replace(solve, exchange=exchange, participation=participation, round=solve.round + 1)
+    # Frees the previous answers.
+    bids = solve.bids.replace_rows(solve.bids.sites, solve.bids.answers)
+    return replace(solve, exchange=exchange, bids=bids, participation=participation, round=solve.round + 1)
+
+
+def _uses_active_sets(solve: Solve, parameters: MarketParameters) -> bool:
+    return solve.site_count >= parameters.active_set_min_site_count and parameters.min_round_count == 0
 
 
 def _needs_full_round(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
     return (
-        solve.site_count < parameters.active_set_min_site_count
-        or parameters.min_round_count > 0
+        not _uses_active_sets(solve, parameters)
         or solve.progress.phase == Phase.OVERDUE
         or 2 * solve.progress.step_count >= MAX_STEP_COUNT
         or bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
@@ -202,6 +210,8 @@ def _advance_progress(
     if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return replace(progress, step_count=0)
     max_error_percent = TARGET_ERROR_PERCENT if phase == Phase.SEARCHING else REOPENING_ERROR_PERCENT
+    if phase == Phase.SEARCHING and _uses_active_sets(solve, parameters):
+        max_error_percent = min(max_error_percent, ACTIVE_CLOSING_ERROR_PERCENT + progress.step_count // 2)
     if phase == Phase.OVERDUE or progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline:
         phase = Phase.OVERDUE
     elif accuracy.error_percent <= max_error_percent and not solve.is_waiting:
@@ -262,7 +272,7 @@ def _is_step(solve: Solve, observation: Observation) -> bool:
     is_behind = ~observation.is_held & (
         solve.bids.answered_rounds[solve.bids.sites] <= solve.progress.step_round
     )
-    behind_step_w = sum_steps(solve.exchange.requests.step_bits, is_behind, solve.exchange.zones)
+    behind_step_w = sum_steps(solve.exchange.requests.step_bits, solve.exchange.zones, is_behind)
     return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(
         observation.congestion.count_pool_once(observation.free_step_w).sum()
     )

@@ -12,7 +12,7 @@ from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.margins import Margins
 from gridquorum.market.schedule import Plan
-from gridquorum.market.solve.admission import BidTable, is_round_answerable
+from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
 from gridquorum.protocol.encoding import encode, encode_power_vector, encode_vector64
 from gridquorum.protocol.merkle import Document
@@ -167,7 +167,7 @@ class Solve(Struct, frozen=True, dict=True):
     def is_bid_pending(self, bid: Bid) -> bool:
         return (
             bid.solve == self.number
-            and is_round_answerable(bid.round, self.round)
+            and (bid.round == self.round or bid.round in self.bids.rounds)
             and bid.round > int(self.participation.heard_rounds[bid.site])
             and bid.round > int(self.participation.skipped_rounds[bid.site])
         )
