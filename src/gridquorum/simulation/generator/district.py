@@ -130,7 +130,7 @@ def limit_feeders(
     candidates = []
     for feeder, draft in drafts.items():
         demand_kw = _estimate_demand_kw([draft], "electricity", columns)
-        relief_kw = np.zeros_like(demand_kw)
+        relief_kw, margin_kw = np.zeros_like(demand_kw), (STANDBY_MARGIN - 1) * demand_kw
         for device in draft.devices:
             match device:
                 case spec.Generator(market="electricity"):
@@ -139,13 +139,14 @@ def limit_feeders(
                     relief_kw += (1 - device.min_fraction) * device.scale_kw * columns[str(device.profile)]
                 case spec.Pv():
                     demand_kw = demand_kw - device.peak_kw * columns[str(device.profile)]
-        peak_kw = float(demand_kw[:HORIZON].max())
-        needed_kw = float(np.max(STANDBY_MARGIN * demand_kw - relief_kw))
-        # A feeder with a CHP draws far less than its demand, so such a limit would not bind.
-        has_chp = any(isinstance(device, spec.Chp) for device in draft.devices)
-        candidates.append(
-            (has_chp, needed_kw / peak_kw, feeder, max(FEEDER_LIMIT_SHARE * peak_kw, needed_kw))
-        )
+                case spec.Chp():
+                    demand_kw = demand_kw - device.max_kw
+        peak_kw = max(float(demand_kw[:HORIZON].max()), MIN_SIZE_KW)
+        needed_kw = float(np.max(demand_kw + margin_kw - relief_kw))
+        limit_kw = max(FEEDER_LIMIT_SHARE * peak_kw, needed_kw)
+        # A feeder that mostly supplies would not reach its limit.
+        is_supplier = bool(demand_kw[:HORIZON].mean() < MIN_SIZE_KW)
+        candidates.append((is_supplier, needed_kw / peak_kw, feeder, limit_kw))
     limited = sorted(candidates)[: math.ceil(LIMITED_FEEDER_SHARE * len(candidates))]
     return tuple(
         FeederSpecification(feeder, FlowLimits(max_draw_kw=float(math.ceil(limit_kw))))
