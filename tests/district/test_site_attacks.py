@@ -11,7 +11,10 @@ RULE_BY_MODE = {"out_of_bounds": "out_of_bounds", "equivocate": "equivocation", 
 
 @pytest.mark.parametrize(
     "size",
-    [pytest.param(Size(24, 4), id="small"), pytest.param(FULL, id="full", marks=pytest.mark.many_cores)],
+    [
+        pytest.param(Size(len(ADVERSARY_BY_MODE) + 2, 4), id="small"),
+        pytest.param(FULL, id="full", marks=pytest.mark.many_cores),
+    ],
 )
 def test_every_bid_attack_at_once_stops_no_solve(tmp_path, size):
     district = District(tmp_path, size)
