@@ -1,4 +1,4 @@
-"""`gridquorum card`: make a party's private keys and its signed public card."""
+"""`gridquorum card`: make a party's private keys, its signed public card and its config."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -8,13 +8,14 @@ import typer
 from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
+    from gridquorum.config.key_files import KeyRole
     from gridquorum.protocol.genesis import Card
 
 DEFAULT_VALIDATOR_PORT = 7400
 MAX_METER_RATING_KW = 10_000_000
 
 app = typer.Typer(
-    help="Make a party's private keys and its signed public card. Existing keys are reused.",
+    help="Make a party's private keys, signed public card and config. Existing keys and configs are kept.",
     no_args_is_help=True,
 )
 
@@ -30,13 +31,15 @@ def run_validator_card(
     host: Annotated[str, typer.Option(help="The host name or IP address that all members connect to.")],
     port: Annotated[int, typer.Option(min=1, max=65535)] = DEFAULT_VALIDATOR_PORT,
 ) -> None:
-    """Make owner.key, signing.key, tls.key and a validator's card."""
+    """Make owner.key, signing.key, tls.key, validator.toml and a validator's card."""
+    from gridquorum.config.default_configs import VALIDATOR_SETTINGS
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.protocol.genesis import ValidatorCard, sign_card
 
     keys = [ensure_key_file(directory, role) for role in (KeyRole.OWNER, KeyRole.SIGNING, KeyRole.TLS)]
     owner, signing, tls = (key.public_key for key in keys)
     _write_card(directory, sign_card(ValidatorCard(name, owner, signing, tls, host, port), keys[0]))
+    _write_config(directory / "validator.toml", KeyRole.SIGNING, VALIDATOR_SETTINGS)
 
 
 @app.command("meter")
@@ -46,7 +49,8 @@ def run_meter_card(
     electricity_kw: Annotated[int, typer.Option(min=0, max=MAX_METER_RATING_KW, help="The rating.")] = 0,
     heat_kw: Annotated[int, typer.Option(min=0, max=MAX_METER_RATING_KW, help="The rating.")] = 0,
 ) -> None:
-    """Make meter.key and a meter's card. Run it on the meter's gateway, which the site does not control."""
+    """Make meter.key, meter.toml and a meter's card. Run it on a gateway that the site does not control."""
+    from gridquorum.config.default_configs import METER_SETTINGS
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.protocol.genesis import MeterCard, SignedMeterCard, sign_card
 
@@ -55,6 +59,7 @@ def run_meter_card(
     key = ensure_key_file(directory, KeyRole.METER)
     meter = MeterCard(serial, key.public_key, (1000 * electricity_kw, 1000 * heat_kw))
     _write_card(directory, sign_card(SignedMeterCard(meter), key))
+    _write_config(directory / "meter.toml", KeyRole.METER, METER_SETTINGS)
 
 
 @app.command("site")
@@ -62,17 +67,30 @@ def run_site_card(
     directory: Directory,
     devices_path: Annotated[Path, typer.Option("--devices", help="The site's private device file.")],
     meter_card_path: MeterCardPath,
+    timezone: Annotated[
+        str | None, typer.Option(help="The site's IANA time zone. With it, site.toml is written too.")
+    ] = None,
 ) -> None:
     """Make owner.key, bidding.key and a site's card: its id, feeder, connection limits and meter."""
     from gridquorum.config.cards import read_meter_card
+    from gridquorum.config.default_configs import format_site_settings
+    from gridquorum.config.durable_files import PRIVATE_MODE
     from gridquorum.config.key_files import KeyRole, ensure_key_file
+    from gridquorum.config.times import load_timezone
     from gridquorum.site.inputs.device_file import create_site_card, read_device_file
     from gridquorum.site.live.connection_limits import check_connection_limits
 
     site, meter = read_device_file(devices_path), read_meter_card(meter_card_path)
     check_connection_limits(devices_path, site)
+    config_path = directory / "site.toml"
+    if timezone is not None:
+        load_timezone(config_path, timezone)
     owner, bidding = ensure_key_file(directory, KeyRole.OWNER), ensure_key_file(directory, KeyRole.BIDDING)
     _write_card(directory, create_site_card(site, owner, bidding.public_key, meter))
+    if timezone is not None:
+        # The agent refuses a device file that other users can read.
+        devices_path.chmod(PRIVATE_MODE)
+        _write_config(config_path, KeyRole.BIDDING, format_site_settings(directory, devices_path, timezone))
 
 
 @app.command("feeder")
@@ -88,12 +106,13 @@ def run_feeder_card(directory: Directory, name: Name, meter_card_path: MeterCard
 
 @app.command("auditor")
 def run_auditor_card(directory: Directory, name: Name) -> None:
-    """Make auditor.key and an auditor's card. An auditor may read every entry of the ledger."""
+    """Make auditor.key, auditor.toml and an auditor's card. An auditor may read every entry of the ledger."""
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.protocol.genesis import AuditorCard, sign_card
 
     key = ensure_key_file(directory, KeyRole.AUDITOR)
     _write_card(directory, sign_card(AuditorCard(name, key.public_key), key))
+    _write_config(directory / "auditor.toml", KeyRole.AUDITOR, "")
 
 
 def _write_card(directory: Path, card: "Card") -> None:
@@ -102,3 +121,13 @@ def _write_card(directory: Path, card: "Card") -> None:
 
     path = write_card_file(directory, card)
     typer.echo(f"{describe_card(card)}\nPublish {path}. The *.key files are private.")
+
+
+def _write_config(path: Path, role: "KeyRole", settings: str) -> None:
+    from gridquorum.config.default_configs import write_default_config
+    from gridquorum.config.genesis_file import GENESIS_FILE_NAME
+
+    if write_default_config(path, role, settings):
+        typer.echo(f"Wrote {path}, which expects {GENESIS_FILE_NAME} beside it.")
+    else:
+        typer.echo(f"{path} exists, and is unchanged.")

@@ -3,6 +3,8 @@
 from gridquorum.simulation.launcher.options import RunListener
 from gridquorum.simulation.report import SolveReport
 
+MAX_PRINTED_SITE_COUNT = 3
+
 
 def describe_solve(solve: SolveReport) -> str:
     text = (
@@ -12,7 +14,8 @@ def describe_solve(solve: SolveReport) -> str:
     if failure := solve.failure:
         location = f"{failure.imbalance_kw:+,.1f} kW of {failure.market} at {failure.interval_start}"
         location += f", beyond the limit of feeder {failure.feeder}" if failure.feeder else ""
-        return f"{text}; {failure.cause}: {location}"
+        names = f"; names {', '.join(failure.site_ids[:MAX_PRINTED_SITE_COUNT])}" if failure.site_ids else ""
+        return f"{text}; {failure.cause}: {location}{names}"
     held = f", {solve.held_site_count} sites held" if solve.held_site_count else ""
     return f"{text}, imbalance {solve.max_imbalance_kw:.1f} kW{held}"
 
