@@ -134,7 +134,8 @@ class District:
         return self.sign(Bid(site, solve.solve, solve.round, encode_power_vector(power_w)), site)
 
     def create_bids(self, excluded=()):
-        return [self.create_bid(site) for site in market.get_asked_sites(self.state) if site not in excluded]
+        sites = (site for site in market.get_asked_sites(self.state) if site in self.sites)
+        return [self.create_bid(site) for site in sites if site not in excluded]
 
     def run_solve(self, create_entries=None):
         """Run the open solve, or else the next one, to its end."""
