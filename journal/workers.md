@@ -66,10 +66,20 @@ holds the GIL. Five runs of a full round at 40,000 sites, while the loop checked
 Fetched blocks are still executed on the loop, with the pool for their signatures. Catch-up judges a peer by the height that its response has
 brought, and a validator that is catching up has no vote to lose.
 
-## Small districts
+## When workers lose
 
 Below 2,000 sites all jobs run inline, and no thread or process starts. At 400 sites a sync on a thread added 1 to 2 ms to each vote
-(`round-latency.md`).
+(`round-latency.md`). The threshold itself is an estimate, and was not measured on separate machines.
+
+f210131 used workers in every larger district. I had expected them to cost about 5% where no core is idle. With 31 validators and 4,000 sites on one otherwise idle
+32-vCPU machine, at 04d9c4b and alternating, they cost a quarter in the two quiet repeats. The figures are the mean round of three solves, whose schedules were not checked.
+
+| `python -m benchmarks.resolve --sites 4000 --solves 2 --seed 21` | ms per round | CPU of the whole run, s |
+| --- | --- | --- |
+| Inline | 352 / 285 / 281 | 1,375 / 1,118 / 1,185 |
+| Four workers each | 352 / 342 / 351 | 1,499 / 1,479 / 1,410 |
+
+A validator therefore divides the machine's cores among the validators whose cards name its host, and has one worker fewer than its share.
 
 ## Sessions
 

@@ -3,13 +3,14 @@
 import errno
 import sys
 import threading
+from types import SimpleNamespace
 
 import pytest
 
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.storage import disk
 from gridquorum.storage.errors import StorageError
-from gridquorum.validator.hosting import process
+from gridquorum.validator.hosting import process, workers
 from tests.fixtures.district import RunningDistrict
 from tests.fixtures.generate import FOUNDER_NAMES, found_district
 from tests.network.support import run_in_loop
@@ -19,7 +20,7 @@ from tests.network.support import run_in_loop
 def district(tmp_path, monkeypatch):
     """Validator `i` has `i` workers."""
     worker_counts = iter(range(len(FOUNDER_NAMES)))
-    monkeypatch.setattr(process, "choose_worker_count", lambda _: next(worker_counts))
+    monkeypatch.setattr(process, "choose_worker_count", lambda *_: next(worker_counts))
     monkeypatch.setattr(sys, "setswitchinterval", lambda _: None)
     return RunningDistrict(tmp_path, (found_district(tmp_path).first_interval - 1) * INTERVAL_MS)
 
@@ -68,3 +69,15 @@ async def test_failed_sync_on_a_thread_stops_the_validator_before_its_vote(distr
     assert caught.group_contains(StorageError, match="cannot sync")
     for validator in district.validators.values():
         assert not any(validator.node.simplex.tally.get_latest_votes(signer) for signer in (1, 2, 3))
+
+
+@pytest.mark.parametrize(
+    ("site_count", "core_count", "host_count", "expected_count"),
+    [(400, 4, 31, 0), (40_000, 4, 31, 3), (40_000, 32, 31, 4), (4000, 32, 1, 0), (4000, 8, 16, 3)],
+)
+def test_only_a_large_district_with_idle_cores_has_workers(
+    monkeypatch, site_count, core_count, host_count, expected_count
+):
+    monkeypatch.setattr(workers, "count_cores", lambda: core_count)
+    committee = SimpleNamespace(cards=[SimpleNamespace(host=index % host_count) for index in range(31)])
+    assert workers.choose_worker_count(site_count, committee, 0) == expected_count

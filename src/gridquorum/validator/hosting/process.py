@@ -73,7 +73,7 @@ class ValidatorProcess:
         self._disk = FileDisk(data_directory)
         store = Store.open(self._disk, genesis.fingerprint, compute_store_limits(len(genesis.sites)))
         nonce = os.urandom(DIGEST_SIZE)
-        worker_count = choose_worker_count(len((members or genesis).sites))
+        worker_count = choose_worker_count(len((members or genesis).sites), committee, index)
         self.workers = workers = Workers(worker_count) if worker_count else None
         checker = workers.signature_pool.check_signatures if workers else None
         self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, checker)

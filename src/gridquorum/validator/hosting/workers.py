@@ -1,4 +1,4 @@
-"""Runs a node's jobs: on threads in a large district, and inline in a small one (journal/workers.md)."""
+"""Runs a node's jobs: on threads in a large district, or else inline (journal/workers.md)."""
 
 import asyncio
 import sys
@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
 from gridquorum.config.process_settings import count_cores
+from gridquorum.protocol.votes import Committee
 from gridquorum.validator.effects import Job
 from gridquorum.validator.hosting.signature_pool import SignaturePool
 
@@ -19,10 +20,12 @@ MAX_JOB_COUNT: Final = 6
 SWITCH_INTERVAL_S: Final = 0.0002
 
 
-def choose_worker_count(site_count: int) -> int:
+def choose_worker_count(site_count: int, committee: Committee, index: int) -> int:
+    """Workers need idle cores. Validators whose cards name one host, as in a simulation, share its cores."""
     if site_count < MIN_SITE_COUNT_FOR_WORKERS:
         return 0
-    return min(max(count_cores() - 1, 1), MAX_SIGNATURE_WORKER_COUNT)
+    local_count = sum(card.host == committee.cards[index].host for card in committee.cards)
+    return min(max(count_cores() // local_count - 1, 0), MAX_SIGNATURE_WORKER_COUNT)
 
 
 class Workers:
