@@ -211,6 +211,11 @@ def test_warnings_for_end_stamps_and_energy(tmp_path):
     assert "suggests energy per row" in energy
 
 
+def test_hourly_utc_day_in_summer_time_is_not_taken_for_end_stamps(tmp_path):
+    start = datetime.datetime(2027, 6, 1, tzinfo=datetime.UTC)
+    assert build_scenario(tmp_path, build_document(start=start), build_rows(start, 24, 60)).warnings == ()
+
+
 def test_files_with_different_ranges_are_aligned(tmp_path):
     prices = build_rows(START - datetime.timedelta(hours=2), row_count=30, step_minutes=60)
     (tmp_path / "prices.csv").write_text(

@@ -142,7 +142,8 @@ class _RowMap:
 
     def looks_end_stamped(self, timezone: ZoneInfo) -> bool:
         edges = (int(self._starts[0] - self._durations[0]), int(self._starts[-1]))
-        return all(_is_midnight(interval, timezone) for interval in edges)
+        starts_utc_day = self._starts[0] % HORIZON == 0
+        return not starts_utc_day and all(_is_midnight(interval, timezone) for interval in edges)
 
     def create_column(self, index: int, unit: Unit | None, required_end_interval: int) -> Column:
         """The column ends with its last value: an export leaves the cells of unpublished prices blank."""
