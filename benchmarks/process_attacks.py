@@ -1,8 +1,9 @@
 """Plays attacks through real validator processes, one mode per interval, and checks every solve.
 
 Run it from the repository's root: python -m benchmarks.process_attacks [--attackers 10 40] [--modes MODE ...]
-It exits with 1 if a solve took over 60 s, a failure named no attacker, an honest site was flagged or lacks
-its row, or the replicas differ. Limits and cases of one mode last into the next ones of its run.
+It exits with 1 if a solve took over 60 s, a failure was no infeasibility or named no attacker, an honest site
+was flagged or lacks its row, or the replicas differ. Limits and cases of one mode last into the next ones of
+its run.
 """
 
 import argparse
@@ -95,6 +96,8 @@ def check_report(modes, attackers, report):
         )
         if duration_s > MAX_DURATION_S:
             faults.append(f"{mode}: a solve took {duration_s} s")
+        if any(failure["cause"] != "infeasible" for failure in failures):
+            faults.append(f"{mode}: a solve failed without being infeasible")
         if any(not site_ids & set(failure["site_ids"]) for failure in failures):
             faults.append(f"{mode}: a failure named no attacker")
         if any(solve["missing_row_count"] for solve in solves):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import DAY_MS, HORIZON, MINUTE_MS
-from gridquorum.simulation.events import DeviceOutage, SiteAttack
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteAttack
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import (
@@ -108,6 +108,29 @@ def test_coalition_gains_nothing_when_its_shell_defaults(mode, partner, interval
     assert gains[coalition].sum() < 1
     assert gains[HOSPITAL] > -0.01 * honest_payments[HOSPITAL]
     assert district.state.accounts.credit.available_micros[SHELL_BUYER] < 0
+
+
+@pytest.mark.parametrize("mode", ["shell_trade", "shell_hold"])
+def test_real_buyer_that_overbids_gains_its_partner_nothing_whether_it_pays_or_defaults(mode):
+    """The hospital bids for 2,400 kW and draws 2,000 kW. The store sells it 200 kW of that at the cap."""
+    scenario, coalition = create_scenario(1400), [STORE, HOSPITAL]
+    attack = SiteAttack(("plant", "hospital"), mode, at_minute=14, duration_minutes=240)
+    honest, district = (run_district(scenario, 19, *events, end_minute=4) for events in ([], [attack]))
+    prices, honest_payments = honest.list_prices(), compute_payments(honest.state)
+    values = district.compute_value(prices) - honest.compute_value(prices) + honest_payments
+    paying_gains = values - compute_payments(district.state)
+    default_gains = values - compute_payments(district.state, {HOSPITAL: honest_payments[HOSPITAL]})
+    assert paying_gains[STORE] > 5000, "the attack has not moved prices"
+    assert max(paying_gains[coalition].sum(), default_gains[coalition].sum()) < 1
+    assert paying_gains[GRID] > -0.01 * paying_gains[STORE]
+
+
+def test_shortage_that_raises_the_price_of_earlier_sales_costs_an_honest_plant_no_credit():
+    step = LoadStep(("hospital",), "electricity", 300, at_minute=5, duration_minutes=120)
+    district = run_district(create_scenario(1200), 8, step)
+    assert max(summary.prices_micros_per_kwh[0] for summary, _ in district.bills) == PRICE_CAP * 1e6
+    credit = district.state.accounts.credit
+    assert credit.available_micros[PLANT] == pytest.approx(credit.collateral_micros[PLANT], rel=0.01)
 
 
 def test_one_short_interval_costs_a_hospital_the_cap_and_not_the_shadow_price():

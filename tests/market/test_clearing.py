@@ -201,6 +201,11 @@ def test_each_gainer_gives_back_up_to_the_whole_default_and_the_rest_refunds_the
     ]
 
 
+def test_gain_that_exceeds_the_loss_of_one_interval_is_charged_against_another():
+    intervals = [[[0, 80, 0, 0], [20, 0, 0, 0], [0, 0, 0, 60]], [[0, 20, 60, 0], [80, 0, 0, 0], [0] * 4]]
+    assert allocate(intervals, [100, -999, -999, -999]) == [-100, 100, 60, -60]
+
+
 def test_loss_that_is_passed_through_a_second_shell_is_unwound_too():
     intervals = [[[0, 100, 0, 0], [100, 0, 0, 0], [0] * 4], [[0, 0, 100, 0], [0, 100, 0, 0], [0] * 4]]
     assert allocate(intervals, [100, 0, -999, -999]) == [-100, 0, 100, 0]

@@ -67,6 +67,25 @@ def test_new_plant_without_credit_keeps_its_supply_but_not_its_draw():
     assert ranges.allowed_w[1:3, 0].tolist() == [[LIMIT_W, 10_000], [10_000, 10_000]]
 
 
+@pytest.mark.parametrize(
+    ("draw_w", "collateral_micros", "expected_supply_w"),
+    [(400_000, DEPOSIT_MICROS, LIMIT_W), (400_000, 144_000_000, 110_000), (1000, DEPOSIT_MICROS, 10_000)],
+    ids=["standby plant that has never run", "little collateral", "shell"],
+)
+def test_losses_limit_the_supply_only_of_a_site_without_equipment(
+    draw_w, collateral_micros, expected_supply_w
+):
+    state = District().state
+    topology, credit = state.roster.topology, state.accounts.credit
+    power_w, ones = np.full((topology.site_count, 2), draw_w), np.ones(topology.site_count, np.int64)
+    for _ in range(HORIZON):
+        credit = record_deliveries(topology, credit, power_w, power_w, ones > 0)
+    credit = replace(credit, collateral_micros=collateral_micros * ones, available_micros=-ones)
+    planned_w = np.zeros((topology.site_count, *VECTOR_SHAPE), np.int64)
+    ranges = compute_bid_ranges(topology, credit, (), topology.connections_w, planned_w, 0)
+    assert ranges.allowed_w[SITE, 0].tolist() == [expected_supply_w, draw_w * 5 // 4 + 10_000]
+
+
 def test_new_district_needs_no_notice():
     assert bid_once(District(), LIMIT_W, False).rejections == ()
 

@@ -91,10 +91,7 @@ class Driver:
         restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
         self._commit([*map(self._sign_fallback, faulty_sites), *restrictions], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, ())
-        # The oracle knows no credit limits.
-        accounts = self.state.accounts
-        credit = structs.replace(accounts.credit, available_micros=np.full(len(self.keys), 1 << 60))
-        parent = structs.replace(self.state, solve=None, accounts=structs.replace(accounts, credit=credit))
+        parent = structs.replace(self.state, solve=None)
         self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
         result = Result(KINDS[step], *self._run_rounds())
         if not result.is_published:

@@ -38,7 +38,7 @@ class LineKind(IntEnum):
     DEFAULT = 11
     # For a solve that failed because the site withdrew supply, or overstated its draw.
     FAILED_SOLVE = 12
-    # A row that was mostly not delivered is settled at the reference price, if that costs the site more.
+    # The undelivered part of an overbid row is settled at the reference price, if that costs the site more.
     MISSED_ROW = 13
     # A feeder's rent was negative, as after its limit fell. The sites that gained by its price cover that.
     FEEDER_SHORTFALL = 14

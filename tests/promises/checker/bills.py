@@ -147,7 +147,7 @@ def _list_errors(district, signed, position, summary, bill):
         missed_qwh = sorted((0, -deviation_qwh, row_w))[1]
         reference = summary.reference_prices[market]
         is_unusual = abs(price - reference) > abs(reference) // 2 + adder
-        premium = (has_row and is_unusual and 2 * abs(missed_qwh) > abs(row_w)) * (price - reference)
+        premium = (has_row and is_unusual and 8 * abs(missed_qwh) > abs(row_w)) * (price - reference)
         expected_micros = {
             MISSED_ROW: max(missed_qwh * premium // QWH_PER_KWH, 0),
             TRADE: position.traded_micros[bill.site, market],

@@ -68,7 +68,7 @@ export const LINE_KINDS = {
   },
   missed_row: {
     name: "Missed row",
-    text: "Your site delivered less than half of its row, so that energy is settled at the usual price.",
+    text: "Your site left more than an eighth of its row undelivered, so that energy is settled at the usual price.",
   },
   feeder_shortfall: {
     name: "Feeder shortfall",

@@ -42,7 +42,8 @@ SUSPENSION_INTERVAL_COUNT: Final = HORIZON
 
 
 class Credit(Record, frozen=True):
-    # Collateral less the losses on undelivered trades. Settlement keeps it up to date.
+    # The collateral, and what the losses on undelivered trades leave of it. Settlement keeps both up to date.
+    collateral_micros: Annotated[Int64Array, BY_SITE]
     available_micros: Annotated[Int64Array, BY_SITE]
     # The range of the measured intervals, and their number. An estimate is no evidence.
     envelope_w: Annotated[Int64Array, BY_SITE]
@@ -82,7 +83,9 @@ class BidRanges(Struct, frozen=True, dict=True):
 def create_credit(collateral_micros: Int64Array) -> Credit:
     by_site = np.zeros_like(collateral_micros)
     by_direction = np.zeros((len(by_site), MARKET_COUNT, 2), np.int64)
-    return Credit(collateral_micros, by_direction, by_site, by_direction, by_direction, by_site)
+    return Credit(
+        collateral_micros, collateral_micros, by_direction, by_site, by_direction, by_direction, by_site
+    )
 
 
 def compute_bid_ranges(
@@ -106,14 +109,7 @@ def compute_bid_ranges(
 
     is_trusted = credit.suspension_end_intervals <= interval
     is_trusted[sorted(flagged_sites)] = False
-    available_micros = credit.available_micros.clip(0) * is_trusted
-    micros_per_w = max(topology.parameters.deviation_adder_micros_per_kwh * PLAN_HOURS // 1000, 1)
-    connection_w = topology.connections_w.max(2).sum(1).clip(1)
-    covered_ppm = np.minimum(available_micros // micros_per_w, connection_w) * PPM // connection_w
-    excess_w = topology.connections_w * covered_ppm[:, None, None] // PPM
-    # An outage may use up a new plant's credit before its meter has shown what it supplies.
-    excess_w[is_new & is_trusted, :, SUPPLY] = topology.connections_w[is_new & is_trusted, :, SUPPLY]
-    excess_w *= ~is_failing
+    excess_w = _compute_excess(topology, credit, is_new) * (is_trusted[:, None, None] & ~is_failing)
     allowed_w = np.minimum(metered_w + excess_w, bounds_w)
     held_w = np.where(is_failing, np.minimum(add_margin(topology, credit.delivered_w), allowed_w), allowed_w)
     return BidRanges(allowed_w, metered_w, held_w, is_new)
@@ -159,6 +155,20 @@ def add_margin(topology: Topology, range_w: Int64Array) -> Int64Array:
 
 def clip_to_range(power_w: Int64Array, range_w: Int64Array) -> Int64Array:
     return power_w.clip(-range_w[..., SUPPLY, None], range_w[..., DRAW, None])
+
+
+def _compute_excess(topology: Topology, credit: Credit, is_new: Mask) -> Int64Array:
+    """Outages and shortages use up credit just when standby plant is needed. So losses limit the supply only
+    of a site whose meter has shown no equipment for a day."""
+    connections_w = topology.connections_w.max(2)
+    is_used = 100 * credit.envelope_w.max(2) > MIN_TESTED_PERCENT_OF_CONNECTION * connections_w
+    has_equipment = is_new | (is_used & (connections_w > 0)).any(1)
+    supply_micros = np.where(has_equipment, credit.collateral_micros, credit.available_micros)
+    micros_per_w = max(topology.parameters.deviation_adder_micros_per_kwh * PLAN_HOURS // 1000, 1)
+    covered_w = np.stack((supply_micros, credit.available_micros), -1) // micros_per_w
+    total_w = connections_w.sum(1, keepdims=True).clip(1)
+    covered_ppm = covered_w.clip(0, total_w) * PPM // total_w
+    return np.asarray(topology.connections_w * covered_ppm[:, None] // PPM)
 
 
 def _list_bounds(range_w: Int64Array) -> list[tuple[Bounds, Bounds]]:

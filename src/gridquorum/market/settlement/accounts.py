@@ -20,7 +20,7 @@ from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.bills import Funds, create_funds
 from gridquorum.market.settlement.clearing import (
     Clearing,
-    compute_credit,
+    compute_collateral,
     create_clearing,
     get_base_collateral,
 )
@@ -122,7 +122,9 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
 
 
 def update_clearing(accounts: Accounts, clearing: Clearing) -> Accounts:
-    credit = replace(accounts.credit, available_micros=compute_credit(clearing))
+    collateral_micros = compute_collateral(clearing)
+    available_micros = collateral_micros - clearing.settled_losses_micros - clearing.open_losses_micros
+    credit = replace(accounts.credit, collateral_micros=collateral_micros, available_micros=available_micros)
     return replace(accounts, clearing=clearing, credit=credit)
 
 

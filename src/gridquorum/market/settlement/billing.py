@@ -13,23 +13,12 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
-from gridquorum.market.settlement.amounts import compute_values, sum_amounts
+from gridquorum.market.settlement.amounts import sum_amounts
 from gridquorum.market.settlement.bills import Draft
-from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.exposure import record_trades
 from gridquorum.market.settlement.penalties import compute_fee_micros
-from gridquorum.market.settlement.positions import (
-    Position,
-    assess_trades,
-    compute_open_losses,
-    create_empty_position,
-)
-from gridquorum.market.settlement.prices import (
-    compute_premiums,
-    get_reference_prices,
-    get_usual_prices,
-    record_prices,
-)
-from gridquorum.market.settlement.waterfall import record_results
+from gridquorum.market.settlement.positions import Position, create_empty_position
+from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, LineKind
 from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH, Int64Array
 
@@ -73,7 +62,7 @@ def bill_interval(
     balancing_rate, rent_rate = draft.pay_out_accounts()
     draft.hold_money(cases)
 
-    clearing = _record_trades(topology, accounts.clearing, position, metered_w, draft, reference_prices)
+    clearing = record_trades(topology, accounts.clearing, position, metered_w, draft, reference_prices)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
     clearing, default_micros = clearing_rules.clear_period(parameters, clearing)
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
@@ -151,40 +140,3 @@ def _charge_claims(
             for site, power_w in find_liable_power(topology, claim, metered_w, is_measured).items():
                 charges_micros[site] += max(power_w * cap // QWH_PER_KWH, compute_fee_micros(topology, site))
     return charges_micros
-
-
-def _record_trades(
-    topology: Topology,
-    clearing: Clearing,
-    position: Position,
-    metered_w: Int64Array,
-    draft: Draft,
-    reference_prices: Sequence[int],
-) -> Clearing:
-    """Move the interval's undelivered losses from the open positions to the billing period."""
-    prices, district_prices = draft.prices, position.prices_micros_per_kwh
-    is_unverified = draft.is_unverified[:, None]
-    delivered_w = metered_w * ~is_unverified
-    results = assess_trades(
-        position, prices, delivered_w, draft.compute_rent_transfers(prices[0], district_prices)
-    )
-    exposure = record_results(clearing.open_period.exposure, results)
-    # The premium on a missed or unverified row is such a loss too. The others gain over the reference
-    # prices, also on their deviations, and share that premium through the balancing account.
-    premiums_micros = compute_values(metered_w * is_unverified, draft.premiums).clip(0).sum(1)
-    premiums_micros += draft.sum_lines(LineKind.MISSED_ROW)
-    if premiums_micros.any():
-        prices = np.stack((prices[0] - draft.premiums, *prices[1:]))
-        adder = topology.parameters.deviation_adder_micros_per_kwh
-        premiums = compute_premiums(np.array(district_prices), reference_prices, adder)
-        transfers_micros = draft.compute_rent_transfers(
-            prices[0], (district_prices - premiums).tolist(), sum_amounts(premiums_micros)
-        )
-        transfers_micros -= compute_values(metered_w - position.power_w, draft.premiums).sum(1)
-        results = assess_trades(position, prices, delivered_w, transfers_micros)
-        exposure = record_results(exposure, results._replace(undelivered_losses_micros=premiums_micros))
-    return replace(
-        clearing,
-        open_period=replace(clearing.open_period, exposure=exposure),
-        open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [position]),
-    )

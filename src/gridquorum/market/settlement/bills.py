@@ -37,6 +37,8 @@ BALANCING_PAYOUT_INTERVAL_COUNT: Final = 16
 RENT_PAYOUT_INTERVAL_COUNT: Final = HORIZON
 # Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
 MIN_PENALTIES_PER_DEPOSIT: Final = 128
+# A site has overbid if more than 1/8 of its row, or of its trading loss, was not delivered.
+OVERBID_DIVISOR: Final = 8
 # The markets of a feeder's rates. None stands for both.
 LOSS_RATE_MARKETS: Final = (*range(MARKET_COUNT), None)
 
@@ -78,7 +80,7 @@ def compute_energy_lines(
     row_w, is_bound = position.power_w, has_row[:, None]
     deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites] - row_w
     missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0))
-    missed_qwh *= is_bound & (2 * np.abs(missed_qwh) > np.abs(row_w))
+    missed_qwh *= is_bound & (OVERBID_DIVISOR * np.abs(missed_qwh) > np.abs(row_w))
     correction_qwh = QWH_PER_WH * deliveries.correction_wh[sites]
     correction_prices = deliveries.correction_prices_micros_per_kwh[sites]
     correction_premiums = compute_premiums(correction_prices, reference_prices, adder) * is_bound
@@ -159,8 +161,11 @@ class Draft:
         rents = self._compute_rents(price, self._metered_w) - self._compute_rents(price, position.power_w)
         for site, rent in position.rents.items():
             rents[site] += rent.amount_micros
-        # Never negative, or a false tariff could draw on the members.
-        self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0))
+        # The connection buys back what missed rows leave unused. Only their premiums cover that negative
+        # rent, or a false tariff could draw on the members.
+        deficits, missed = (-rents).clip(0), sum_amounts(self._lines[LineKind.MISSED_ROW, ELECTRICITY])
+        refunds = scale_amounts(deficits, missed, sum_amounts(deficits))
+        self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0) - refunds)
         self._rent += sum_amounts(rents.clip(0))
 
     def collect_feeder_rent(self) -> None:
@@ -202,8 +207,8 @@ class Draft:
             + self._feeder_surplus
             - sum_amounts(self._compute_feeder_rents(metered_w, prices, district_prices))
         )
-        # Rent that a feeder could have earned at its last price is no loss of the members outside it.
-        shares = share_amount(sum_amounts(rents) + max(surplus, 0), self.weights_qwh)
+        # Rent that a feeder or the connection could have earned at the last price is no member's loss.
+        shares = share_amount(max(sum_amounts(rents) + max(surplus, 0), 0), self.weights_qwh)
         return shares - rents - self._lines[LineKind.FEEDER_SHORTFALL, None]
 
     def pay_out_accounts(self) -> tuple[int, int]:

@@ -48,7 +48,8 @@ class Clearing(Record, frozen=True):
     arrears_micros: Annotated[Int64Array, BY_SITE]
     # Since the last bills.
     payments_micros: Annotated[Int64Array, BY_SITE]
-    # On undelivered trades for the unsettled intervals.
+    # On undelivered trades: for the open period's settled intervals, and for the unsettled ones.
+    settled_losses_micros: Annotated[Int64Array, BY_SITE]
     open_losses_micros: Annotated[Int64Array, BY_SITE]
     open_period: Period
     # Of the next batch of payments, by signer.
@@ -71,7 +72,7 @@ def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clear
     """The founders attest with the genesis that each has paid `collateral_micros`."""
     zeros = np.zeros_like(collateral_micros)
     period = _create_period(first_interval, zeros)
-    return Clearing(collateral_micros, collateral_micros, zeros, zeros, zeros, zeros, period, {})
+    return Clearing(collateral_micros, collateral_micros, zeros, zeros, zeros, zeros, zeros, period, {})
 
 
 def post_opening_collateral(topology: Topology, clearing: Clearing, site: int) -> Clearing:
@@ -84,12 +85,10 @@ def post_opening_collateral(topology: Topology, clearing: Clearing, site: int) -
     )
 
 
-def compute_credit(clearing: Clearing) -> Int64Array:
+def compute_collateral(clearing: Clearing) -> Int64Array:
     """A payment towards an invoice is no collateral, and an invoice that is not yet cleared takes none."""
     surplus_micros = (clearing.deposits_micros - clearing.required_micros).clip(0)
-    collateral_micros = clearing.deposits_micros - np.minimum(surplus_micros, _sum_invoices(clearing))
-    losses_micros = clearing.open_period.exposure.losses_micros + clearing.open_losses_micros
-    return np.asarray(collateral_micros - losses_micros)
+    return np.asarray(clearing.deposits_micros - np.minimum(surplus_micros, _sum_invoices(clearing)))
 
 
 def compute_payable(clearing: Clearing) -> Int64Array:
@@ -244,7 +243,7 @@ def _close_period(parameters: BillingParameters, clearing: Clearing, end_interva
     # A site goes on drawing until its default is known, so its collateral has to cover that time.
     term_day_count = parameters.payment_term_day_count + parameters.payment_grace_day_count
     term_debts_micros = period.amounts_micros.clip(0) // parameters.period_day_count * term_day_count
-    periods = clearing.closed_periods
+    periods, zeros = clearing.closed_periods, np.zeros_like(term_debts_micros)
     if len(periods) == MAX_CLOSED_PERIOD_COUNT:
         periods, last = periods[:-1], periods[-1]
         period = replace(
@@ -257,6 +256,7 @@ def _close_period(parameters: BillingParameters, clearing: Clearing, end_interva
     return replace(
         clearing,
         term_debts_micros=term_debts_micros,
-        open_period=_create_period(end_interval, np.zeros_like(term_debts_micros)),
+        settled_losses_micros=zeros,
+        open_period=_create_period(end_interval, zeros),
         closed_periods=(*periods, period),
     )

@@ -55,6 +55,8 @@ class Position(Record, frozen=True):
     # The number of rows in the last plan. A site that joined after it has promised nothing.
     row_count: int = 0
     feeders: dict[int, FeederTrades] = field(default_factory=dict)
+    # The billed prices of the first plan, in which a site buys most of what it will draw.
+    first_prices: tuple[int, ...] = ZERO_PAIR
 
     @property
     def power_w(self) -> Int64Array:
@@ -86,7 +88,7 @@ class TradingResults(NamedTuple):
 
 def create_empty_position(site_count: int, prices: tuple[int, ...]) -> Position:
     zeros = pack_zeros(site_count * MARKET_COUNT)
-    return Position(zeros, zeros, prices, prices, prices, prices, ZERO_PAIR, {})
+    return Position(zeros, zeros, prices, prices, prices, prices, ZERO_PAIR, {}, first_prices=prices)
 
 
 def compute_shadow_prices(plan: Plan) -> Int64Array:
@@ -158,6 +160,7 @@ def trade_plan(
             old.unshifted_grid_w if old.row_count and shift_w[ELECTRICITY] else grid_w[column],
             len(power_w),
             feeders,
+            old.first_prices,
         )
     return traded
 

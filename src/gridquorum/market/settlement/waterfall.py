@@ -21,6 +21,9 @@ TRACKED_SITE_COUNT: Final = 16
 POOL_KEY: Final = -1
 # A site that cannot pay its charge has its own losses unwound in the next pass.
 MAX_PASS_COUNT: Final = 64
+# Bounds what one interval's loss can take from each gainer. A partner's gain exceeds the loss in some of an
+# attack's intervals, but a negligible loss has not caused a large gain.
+MAX_GAIN_PER_LOSS: Final = 4
 
 
 class Unwind(Record, frozen=True):
@@ -31,7 +34,7 @@ class Unwind(Record, frozen=True):
 
 
 class Exposure(Record, frozen=True):
-    """A billing period's losses on undelivered trades."""
+    """A billing period's losses on undelivered and overbid trades."""
 
     losses_micros: Annotated[Int64Array, BY_SITE]
     # By losing site.
@@ -50,7 +53,7 @@ def record_results(exposure: Exposure, results: TradingResults) -> Exposure:
     losses_micros = results.undelivered_losses_micros
     if not (loss_micros := sum_amounts(losses_micros)):
         return exposure
-    gains_micros = np.minimum(results.gains_micros, loss_micros)
+    gains_micros = np.minimum(results.gains_micros, MAX_GAIN_PER_LOSS * loss_micros)
     gain_micros, overpaid_micros = sum_amounts(gains_micros), sum_amounts(results.overpayments_micros)
     charges_micros = scale_amounts(gains_micros, loss_micros + overpaid_micros, gain_micros)
     if gain_micros > loss_micros:
@@ -111,6 +114,11 @@ def _compute_charges(exposure: Exposure, unpaid_micros: Int64Array) -> Int64Arra
     charges_micros = np.zeros_like(unpaid_micros)
     for key, unwind in exposure.unwinds.items():
         charges_micros += scale_amounts(unwind.charges_micros, parts[key], unwind.loss_micros)
+    # No site gives back more than the whole unpaid loss, and the refunds shrink by the difference.
+    refunds_micros, total_micros = (-charges_micros).clip(0), sum_amounts(unpaid_micros)
+    charges_micros = charges_micros.clip(0, total_micros)
+    surplus_micros = max(sum_amounts(charges_micros) - total_micros, 0)
+    charges_micros -= scale_amounts(refunds_micros, surplus_micros, sum_amounts(refunds_micros))
     # A site that does not pay gets no refund.
     return np.where(unpaid_micros > 0, charges_micros.clip(0), charges_micros)
 

@@ -57,6 +57,7 @@ def _migrate_position(old: layout.Position) -> Position:
         shadow_prices=prices,
         lowest_prices=prices,
         highest_prices=prices,
+        first_prices=prices,
         price_caps=(MAX_PRICE_MICROS_PER_KWH,) * MARKET_COUNT,
         rents={},
     )
@@ -73,6 +74,7 @@ def _migrate_credit(old: layout.State, collateral_micros: Int64Array) -> Credit:
         delivered_w = unpack_array(history.recent[-1].packed_delivered_w, MARKET_COUNT)
     remaining_counts = (old.conduct.cap_end_intervals - old.accounts.unsettled_interval).clip(0)
     return Credit(
+        collateral_micros,
         collateral_micros,
         np.stack((-lowest_w, highest_w), -1),
         unpack_array(history.packed_measured_counts),

@@ -1,0 +1,101 @@
+"""What a settled interval adds to each site's undelivered losses, and to what its default would unwind.
+
+Credit counts only the undelivered losses. A default unwinds the whole loss of a site that has overbid,
+because its bid has also moved the price of the energy that it did deliver.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.settlement.amounts import compute_values, sum_amounts
+from gridquorum.market.settlement.bills import OVERBID_DIVISOR, Draft
+from gridquorum.market.settlement.clearing import Clearing
+from gridquorum.market.settlement.positions import (
+    Position,
+    TradingResults,
+    assess_trades,
+    compute_open_losses,
+)
+from gridquorum.market.settlement.prices import compute_premiums
+from gridquorum.market.settlement.waterfall import record_results
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import Int64Array
+
+
+def record_trades(
+    topology: Topology,
+    clearing: Clearing,
+    position: Position,
+    metered_w: Int64Array,
+    draft: Draft,
+    reference_prices: Sequence[int],
+) -> Clearing:
+    """Move the interval's losses from the open positions to the billing period."""
+    is_unverified, district_prices = draft.is_unverified[:, None], np.array(position.prices_micros_per_kwh)
+    prices, delivered_w = draft.prices[0], metered_w * ~is_unverified
+    transfers_micros = draft.compute_rent_transfers(prices, district_prices.tolist())
+    results = assess_trades(position, draft.prices, delivered_w, transfers_micros)
+    undelivered_micros = results.undelivered_losses_micros
+    results = _assess_overbids(position, draft, prices, delivered_w, transfers_micros)
+    if draft.premiums.any():
+        # A phantom bid may have set the last prices, so the trades are also valued at the reference prices.
+        missed_micros = draft.sum_lines(LineKind.MISSED_ROW)
+        unverified_micros = compute_values(metered_w * is_unverified, draft.premiums).clip(0).sum(1)
+        forfeited_micros = missed_micros + unverified_micros
+        undelivered_micros = undelivered_micros + forfeited_micros
+        adder = topology.parameters.deviation_adder_micros_per_kwh
+        district_prices -= compute_premiums(district_prices, reference_prices, adder)
+        prices = prices - draft.premiums
+        transfers_micros = draft.compute_rent_transfers(
+            prices, district_prices.tolist(), sum_amounts(forfeited_micros)
+        )
+        transfers_micros -= compute_values(metered_w - position.power_w, draft.premiums).sum(1)
+        results = _combine_results(
+            results, _assess_overbids(position, draft, prices, delivered_w, transfers_micros - missed_micros)
+        )
+    period = clearing.open_period
+    return replace(
+        clearing,
+        open_period=replace(period, exposure=record_results(period.exposure, results)),
+        settled_losses_micros=clearing.settled_losses_micros + undelivered_micros,
+        open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [position]),
+    )
+
+
+def _assess_overbids(
+    position: Position,
+    draft: Draft,
+    prices: Int64Array,
+    delivered_w: Int64Array,
+    transfers_micros: Int64Array,
+) -> TradingResults:
+    """Value the position at `prices`, and count the whole loss of a site that has overbid as undelivered.
+
+    Delivered energy counts as traded at the first price. At the highest, a load that was bought cheaply
+    would hide the losses of later round trips.
+    """
+    first_prices = np.clip(position.first_prices, *draft.prices[1:])
+    prices = np.stack((prices, first_prices, first_prices))
+    gains_micros, undelivered_micros, overpayments_micros = assess_trades(
+        position, prices, delivered_w, transfers_micros
+    )
+    _, losses_micros, _ = assess_trades(position, prices, np.zeros_like(delivered_w), transfers_micros)
+    has_overbid = undelivered_micros > losses_micros // OVERBID_DIVISOR
+    return TradingResults(
+        gains_micros,
+        np.where(has_overbid, losses_micros, undelivered_micros),
+        overpayments_micros * ~has_overbid,
+    )
+
+
+def _combine_results(last: TradingResults, reference: TradingResults) -> TradingResults:
+    """Either price may be the true one. In a real shortage, only the last one shows a partner's gain."""
+    last_gains_micros = np.minimum(last.gains_micros, sum_amounts(last.undelivered_losses_micros))
+    return TradingResults(
+        np.maximum(last_gains_micros, reference.gains_micros),
+        np.maximum(last.undelivered_losses_micros, reference.undelivered_losses_micros),
+        reference.overpayments_micros,
+    )
