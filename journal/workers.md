@@ -33,7 +33,8 @@ of raft's asynchronous storage writes do. The simulator runs the same jobs inlin
 | **Processes that only fill a cache** | The node holds a message back until its signatures are cached, and then runs the unchanged code, which checks whatever is missing. |
 
 So no result depends on the workers. The market gets one pure function, `BlockInput.check_signatures`, which the validator backs with the
-cache and the pool. During closing, the workers check the bids of the sites that are no longer asked.
+cache and the pool. During active rounds, the workers check the standing bids, except those of round 1, which another full round nearly always
+replaces. My first rule did that only during closing. In its test it never applied, because one block began closing and published.
 
 Two designs of the queue were wrong before they ran:
 

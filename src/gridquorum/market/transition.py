@@ -34,7 +34,7 @@ from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.outcome import DocumentKind, Outcome, Reason
-from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.protocol.rules import RULES_VERSION
 
 
@@ -100,12 +100,19 @@ def get_missed_round_counts(state: State) -> dict[int, int]:
     return dict(zip(sites.tolist(), counts[sites].tolist(), strict=True))
 
 
+def find_standing_round(state: State) -> RoundId | None:
+    """In an active round, return the latest round whose answers stand, if they may well be published."""
+    if (solve := state.solve) is None or solve.standing is None:
+        return None
+    number = int(np.delete(solve.bids.accepted_rounds, solve.bids.sites).max(initial=0))
+    # Another full round nearly always follows the first.
+    return (solve.number, number) if number > 1 or solve.is_closing else None
+
+
 def list_standing_entries(state: State) -> list[Entry]:
-    """Return the accepted bids that closing awaits no successor of, and will therefore probably publish."""
-    if (solve := state.solve) is None or not solve.is_closing:
-        return []
-    entries = enumerate(solve.bids.entries)
-    return [entry for site, entry in entries if entry is not None and site not in solve.awaited_sites]
+    """Return the accepted bids of the sites that the open round does not ask."""
+    entries, asked_sites = state.solve.bids.entries if state.solve else (), get_asked_sites(state)
+    return [entry for site, entry in enumerate(entries) if entry is not None and site not in asked_sites]
 
 
 def get_due_time_ms(state: State) -> int:

@@ -7,7 +7,7 @@ from typing import Final
 from gridquorum import market
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.effects import JobKind, Outbox
 from gridquorum.validator.limits import Limits
@@ -31,6 +31,7 @@ class Offloader:
         self._outbox = outbox
         # Separate, so that neither a backlog of readings nor the other relays delay a bid.
         self._bids, self._submissions, self._batches = (CheckQueue(cache, outbox) for _ in range(3))
+        self._standing_round: RoundId | None = None
         self._standing_entries: list[Entry] = []
         self._has_standing_job = False
 
@@ -54,8 +55,10 @@ class Offloader:
         self._batches.try_add(item, self._limits.max_pool_bytes_per_relay)
 
     def record_state(self, state: market.State) -> None:
-        """The publishing block checks every bid. Those that will not change any more can be checked now."""
-        self._standing_entries = self._cache.list_unchecked(market.list_standing_entries(state))
+        """The publishing block checks every bid. Those that stand can be checked during the active rounds."""
+        if (round_id := market.find_standing_round(state)) != self._standing_round:
+            self._standing_round = round_id
+            self._standing_entries = market.list_standing_entries(state) if round_id else []
 
     def start_jobs(self) -> None:
         for queue in (self._bids, self._submissions, self._batches):
