@@ -5,7 +5,7 @@ import numpy as np
 from gridquorum import market
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.solve_lifecycle import start_solve
-from gridquorum.protocol.encoding import decode, decode_power_vector, decode_vector64, encode_power_vector
+from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
@@ -110,7 +110,7 @@ class District:
     def compute_answer(self, site):
         request = self.get_request(site)
         step_w = np.maximum(decode_steps(request.step_bits), 1)
-        prices = decode_vector64(self.outcome.prices) / PRICE_SCALE
+        prices = request.decode_prices(self.outcome) / PRICE_SCALE
         pull = (
             self.demand_w[site] / self.slope_w[site]
             - prices
