@@ -17,6 +17,7 @@ from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.catch_up import verification
 from gridquorum.validator.chain import Chain
+from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.node import Node
 from gridquorum.validator.voting import voter
 from gridquorum.validator.voting.recovery import Recovery
@@ -141,6 +142,12 @@ def trust_snapshot():
 @register
 def trust_block_time():
     return patch.object(voter, "MAX_CLOCK_SKEW_MS", 1 << 60)
+
+
+@register
+def run_district_clock_ahead():
+    get_time_ms = DistrictClock.get_time_ms
+    return patch.object(DistrictClock, "get_time_ms", lambda clock: get_time_ms(clock) + 5000)
 
 
 @register

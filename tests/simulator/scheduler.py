@@ -44,9 +44,17 @@ class Scheduler:
 
 class VirtualClock:
     def __init__(self, scheduler, skew_ms):
-        self.skew_ms = skew_ms
+        self._skew_ms = self.max_skew_ms = skew_ms
         self.monotonic_offset_ms = 0.0
         self._scheduler = scheduler
+
+    @property
+    def skew_ms(self):
+        return self._skew_ms
+
+    @skew_ms.setter
+    def skew_ms(self, skew_ms):
+        self._skew_ms, self.max_skew_ms = skew_ms, max(self.max_skew_ms, skew_ms)
 
     def get_time_ms(self):
         return self._scheduler.time_ms + self.skew_ms

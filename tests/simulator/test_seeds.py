@@ -52,6 +52,7 @@ EXPECTED_FAILURES = {
     "trust_synced_blocks": ("finalization|fork|differs|not linked|invalid block", LYING_PEER),
     "trust_snapshot": ("differs from the signed one", LYING_PEER),
     "trust_block_time": ("far from its clock", {}),
+    "run_district_clock_ahead": ("ahead of the physical clocks", {}),
     "trust_relayed_signatures": ("forged", {"adversaries": {0: [Forger]}}),
     "tolerate_censorship": ("kept out of the schedule", {"adversaries": {0: [Censor]}, "term_length": 4096}),
     "keep_every_vote": ("items in Tally", {"adversaries": {0: [Flooder]}}),

@@ -7,6 +7,9 @@ from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from tests.simulator.checkers import CheckError
 
+# Half of the longest round trip with which a validator samples a peer's clock.
+MAX_SAMPLE_ERROR_MS = 500
+
 
 class VoteChecker:
     def __init__(self, cluster):
@@ -124,18 +127,21 @@ class VoteChecker:
             return None if block.header.outcome.handover else "for a block of another view"
         if not self._are_views_nullified(max(context.parent_view + 1, committee.first_view), context.view):
             return "skipping a view without a nullification"
-        skew_ms = abs(context.time_ms - host.node.clock.get_time_ms())
+        return self._find_time_violation(host, context) if statement.kind == VoteKind.NOTARIZE else None
+
+    def _find_time_violation(self, host, context):
+        lead_ms = context.time_ms - host.node.clock.get_time_ms()
         parent = host.node.chain.resolve(context.parent_digest)
         # A ledger that is ahead must still be extended.
-        is_earliest = parent is not None and context.time_ms == parent.context.time_ms + 1
-        is_ahead = context.time_ms > host.node.clock.get_time_ms()
-        if (
-            statement.kind == VoteKind.NOTARIZE
-            and skew_ms > MAX_CLOCK_SKEW_MS
-            and not (is_ahead and is_earliest)
-        ):
+        if lead_ms > 0 and parent is not None and context.time_ms == parent.context.time_ms + 1:
+            return None
+        if abs(lead_ms) > MAX_CLOCK_SKEW_MS:
             return "for a block time far from its clock"
-        return None
+        # The node's clock is under test too. Only f + 1 physical clocks that were ahead may have moved it.
+        skews_ms = sorted(other.clock.max_skew_ms for other in self._cluster.hosts)
+        max_skew_ms = max(skews_ms[self._quorum - self._committee.size - 1], host.clock.max_skew_ms)
+        max_time_ms = self._cluster.scheduler.time_ms + max_skew_ms + MAX_SAMPLE_ERROR_MS + MAX_CLOCK_SKEW_MS
+        return "for a block time ahead of the physical clocks" if context.time_ms > max_time_ms else None
 
     def _are_views_nullified(self, view, end_view):
         while view < end_view:
