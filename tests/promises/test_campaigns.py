@@ -20,6 +20,12 @@ def run_and_judge(directory, size, *names):
     return report, verdict
 
 
+def check_solve_counts(verdict, published_count, failed_count=0):
+    """Drift can open further solves at any time, also after the last planned one. None of them may fail."""
+    assert verdict.counts["balanced"] >= published_count
+    assert verdict.counts["failed solves"] == failed_count
+
+
 def list_flags(report):
     return {(flag.rule, flag.validator) for flag in report.flags}
 
@@ -27,9 +33,7 @@ def list_flags(report):
 def test_leaders_crash_and_pause_at_each_phase_and_lose_their_disks(tmp_path):
     report, verdict = run_and_judge(tmp_path, Size(12, 4), "phases", "outages")
     assert [len(event.struck_validators) for event in report.events[:10]] == [1] * 10
-    # Drift can open more solves while a validator recovers, and after the last one.
-    assert verdict.counts["balanced"] >= len(report.solves) >= 17
-    assert not any(solve.failure for solve in report.solves)
+    check_solve_counts(verdict, 17)
     assert list_flags(report) == set()
 
 
@@ -42,7 +46,7 @@ def test_ledger_halts_without_a_quorum_and_loses_nothing(tmp_path):
 
 def test_byzantine_validators_alone_and_mixed(tmp_path):
     report, verdict = run_and_judge(tmp_path, Size(16, 7), "byzantine", "mixed")
-    assert verdict.counts["balanced"] == 12
+    check_solve_counts(verdict, 12)
     assert verdict.counts["false replies refused"] > 0
     assert ("bad_signature", None) in list_flags(report)
     modes = ("corrupt_tags", "delay", "censor", "withhold", "forge", "equivocate")
@@ -53,7 +57,7 @@ def test_byzantine_validators_alone_and_mixed(tmp_path):
 
 def test_floods_are_refused_while_solves_go_on(tmp_path):
     _, verdict = run_and_judge(tmp_path, Size(12, 4), "floods")
-    assert verdict.counts["balanced"] == 14
+    check_solve_counts(verdict, 14)
 
 
 @pytest.mark.many_cores
@@ -61,4 +65,4 @@ def test_full_size_district_under_the_hardest_steps(tmp_path):
     _, verdict = run_and_judge(
         tmp_path, FULL, "corrupt_tags", "censor", "withhold", "equivocate+forge+wipe+delay", "halts"
     )
-    assert (verdict.counts["balanced"], verdict.counts["failed solves"]) == (9, 1)
+    check_solve_counts(verdict, 9, failed_count=1)

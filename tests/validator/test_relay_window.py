@@ -97,6 +97,20 @@ def test_single_entries_of_all_relays_fill_at_most_half_a_block():
     assert 0 < VALIDATOR_COUNT * len(batches) <= MAX_BLOCK_BATCH_COUNT / 2
 
 
+def test_entries_of_one_key_leave_in_their_order():
+    """A meter's reading is rejected once a later one is on the ledger."""
+    stalled, keys = StalledRelay(index=5), [SigningKey.generate() for _ in range(2)]
+    entries = [
+        sign_entry(Dispute(case, "x" * (case % 3 * 400)), keys[case % 2], DISTRICT) for case in range(8)
+    ]
+    stalled.submit(entries)
+    sent_entries = stalled.take_entries()
+    for key in keys:
+        assert [entry for entry in sent_entries if entry.public_key == key.public_key] == [
+            entry for entry in entries if entry.public_key == key.public_key
+        ]
+
+
 def test_round_carries_little_of_a_backlog():
     stalled = StalledRelay()
     stalled.collection = Collection(market.OpenRound(1, 1, frozenset({0})), 0)
