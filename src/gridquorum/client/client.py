@@ -30,7 +30,7 @@ class Client:
         self.verifier = verifier
         committee = verifier.committee
         order = create_validator_order(committee.size, key.public_key, first_validator)
-        self.links = Links(committee, key, order, committee.max_faulty + 1, self)
+        self.links = Links(committee, key, order, committee.max_faulty + 1, self, len(verifier.genesis.sites))
         self.outbox = Outbox(self.links.get_connections, self._handle_receipt_timeout)
         self._is_closed = False
         self._loop = asyncio.get_running_loop()

@@ -21,6 +21,8 @@ UPDATE_LIMITS: Final = ConnectionLimits(
     max_send_buffer_size=4 << 20,
     accepts_compression=True,
 )
+# A third of all sites dial each validator, which would otherwise spend a core on their keepalive probes.
+SITES_PER_KEEPALIVE_SECOND: Final = 1000
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
 ISOLATED_TIMEOUT_MS: Final = 3_000
 
@@ -62,7 +64,9 @@ class Links:
         order: list[int],
         candidate_count: int,
         handler: LinkHandler,
+        site_count: int,
     ) -> None:
+        self._limits = UPDATE_LIMITS._replace(keepalive_s=1 + site_count // SITES_PER_KEEPALIVE_SECOND)
         self.order = list(order)
         self.candidate_count = candidate_count
         self.width = 0
@@ -167,7 +171,7 @@ class Links:
             if validator not in self._dialers:
                 card, district = self.committee.cards[validator], self.committee.district
                 handler = _ValidatorHandler(self, validator)
-                self._dialers[validator] = Dialer(card, self._key, district, UPDATE_LIMITS, handler)
+                self._dialers[validator] = Dialer(card, self._key, district, self._limits, handler)
                 self._unreachable_since_ms[validator] = self._clock.get_monotonic_ms()
         self._select_relay()
         for validator in removed:

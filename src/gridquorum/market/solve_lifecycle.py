@@ -1,6 +1,7 @@
 """Opens a solve on the state, and turns an ended one into a schedule, a retry or a recorded failure."""
 
 from collections.abc import Sequence
+from typing import Final
 
 import numpy as np
 from msgspec import structs
@@ -24,11 +25,16 @@ from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
+# A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
+SITES_PER_COLD_TIMEOUT: Final = 8000
+
 
 def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int64Array) -> State:
     """Open a solve for the intervals after the block's. The sites' vectors are to sum to shift_w."""
     first_interval = block.time_ms // INTERVAL_MS + 1
     timeout_ms = state.roster.parameters.solve_timeout_ms
+    if state.warm_start is None:
+        timeout_ms *= 1 + len(state.standings) // SITES_PER_COLD_TIMEOUT
     task = Task(trigger, first_interval, shift_w, block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms)
     state = structs.replace(state, rolled_interval=first_interval, is_solve_requested=False)
     return _open_solve(state, block, task)

@@ -17,6 +17,8 @@ class ConnectionLimits(NamedTuple):
     max_send_buffer_size: int
     # Decompressing takes up to 1 MB per connection.
     accepts_compression: bool = False
+    # The idle time after which a dialer probes the connection.
+    keepalive_s: int = 1
 
 
 @dataclass(slots=True)

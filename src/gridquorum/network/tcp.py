@@ -9,7 +9,6 @@ CONNECT_TIMEOUT_S: Final = 1.3
 # The kernel closes a connection whose data or keepalive probes stay unacknowledged this long.
 ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 4000
 # Only the dialer can reconnect, so only it needs to notice a dead peer quickly.
-DIALER_KEEPALIVE_S: Final = 1
 LISTENER_KEEPALIVE_S: Final = 30
 
 
@@ -31,11 +30,11 @@ async def open_transport(host: str, port: int) -> asyncio.Transport:
     raise last_error
 
 
-def configure_socket(tcp_socket: socket.socket, is_dialer: bool) -> None:
+def configure_socket(tcp_socket: socket.socket, keepalive_s: int) -> None:
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     options = {
         "TCP_NODELAY": 1,
-        "TCP_KEEPIDLE": DIALER_KEEPALIVE_S if is_dialer else LISTENER_KEEPALIVE_S,
+        "TCP_KEEPIDLE": keepalive_s,
         "TCP_KEEPINTVL": 1,
         "TCP_USER_TIMEOUT": ACKNOWLEDGEMENT_TIMEOUT_MS,
     }

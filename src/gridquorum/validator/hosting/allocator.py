@@ -9,11 +9,16 @@ MMAP_THRESHOLD_BYTES_PER_SITE: Final = 10 << 10
 MIN_MMAP_THRESHOLD_BYTES: Final = 4 << 20
 # The largest value that `mallopt` accepts.
 MAX_MMAP_THRESHOLD_BYTES: Final = 32 << 20
+# Where one array of the exchange exceeds that, nothing is mapped separately.
+ARRAY_BYTES_PER_SITE: Final = 1536
 # Above what a round frees, for the same reason.
-TRIM_THRESHOLD_BYTES: Final = 64 << 20
+TRIM_THRESHOLD_BYTES_PER_SITE: Final = 32 << 10
+MIN_TRIM_THRESHOLD_BYTES: Final = 64 << 20
 
+_MAX_OPTION_VALUE: Final = (1 << 31) - 1
 _M_TRIM_THRESHOLD: Final = -1
 _M_MMAP_THRESHOLD: Final = -3
+_M_MMAP_MAX: Final = -4
 _M_ARENA_MAX: Final = -8
 _libc: Final = ctypes.CDLL(None)
 _IS_GLIBC: Final = hasattr(_libc, "gnu_get_libc_version")
@@ -25,7 +30,10 @@ def tune_allocator(site_count: int) -> None:
         # By default the threshold rises to the largest buffer freed so far, and later ones fragment the heap.
         threshold_bytes = max(MMAP_THRESHOLD_BYTES_PER_SITE * site_count, MIN_MMAP_THRESHOLD_BYTES)
         _libc.mallopt(_M_MMAP_THRESHOLD, min(threshold_bytes, MAX_MMAP_THRESHOLD_BYTES))
-        _libc.mallopt(_M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)
+        if site_count * ARRAY_BYTES_PER_SITE > MAX_MMAP_THRESHOLD_BYTES:
+            _libc.mallopt(_M_MMAP_MAX, 0)
+        trim_bytes = max(TRIM_THRESHOLD_BYTES_PER_SITE * site_count, MIN_TRIM_THRESHOLD_BYTES)
+        _libc.mallopt(_M_TRIM_THRESHOLD, min(trim_bytes, _MAX_OPTION_VALUE))
         # `malloc_trim` does not shrink the top of a thread's own arena.
         _libc.mallopt(_M_ARENA_MAX, 1)
 
