@@ -13,8 +13,10 @@ from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.client_messages import Query
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.members import Members
-from gridquorum.protocol.outcome import DocumentKind
-from tests.audit.ledgers import GRID, OFFICE, PLANT, alter, change_value, get_ledger, write_copy
+from gridquorum.protocol.outcome import DocumentKind, Trigger
+from gridquorum.simulation.events import LoadStep
+from tests.audit.ledgers import GRID, OFFICE, PLANT, alter, change_value, get_ledger, seal_run, write_copy
+from tests.market.limited_district import start_district
 
 ALL_INTERVALS = range(1 << 40)
 
@@ -142,3 +144,18 @@ def test_page_of_headers_is_verified_as_a_chain(directory):
 @pytest.mark.parametrize("text", ["=1+1", "+1", "-1", "@SUM(A1)", " =1", "\t=1", "\rx"])
 def test_formula_stays_text(text):
     assert (escape_cell(text), escape_cell("a-" + text)) == ("'" + text, "a-" + text)
+
+
+def test_correction_is_recomputed(tmp_path):
+    inputs = []
+    step = LoadStep(sites=("plant",), market="electricity", delta_kw=300, at_minute=20, duration_minutes=10)
+    run = start_district("feeder", events=(step,), on_block=lambda block, _: inputs.append(block))
+    run.run_until(47)
+    assert any(end.trigger == Trigger.CORRECTION and not end.failure for end in run.solve_ends)
+    write_copy(tmp_path, seal_run(run, inputs))
+    members = Members(run.district.genesis)
+    for site, keys in enumerate(run.district.keys.sites):
+        reader = CopyReader(Verifier(run.district.genesis), keys.owner, {0: tmp_path})
+        records = asyncio.run(Collector(reader, members, site, lambda _: None).collect_records(ALL_INTERVALS))
+        statement = create_statement(members, site, records, ALL_INTERVALS)
+        assert (statement.interval_count, statement.differing_row_count) == (3, 0)

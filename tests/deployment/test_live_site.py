@@ -29,6 +29,7 @@ from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
 from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
 from gridquorum.site.live.site import LiveSite
 from gridquorum.site.planner import SitePlanner
+from gridquorum.site.problem import Remainder
 from tests.deployment import founders
 from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command, sign_reading
 from tests.network.support import wait_until
@@ -376,6 +377,13 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     planner.adopt_plan(START + 1, plan)
     assert optimizer.adopted == (START + 1, 48)
     assert optimizer.upper_kw == [900, 0]
+    # In a correction, it signs its row in force and is not asked.
+    remainder = Remainder(0.5, np.array([70_000, 0]))
+    correction = planner.create_problem(START, scheduled_w=plan.power_w, remainder=remainder)
+    plan = correction.solve_step(0 * electricity, 8000 * electricity, PRICE_SCALE * electricity)
+    assert plan.power_w[0, :2].tolist() == [70_000, 48_000]
+    planner.adopt_plan(START, plan)
+    assert optimizer.adopted == (START + 1, 48)
     problem = planner.create_problem(START + 1, trading_limits_w=np.array([[0, 60_000], [0, 5000]]))
     assert optimizer.upper_kw == [60, 0]
     with pytest.raises(ServiceError, match=r"61 kW of electricity in column 0, outside .* 0 to 60 kW"):

@@ -5,10 +5,16 @@ import datetime
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.protocol.changes import FeederLimits
-from gridquorum.protocol.genesis import Bounds
 from gridquorum.simulation.in_process import InProcessDistrict
-from gridquorum.site.specification import ConnectionLimits, FixedLoad, Grid, ShiftableLoad, SiteSpecification
+from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimits
+from gridquorum.site.specification import (
+    ConnectionLimits,
+    FixedLoad,
+    Grid,
+    ShiftableLoad,
+    SiteSpecification,
+    Storage,
+)
 from tests.market.metered_district import create_scenario
 
 LIMIT_KW = 1000
@@ -21,11 +27,13 @@ DEPOT = ShiftableLoad(
     window_start=datetime.time(0),
     window_end=datetime.time(12),
 )
+# Its cost keeps it idle unless a limit needs it.
+BATTERY = Storage(market="electricity", capacity_kwh=400, max_kw=500, initial_kwh=200, cost_per_kwh=0.5)
 LIMIT_KINDS = ("grid", "feeder")
 
 
 def create_limited_scenario(kind, devices=(DEPOT,), plant_kw=600, **keys):
-    """Prices rise through the day. `kind` is the limit of LIMIT_KW; `start_district` sets a feeder's."""
+    """Prices rise through the day. `kind` is the limit of LIMIT_KW."""
     scenario, grid_kw = create_scenario([1], **keys), LIMIT_KW if kind == "grid" else 5 * LIMIT_KW
     scenario.forecast.columns["price"] = np.tile(np.linspace(0.1, 0.3, 96), 3)
     grid = Grid(max_import_kw=grid_kw, max_export_kw=grid_kw, import_price="price", export_price=0.05)
@@ -38,17 +46,12 @@ def create_limited_scenario(kind, devices=(DEPOT,), plant_kw=600, **keys):
         SiteSpecification("flexible", feeder="feeder", electricity=connection, devices=tuple(devices)),
         SiteSpecification("grid", electricity=ConnectionLimits(grid_kw, grid_kw), devices=(grid,)),
     )
-    return replace(scenario, sites=sites)
+    feeders = (FeederSpecification("feeder", FlowLimits(LIMIT_KW, LIMIT_KW)),) * (kind == "feeder")
+    return replace(scenario, sites=sites, feeders=feeders)
 
 
-def start_district(kind, *arguments, on_block=None, **keys):
-    district = InProcessDistrict(create_limited_scenario(kind, *arguments, **keys), on_block=on_block)
-    if kind == "feeder":
-        limit_w = 1000 * LIMIT_KW
-        district.state.roster.members.feeder_limits[0] = [
-            FeederLimits(0, 0, (Bounds(limit_w, limit_w), None))
-        ]
-    return district
+def start_district(*arguments, on_block=None, **keys):
+    return InProcessDistrict(create_limited_scenario(*arguments, **keys), on_block=on_block)
 
 
 def get_planned_flows_kw(district):

@@ -113,8 +113,10 @@ class RunChecker:
             self._check_balance(schedule, solve, result)
             self._check_feeders(schedule, result)
             self._check_sites(schedule, inputs, result)
-            self._check_states(inputs, previous, result)
-            self._check_cost(inputs, solve, result)
+            if not inputs.is_correction:
+                self._check_states(inputs, previous, result)
+                self._check_margins(inputs, result)
+                self._check_cost(inputs, solve, result)
         except (RunFileError, InfeasibleError) as error:
             result.problems.append(str(error))
         return result
@@ -132,6 +134,7 @@ class RunChecker:
             if state["first_interval"] != schedule.first_interval:
                 raise RunFileError(f"{state_path}: first_interval differs from the schedule's")
             inputs.states, inputs.margins = state["sites"], state.get("margins", [])
+            inputs.is_correction = state.get("is_correction", False)
             inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in state["held_sites"]}
             for site in scenario.sites:
                 if site.id not in inputs.held_kw and len(inputs.states.get(site.id) or ()) != len(
@@ -167,7 +170,8 @@ class RunChecker:
                 excess_kw = max(draw_kw.max() - limits.max_draw_kw, -draw_kw.min() - limits.max_supply_kw)
                 if excess_kw > ROUNDING_KW:
                     result.problems.append(f"{site.id} exceeds its {market} connection by {excess_kw:.3f} kW")
-            if site.id in inputs.held_kw:
+            # The run's files do not have the set-points behind a correction's first values.
+            if site.id in inputs.held_kw or inputs.is_correction:
                 continue
             try:
                 fit = fit_site(site, self._scenario.forecast, inputs, row_kw)
@@ -177,6 +181,17 @@ class RunChecker:
             result.max_deviation_kw = max(result.max_deviation_kw, fit.deviation_kw)
             if fit.deviation_kw > MAX_DEVIATION_KW:
                 result.problems.append(f"{site.id}'s devices miss its row by {fit.deviation_kw:.4f} kW")
+
+    def _check_margins(self, inputs, result):
+        scenario = self._scenario
+        noise = (
+            scenario.forecast_error_fraction,
+            scenario.meter_error_fraction,
+            scenario.meter_noise_fraction,
+        )
+        has_margin = any(margin["draw_kw"] or margin["supply_kw"] for margin in inputs.margins)
+        if has_margin and not (any(noise) or scenario.feeder_loss_fraction or scenario.events):
+            result.problems.append("the plan keeps a margin without losses or errors")
 
     def _check_cost(self, inputs, solve, result):
         try:
@@ -199,6 +214,8 @@ class RunChecker:
         if previous is None:
             previous = (None, PlanInputs(scenario.start_interval))
         previous_schedule, previous_inputs = previous
+        if previous_inputs.is_correction:
+            return
         elapsed_count = inputs.first_interval - previous_inputs.first_interval
         if elapsed_count < 0:
             result.problems.append("the plan begins before the previous one")

@@ -27,6 +27,7 @@ class PlanInputs:
     """Site id to its row of the schedule in force, aligned with this plan; NaN where that has ended."""
     margins: list = field(default_factory=list)
     """As the state file lists them."""
+    is_correction: bool = False
 
     def subtract_margins(self, feeder, market, limits_kw):
         """`limits_kw` has the largest supply and draw by interval. The grid's `feeder` is None."""

@@ -4,8 +4,9 @@ import numpy as np
 
 from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.feeder_limits import compute_limits
+from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT
-from gridquorum.market.settlement.rent import get_terms
+from gridquorum.market.settlement.rent import GridTerms, get_terms
 from gridquorum.market.state import State
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
 
@@ -16,12 +17,27 @@ def list_limits(state: State, first_interval: int) -> dict[int, Int64Array]:
     grid_w = np.full((MARKET_COUNT, 2, HORIZON), UNLIMITED_W, np.int64)
     if tariff := state.accounts.tariffs.get(max(topology.grid_sites, default=-1)):
         terms = [get_terms(tariff, first_interval + column) for column in range(HORIZON)]
-        grid_w[ELECTRICITY] = [[item.max_export_w for item in terms], [item.max_import_w for item in terms]]
-        grid_w[ELECTRICITY] = grid_w[ELECTRICITY].clip(
-            max=topology.connections_w[tariff.site, ELECTRICITY, ::-1, None]
-        )
-    feeders_w = compute_limits(topology, state.restrictions, first_interval)
-    return {GRID_LIMIT: grid_w} | {
-        1 + feeder: feeders_w[feeder].swapaxes(0, 1) * DIRECTION_SIGNS[:, None]
-        for feeder in sorted(feeders_w)
-    }
+        grid_w[ELECTRICITY] = _stack_contract(topology, terms)
+    return {GRID_LIMIT: grid_w} | _list_feeder_limits(state, first_interval)
+
+
+def list_current_limits(state: State, interval: int) -> Int64Array:
+    """Return every limit in a planned interval. The latest tariff may begin later, so its trade's applies."""
+    topology = state.roster.topology
+    limits_w = np.full((1 + len(topology.feeder_sites), MARKET_COUNT, 2), UNLIMITED_W, np.int64)
+    if rent := state.accounts.positions[interval].rents.get(max(topology.grid_sites, default=-1)):
+        limits_w[GRID_LIMIT, ELECTRICITY] = _stack_contract(topology, [rent.terms])[:, 0]
+    for limit, feeder_w in _list_feeder_limits(state, interval).items():
+        limits_w[limit] = feeder_w[..., 0]
+    return limits_w
+
+
+def _stack_contract(topology: Topology, terms: list[GridTerms]) -> Int64Array:
+    contract_w = np.array([(item.max_export_w, item.max_import_w) for item in terms], np.int64).T
+    # The connection's own supply is the district's draw.
+    return contract_w.clip(max=topology.connections_w[topology.grid_sites[-1], ELECTRICITY, ::-1, None])
+
+
+def _list_feeder_limits(state: State, first_interval: int) -> dict[int, Int64Array]:
+    ranges_w = sorted(compute_limits(state.roster.topology, state.restrictions, first_interval).items())
+    return {1 + feeder: range_w.swapaxes(0, 1) * DIRECTION_SIGNS[:, None] for feeder, range_w in ranges_w}

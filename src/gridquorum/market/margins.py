@@ -53,6 +53,12 @@ class Margins(Struct, frozen=True):
         )
         return bool((is_reached & (self.margins_w > 0)).any())
 
+    def replace_first_interval(self, limits_w: Int64Array, margins_w: Int64Array) -> "Margins":
+        """The arguments have a row for every limit."""
+        new_limits_w, new_margins_w = self.limits_w.copy(), self.margins_w.copy()
+        new_limits_w[..., 0], new_margins_w[..., 0] = limits_w[self.limits], margins_w[self.limits]
+        return structs.replace(self, limits_w=new_limits_w, margins_w=new_margins_w)
+
     def remove(self) -> "Margins":
         return structs.replace(self, margins_w=np.zeros_like(self.margins_w), published=())
 

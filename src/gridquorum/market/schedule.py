@@ -30,6 +30,18 @@ from gridquorum.protocol.outcome import (
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
 
 
+class Correction(Record, frozen=True):
+    """What a plan that begins with the current interval assumes. Arrays are by site and market."""
+
+    # When the set-points change.
+    start_ms: int
+    # A plan that is confirmed at this time or later binds only from the next interval.
+    deadline_ms: int
+    # The interval's mean, and the power in the rest of it, if the site changes nothing.
+    expected_w: Annotated[Int64Array, BY_SITE]
+    power_w: Annotated[Int64Array, BY_SITE]
+
+
 class Plan(Record, frozen=True):
     """The result of a solve. Arrays end in VECTOR_SHAPE; power_w and rounds begin with the site."""
 
@@ -42,6 +54,7 @@ class Plan(Record, frozen=True):
     rounds: Annotated[Int64Array, BY_SITE]
     premiums: Premiums = ()
     margins: tuple[Margin, ...] = ()
+    correction: Correction | None = None
 
 
 class Schedule(Record, frozen=True):
@@ -84,12 +97,15 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         for site, round_number in enumerate(plan.rounds.tolist())
     )
     document = Document(map(encode, (summary, *rows)))
-    return Schedule(plan, ScheduleReference(plan.solve, height, document.root)), document
+    reference = ScheduleReference(plan.solve, height, document.root, None, plan.correction is not None)
+    return Schedule(plan, reference), document
 
 
 def confirm_schedule(schedule: Schedule, time_ms: int) -> Schedule:
     """time_ms is that of the block after the publishing one, whose finality a halt may have delayed."""
     binding_interval = max(schedule.plan.first_interval, time_ms // INTERVAL_MS + 1)
+    if (correction := schedule.plan.correction) and time_ms < correction.deadline_ms:
+        binding_interval = schedule.plan.first_interval
     return Schedule(schedule.plan, structs.replace(schedule.reference, binding_interval=binding_interval))
 
 

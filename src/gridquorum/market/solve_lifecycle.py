@@ -8,22 +8,23 @@ from msgspec import structs
 
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.block import BlockInput, Findings
+from gridquorum.market.corrections import count_correction, plan_correction, relax_correction
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
-from gridquorum.market.exchange.update import start_exchange
+from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
-from gridquorum.market.schedule import compute_held_vectors, publish_plan
-from gridquorum.market.settlement.accounts import plan_target, record_failure
+from gridquorum.market.schedule import Correction, compute_held_vectors, publish_plan
+from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable, Submission
 from gridquorum.market.solve.failures import describe_failure, find_containable_excess
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
-from gridquorum.market.solve.solve import Solve, Task
+from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
 from gridquorum.market.state import State
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
-from gridquorum.protocol.units import INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 # A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
 SITES_PER_COLD_TIMEOUT: Final = 8000
@@ -44,6 +45,19 @@ def start_shifted_solve(state: State, block: BlockInput, trigger: Trigger) -> St
     """Open a solve whose target repays the balancing account's drift."""
     accounts, shift_w = plan_target(state.roster.topology, state.accounts, block.time_ms)
     return start_solve(structs.replace(state, accounts=accounts), block, trigger, shift_w)
+
+
+def start_correction(state: State, block: BlockInput, correction: CorrectionTask) -> State:
+    """Open a solve that begins with the block's interval, and keeps the shifts in force."""
+    interval, timeout_ms = block.time_ms // INTERVAL_MS, state.roster.parameters.solve_timeout_ms
+    timeout_ms = min(timeout_ms, (interval + 1) * INTERVAL_MS - block.time_ms)
+    accounts, shift_w = keep_target(state.accounts, interval)
+    deadlines_ms = block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms
+    # Margins that the plan in force could not keep would only cost a retry.
+    has_margins = state.schedule is not None and bool(state.schedule.plan.margins)
+    task = Task(Trigger.CORRECTION, interval, shift_w, *deadlines_ms, None, has_margins, correction)
+    state = count_correction(structs.replace(state, accounts=accounts), correction, interval)
+    return _open_solve(state, block, task)
 
 
 def advance_solve(
@@ -80,14 +94,21 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     planned_w = standing_w if state.schedule is None else state.schedule.plan.power_w.astype(np.int64)
     topology, credit = state.roster.topology, state.accounts.credit
     limits = compute_bid_ranges(
-        topology, credit, get_flagged_sites(cases), bounds_w, planned_w, task.first_interval - 1
+        topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
     )
     if task.is_narrowed is not None:
         limits = limits.remove_excess(task.is_narrowed)
-    bids = BidTable.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
     errors_w = state.accounts.metering.flow_errors_w
     margins = compute_margins(topology, list_limits(state, task.first_interval), errors_w, task.shift_w)
     margins = margins if task.has_margins else margins.remove()
+    correction, warm_start = None, state.warm_start
+    if task.correction is not None:
+        correction, margins = plan_correction(
+            state, task.correction, margins, limits.held_w, block.time_ms, task.deadline_ms
+        )
+        standing_w[..., 0] = correction.expected_w
+        warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)
+    bids = BidTable.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
     grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
     solve = Solve(
         number=state.solve_count + 1,
@@ -96,7 +117,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         exchange=start_exchange(
             parameters,
             upper_w - lower_w,
-            state.warm_start,
+            warm_start,
             task.first_interval,
             margins.create_zones(topology),
         ),
@@ -110,8 +131,20 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         salts=tuple([standing.salt for standing in state.standings]),
         margins=margins,
         grid_margins_w={site: encode_power_vector(margins.grid_margins_w) for site in grid_sites},
+        correction=correction,
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
+
+
+def _include_current_interval(warm_start: WarmStart, interval: int, correction: Correction) -> WarmStart:
+    """The last plan usually begins after `interval`, which then starts from its first prices and weights."""
+    columns = (np.arange(HORIZON) + interval - warm_start.first_interval).clip(0, HORIZON - 1)
+    columns[-1] = HORIZON - 1
+    reference_w = warm_start.reference_w.take(columns, -1).astype(np.int64)
+    reference_w[..., 0] = correction.expected_w
+    prices, weights = warm_start.prices.take(columns, -1), warm_start.weights.take(columns, -1)
+    premiums = tuple((feeder, premium.take(columns, -1)) for feeder, premium in warm_start.premiums)
+    return WarmStart(interval, prices, reference_w, weights, premiums)
 
 
 def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
@@ -155,6 +188,10 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
 def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:
     """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
     task, tolerance_w = solve.task, state.roster.parameters.balance_tolerance_w
+    if task.correction is not None:
+        state, retry = relax_correction(state, solve, task.correction, failure, block.time_ms)
+        task = structs.replace(task, has_margins=False, correction=retry)
+        return state if retry is None else _open_solve(state, block, task)
     if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
         return _open_solve(state, block, structs.replace(task, has_margins=False))
     is_narrowed = find_containable_excess(solve, tolerance_w)

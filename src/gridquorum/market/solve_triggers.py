@@ -1,7 +1,8 @@
-"""When the next solve starts: at once for drift or a site's request, and otherwise at the next roll."""
+"""When the next solve starts: at once for a limit, drift or a site's request, or else at the next roll."""
 
 from gridquorum.market.block import BlockInput
-from gridquorum.market.solve_lifecycle import start_shifted_solve
+from gridquorum.market.corrections import find_due_correction
+from gridquorum.market.solve_lifecycle import start_correction, start_shifted_solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import INTERVAL_MS
@@ -20,6 +21,9 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
 
 
 def start_due_solve(state: State, block: BlockInput) -> State:
+    # Only readings, a new limit or the end of a solve make a correction due, and each has its block.
+    if correction := find_due_correction(state, block.time_ms):
+        return start_correction(state, block, correction)
     start_ms, trigger = get_next_solve(state, block.time_ms)
     if block.time_ms < start_ms:
         return state

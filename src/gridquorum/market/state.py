@@ -24,6 +24,13 @@ from gridquorum.protocol.units import MARKET_COUNT
 RecordT = TypeVar("RecordT", bound=Record)
 
 
+class CorrectionCounts(Record, frozen=True):
+    """How often each limit has been corrected in `interval`."""
+
+    interval: int = 0
+    by_limit: dict[int, int] = msgspec.field(default_factory=dict)
+
+
 class State(Record, frozen=True):
     roster: Roster
     root: Digest
@@ -47,6 +54,7 @@ class State(Record, frozen=True):
     rejoins: tuple[tuple[int, bytes], ...] = ()
     # Whether no block of today's rules has followed the migration yet.
     is_migrated: bool = False
+    correction_counts: CorrectionCounts = msgspec.field(default_factory=CorrectionCounts)
     restrictions: Restrictions = ({},) * MARKET_COUNT
 
 

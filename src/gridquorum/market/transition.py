@@ -21,6 +21,7 @@ from gridquorum.market.settlement.account_entries import (
 from gridquorum.market.settlement.accounts import (
     Accounts,
     advance_drift_interval,
+    book_correction,
     book_plan,
     record_bid_flags,
 )
@@ -149,6 +150,9 @@ def _confirm_schedule(state: State, time_ms: int) -> State:
     schedule = confirm_schedule(state.schedule, time_ms)
     binding_interval = schedule.reference.binding_interval or schedule.plan.first_interval
     accounts = book_plan(state.roster.topology, state.accounts, schedule.plan, binding_interval)
+    if (correction := schedule.plan.correction) and binding_interval == schedule.plan.first_interval:
+        old_position = state.accounts.positions[binding_interval]
+        accounts = book_correction(state.roster.topology, accounts, old_position, correction, time_ms)
     return structs.replace(state, schedule=schedule, accounts=accounts)
 
 

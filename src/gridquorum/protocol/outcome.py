@@ -27,6 +27,8 @@ class Trigger(IntEnum):
     DRIFT = 1
     # A site's inputs have changed, or a site has left.
     REQUEST = 2
+    # The meters show that a limit will be broken. The plan begins with the current interval.
+    CORRECTION = 3
 
 
 class Reason(IntEnum):
@@ -163,6 +165,8 @@ class ScheduleReference(Record, frozen=True):
     root: Digest
     # The first interval that the schedule binds. None in the publishing block: the next one's time sets it.
     binding_interval: Counter | None = None
+    # Whether the rows' first values are means of an interval that had begun.
+    is_correction: bool = False
 
 
 class Outcome(Record, frozen=True):
@@ -199,6 +203,14 @@ class SiteLimits(Record, frozen=True):
     unannounced: tuple[Bounds, Bounds]
 
 
+class SiteCorrection(Record, frozen=True):
+    """A bid's first value is `expected_w` plus the mean of what the site changes from `start_ms` on."""
+
+    start_ms: Counter
+    # By market: the current interval's mean if the site keeps its set-points.
+    expected_w: tuple[int, int]
+
+
 class Request(Record, frozen=True):
     """A site's private part of a round: its reference vector z, and its step d in W per currency/kWh."""
 
@@ -216,6 +228,7 @@ class Request(Record, frozen=True):
     last_skipped_round: Counter = 0
     # Only for the grid connection: what it is to keep free of its export limit, and of its import limit.
     margins_w: PowerVector | None = None
+    correction: SiteCorrection | None = None
 
     @property
     def last_settled_round(self) -> int:

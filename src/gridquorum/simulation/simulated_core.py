@@ -100,7 +100,7 @@ class SimulatedCore(AgentCore):
                 **model.describe_state(self.planner.forecast, start[0], state),
                 **({"out_of_service": True} if outage_length else {}),
             }
-            for model, state, outage_length in start[1]
+            for model, state, outage_length, _ in start[1]
         ]
 
     def _create_problem(self, solve: OpenSolve, request: Request) -> LocalProblem:

@@ -24,6 +24,7 @@ from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.records import Commitment
 from gridquorum.site.cost_mask import derive_cost_factor
 from gridquorum.site.planner import LocalPlan, LocalProblem, rotate_profile
+from gridquorum.site.problem import Remainder
 from gridquorum.site.tariff import create_tariff
 
 # The fallback is recomputed hourly, and replaced if its mean change in a market exceeds this share of the
@@ -155,7 +156,10 @@ class AgentCore:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
-            commitment = schedule.height, schedule.solve, row.first_interval, schedule.binding_interval
+            # Only the plan tells which set-points a correction's mean stands for. Without it, they stay.
+            first_known = row.first_interval + (schedule.is_correction and plan is None)
+            binding_interval = max(schedule.binding_interval, first_known)
+            commitment = schedule.height, schedule.solve, row.first_interval, binding_interval
             self.controller.adopt_commitment(Commitment(*commitment, row.power_w), plan)
         if outcome.open_solve is None:
             prices = decode_vector64(row.add_premiums(outcome.prices))
@@ -237,14 +241,21 @@ class AgentCore:
         limits = request.limits
         limits_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
         margins_w = None if request.margins_w is None else decode_power_vector(request.margins_w)
+        remainder = None
+        if (correction := request.correction) is not None:
+            rest_ms = (solve.first_interval + 1) * INTERVAL_MS - correction.start_ms
+            remainder = Remainder(rest_ms / INTERVAL_MS, np.array(correction.expected_w, np.int64))
         if self.row is None:
-            return self.planner.create_problem(solve.first_interval, None, None, limits_w, margins_w)
+            return self.planner.create_problem(
+                solve.first_interval, None, None, limits_w, margins_w, remainder
+            )
         offset = solve.first_interval - self.row.first_interval
         is_scheduled = np.arange(HORIZON) + offset < HORIZON
+        is_scheduled[0] &= remainder is None  # In a correction, the grid follows the meters.
         shifted_mask = (decode_power_vector(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
         scheduled_w = rotate_profile(decode_power_vector(self.row.power_w), offset)
         return self.planner.create_problem(
-            solve.first_interval, shifted_mask, scheduled_w, limits_w, margins_w
+            solve.first_interval, shifted_mask, scheduled_w, limits_w, margins_w, remainder
         )
 
     def take_sequence(self) -> int:

@@ -10,7 +10,7 @@ from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray, Int64Ar
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
-from gridquorum.site.problem import W_PER_KW, DeviceInput, LocalPlan, LocalProblem, Rescheduling
+from gridquorum.site.problem import W_PER_KW, DeviceInput, LocalPlan, LocalProblem, Remainder, Rescheduling
 from gridquorum.site.specification import Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
@@ -71,6 +71,7 @@ class SitePlanner:
         scheduled_w: Int64Array | None = None,
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
+        remainder: Remainder | None = None,
     ) -> LocalProblem:
         """Freeze the inputs of a solve that plans HORIZON intervals from `first_interval` on.
 
@@ -82,9 +83,9 @@ class SitePlanner:
         rescheduling = None
         if self._has_grid and shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
-        if rescheduling is None and margins_w is None:
+        if rescheduling is None and margins_w is None and remainder is None:
             return self._reuse_problem(first_interval)
-        return self._build_problem(first_interval, rescheduling, trading_limits_w, margins_w)
+        return self._build_problem(first_interval, rescheduling, trading_limits_w, margins_w, remainder)
 
     def prepare_problem(self, first_interval: int) -> None:
         """Build a problem ahead of `create_problem`, which returns it if no input has changed by then."""
@@ -178,21 +179,34 @@ class SitePlanner:
         rescheduling: Rescheduling | None = None,
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
+        remainder: Remainder | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
         if margins_w is not None:
             context.grid_margins_kw = margins_w / W_PER_KW
-        devices = self._list_devices(first_interval)
-        problem = LocalProblem(self.specification, context, devices, rescheduling, trading_limits_w)
+        devices = self._list_devices(first_interval, 1.0 if remainder is None else remainder.fraction)
+        problem = LocalProblem(
+            self.specification, context, devices, rescheduling, trading_limits_w, remainder
+        )
         if self._last_plan is not None:
             problem.start_from(self._last_plan)
         return problem
 
-    def _list_devices(self, interval: int) -> list[DeviceInput]:
-        return [
+    def _list_devices(self, interval: int, fraction: float = 1.0) -> list[DeviceInput]:
+        """Return the inputs of a plan for the last `fraction` of `interval`, and the intervals after it."""
+        devices = [
             DeviceInput(timeline.model, state, timeline.get_outage_length(interval))
             for timeline, state in zip(self.timelines, self.project_states(interval), strict=True)
         ]
+        if fraction < 1:
+            self._cover_intervals(interval + 1)
+            for index, timeline in enumerate(self.timelines):
+                state = timeline.project_within(self.forecast, interval, 1 - fraction)
+                devices[index] = devices[index]._replace(
+                    state=devices[index].state if state is None else state,
+                    controls_kw=timeline.get_controls(self.forecast, interval),
+                )
+        return devices
 
     def _plan_fallback(self, first_interval: int) -> LocalPlan:
         """Answer the last published prices by time of day, near the last row; without them, self-schedule."""
@@ -211,15 +225,21 @@ class SitePlanner:
             self._set_controls(self._plan_fallback(self.end_interval))
 
     def _set_controls(self, plan: LocalPlan) -> None:
-        first_interval = plan.problem.first_interval
+        first_interval, fraction = plan.problem.first_interval, plan.problem.first_fraction
         # A measurement or an outage may have come since the problem was built.
         for timeline, controls_kw, frozen, current in zip(
             self.timelines,
             plan.get_controls(),
             plan.problem.devices,
-            self._list_devices(first_interval),
+            self._list_devices(first_interval, fraction),
             strict=True,
         ):
+            # The set-points so far are about to be replaced, so their effect is recorded.
+            state = (
+                timeline.project_within(self.forecast, first_interval, 1 - fraction) if fraction < 1 else None
+            )
+            if state is not None:
+                timeline.record_state(first_interval, state, 1 - fraction)
             timeline.set_plan(first_interval, controls_kw, is_consistent=frozen == current)
         self.end_interval = first_interval + HORIZON
         if (history_start := first_interval - HISTORY_INTERVAL_COUNT) > self.first_interval:

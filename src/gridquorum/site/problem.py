@@ -21,7 +21,7 @@ from gridquorum.protocol.units import (
 )
 from gridquorum.site.devices.model import DeviceModel, PlanContext, State
 from gridquorum.site.solver.active_set import Iterate
-from gridquorum.site.solver.program import Relaxation, Term
+from gridquorum.site.solver.program import Relaxation, Term, create_durations
 from gridquorum.site.solver.sequence import SequenceSolver
 from gridquorum.site.specification import Device, Grid, SiteSpecification
 
@@ -39,6 +39,16 @@ class DeviceInput(NamedTuple):
     state: State
     # How many of the plan's first intervals the device is out of service for.
     outage_length: int
+    # Its set-points in force, if the plan's first interval has begun.
+    controls_kw: Sequence[float] = ()
+
+
+class Remainder(NamedTuple):
+    """A correction plans the last `fraction` of its first interval."""
+
+    fraction: float
+    # By market: the interval's mean if the set-points in force stay.
+    expected_w: Int64Array
 
 
 class Rescheduling(NamedTuple):
@@ -62,7 +72,8 @@ class LocalPlan:
         variables = (np.empty(0) if self.optimum is None else self.optimum.values).reshape(-1, HORIZON)
         return [
             np.array([variables[control] if isinstance(control, int) else control for control in controls])
-            for controls in self.problem.controls
+            / create_durations(_get_fraction(device, self.problem.first_fraction))
+            for device, controls in zip(self.problem.devices, self.problem.controls, strict=True)
         ]
 
     def compute_cost(self) -> float:
@@ -78,9 +89,11 @@ class LocalProblem:
         devices: Sequence[DeviceInput],
         rescheduling: Rescheduling | None = None,
         trading_limits_w: Int64Array | None = None,
+        remainder: Remainder | None = None,
     ) -> None:
         """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
         self.first_interval = context.first_interval
+        self.first_fraction = context.first_fraction = 1.0 if remainder is None else remainder.fraction
         self.devices = devices
         self.warnings = context.warnings
         self.controls: list[Sequence[int | FloatArray]] = []
@@ -94,6 +107,13 @@ class LocalProblem:
         upper_kw[ELECTRICITY] = (upper_kw[ELECTRICITY] - context.grid_margins_kw[0]).clip(0)
         lower_kw[ELECTRICITY] = (lower_kw[ELECTRICITY] + context.grid_margins_kw[1]).clip(max=0)
         fixed_kw, terms = self._add_devices(context, devices)
+        if remainder is not None:
+            uncontrolled_kw = _compute_uncontrolled_kw(context, devices, remainder)
+            fixed_kw[:, 0] += uncontrolled_kw
+            if not self._grid_variables:  # The connection also limits the power in the rest of the interval.
+                connection_w = np.array([(item.lower_w, item.upper_w) for item in specification.limits])
+                reach_w = np.rint(uncontrolled_kw * W_PER_KW + remainder.fraction * connection_w.T)
+                lower_kw[:, 0], upper_kw[:, 0] = (reach_w / W_PER_KW).clip(lower_kw[:, 0], upper_kw[:, 0])
         self._fixed_power_w = (
             np.rint(fixed_kw * W_PER_KW).clip(limits_w[:, :1], limits_w[:, 1:]).astype(np.int64)
         )
@@ -187,7 +207,8 @@ class LocalProblem:
         fixed_kw = np.zeros((MARKET_COUNT, HORIZON))
         terms: list[list[Term]] = [[] for _ in MARKETS]
         self._grid_variables: list[int] = []
-        for model, state, outage_length in devices:
+        for device in devices:
+            model, state, outage_length, context.controls_kw = device
             if outage_length == HORIZON:
                 self.controls.append([np.zeros(HORIZON)] * len(model.control_names))
                 continue
@@ -195,6 +216,8 @@ class LocalProblem:
             controls = model.add_controls(context, state)
             if outage_length:
                 controls = [context.builder.zero_first_values(item, outage_length) for item in controls]
+            if (fraction := _get_fraction(device, context.first_fraction)) < 1:
+                controls = [context.builder.shorten_first_value(item, fraction) for item in controls]
             self.controls.append(controls)
             for index, market, factor in model.get_couplings(context.forecast, self.first_interval, HORIZON):
                 control = controls[index]
@@ -205,6 +228,23 @@ class LocalProblem:
                 if isinstance(model.device, Grid):
                     self._grid_variables.append(control)
         return fixed_kw, terms
+
+
+def _get_fraction(device: DeviceInput, first_fraction: float) -> float:
+    """A grid is not dispatched. Its first value is the mean that balances the whole interval."""
+    return 1.0 if isinstance(device.model.device, Grid) else first_fraction
+
+
+def _compute_uncontrolled_kw(
+    context: PlanContext, devices: Sequence[DeviceInput], remainder: Remainder
+) -> FloatArray:
+    """Return by market the part of the first interval's mean that no set-point can still change."""
+    mean_kw = remainder.expected_w / W_PER_KW
+    for device in devices:
+        controls_kw = np.array(device.controls_kw)[:, None]
+        draw_kw = device.model.compute_draw_kw(context.forecast, context.first_interval, controls_kw)
+        mean_kw -= _get_fraction(device, remainder.fraction) * draw_kw[:, 0]
+    return mean_kw
 
 
 def _report_relaxation(site_id: str, warnings: list[str], description: str) -> None:
@@ -222,7 +262,7 @@ def _add_rescheduling_cost(
     """Charge a grid connection for leaving its row in force, so that other sites repay the drift."""
     costs = [
         model.device.rescheduling_cost_per_kwh
-        for model, _, outage_length in devices
+        for model, _, outage_length, _ in devices
         if outage_length < HORIZON and isinstance(model.device, Grid)
     ]
     if not costs or not rescheduling.mask.any():

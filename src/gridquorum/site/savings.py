@@ -67,7 +67,8 @@ def create_day_plan(
     ):
         return None
     # During a solve, a header has that solve's prices.
-    if outcome.open_solve is not None or first_interval < planner.first_interval:
+    is_correction = outcome.schedule is not None and outcome.schedule.is_correction
+    if outcome.open_solve is not None or is_correction or first_interval < planner.first_interval:
         return None
     states = [None if state is None else float(state) for state in planner.project_states(first_interval)]
     outage_lengths = [timeline.get_outage_length(first_interval) for timeline in planner.timelines]

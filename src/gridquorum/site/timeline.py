@@ -82,6 +82,12 @@ class DeviceTimeline:
             )
         return self._states[interval]
 
+    def project_within(self, forecast: Forecast, interval: int, elapsed_fraction: float) -> State:
+        """Return the state after that part of `interval`; None if it changes only between intervals."""
+        state, controls_kw = self.project_state(forecast, interval), self.get_controls(forecast, interval)
+        fraction = elapsed_fraction - self.get_elapsed_fraction(interval)
+        return self.model.advance_within(forecast, interval, state, controls_kw, fraction)
+
     def get_controls(self, forecast: Forecast, interval: int) -> list[float]:
         if any(interval in outage for outage in self._outages):
             return [0.0] * len(self._planned_kw)

@@ -9,7 +9,8 @@ SHIFTED_INTERVAL_COUNT = 8
 
 def check_shifts(ledger, verdict):
     for solve in ledger.solves.values():
-        if wire.decode_vector(solve.shift)[:, SHIFTED_INTERVAL_COUNT:].any():
+        # A correction keeps the shifts in force, which `check_corrections` checks.
+        if not solve.is_correction and wire.decode_vector(solve.shift)[:, SHIFTED_INTERVAL_COUNT:].any():
             verdict.fail("repaid", f"solve {solve.number} shifts an interval after its first eight")
 
 

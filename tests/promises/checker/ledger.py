@@ -24,6 +24,7 @@ class Solve:
     first_height: int
     # The first height of the infeasible solve whose deadline a retry shares, or else `first_height`.
     deadline_height: int
+    is_correction: bool
     # None while the solve is open.
     last_height: int | None = None
     round_count: int = 0
@@ -83,4 +84,6 @@ class Ledger:
             if is_retried and cause in (wire.INFEASIBLE, wire.UNCONVERGED):
                 deadline_height = solve.deadline_height
         if header.open_solve and header.open_solve[0] not in self.solves:
-            self.solves[header.open_solve[0]] = Solve(*header.open_solve, header.height, deadline_height)
+            self.solves[header.open_solve[0]] = Solve(
+                *header.open_solve, header.height, deadline_height, header.opens_correction
+            )

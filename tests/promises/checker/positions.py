@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.progress import SOLVE_LIMIT_MS
 
 # The first two and the last are by site and market, and the others by market.
 Position = namedtuple(
@@ -13,14 +14,23 @@ Position = namedtuple(
 )
 
 
-def compute_positions(district, ledger, documents):
-    """Each schedule trades the intervals that had not begun by the time of the block after it.
+def list_traded_intervals(ledger, solve):
+    """A schedule trades the intervals that had not begun by the time of the block after it.
 
-    It trades within the cap that the interval's bills state, which `check_bills` checks.
+    A correction also trades its own, if that block is within the interval and the solve's time limit.
     """
+    if not solve.is_published or not (successor := ledger.get_header(solve.last_height + 1)):
+        return range(0)
+    is_in_time = successor.time_ms < ledger.get_header(solve.deadline_height).time_ms + SOLVE_LIMIT_MS
+    first_open = successor.time_ms // wire.INTERVAL_MS + (not (solve.is_correction and is_in_time))
+    return range(max(solve.first_interval, first_open), solve.first_interval + wire.HORIZON)
+
+
+def compute_positions(district, ledger, documents):
+    """Each schedule trades within the cap that the interval's bills state, which `check_bills` checks."""
     positions, caps = {}, {document.interval: np.array(document.summary.caps) for document in documents}
     for solve in ledger.solves.values():
-        if not solve.is_published or not (successor := ledger.get_header(solve.last_height + 1)):
+        if not (intervals := list_traded_intervals(ledger, solve)):
             continue
         leaves = ledger.get_schedule_leaves(solve.last_height) or []
         if len(leaves) != 1 + len(district.sites):
@@ -32,7 +42,7 @@ def compute_positions(district, ledger, documents):
         power_w = np.array([row.power_w for row in wire.decode_rows(leaves)])
         shift_w = wire.decode_vector(solve.shift)
         for column in range(wire.HORIZON):
-            if (interval := solve.first_interval + column) > successor.time_ms // wire.INTERVAL_MS:
+            if (interval := solve.first_interval + column) in intervals:
                 old = positions.get(interval, Position(0, 0, None, None, None, None))
                 cap = caps.get(interval, district.price_cap_micros_per_kwh)
                 billed_prices = site_prices[..., column].clip(-cap, cap)

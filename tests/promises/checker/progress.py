@@ -38,9 +38,10 @@ def check_solves(district, history, ledger, timeline, verdict):
 
 def check_rolls(ledger, timeline, verdict):
     """Each interval has a solve, which plans from the next interval on, unless an outage prevents it."""
-    planned_intervals = {solve.first_interval for solve in ledger.solves.values()}
+    planned_intervals = {solve.first_interval for solve in ledger.solves.values() if not solve.is_correction}
     for solve in ledger.solves.values():
-        if solve.first_interval != ledger.get_header(solve.deadline_height).time_ms // wire.INTERVAL_MS + 1:
+        interval = ledger.get_header(solve.deadline_height).time_ms // wire.INTERVAL_MS
+        if not solve.is_correction and solve.first_interval != interval + 1:
             verdict.fail("rolling", f"solve {solve.number} does not plan from the interval after its start")
     first_height = min((solve.first_height for solve in ledger.solves.values()), default=1)
     for height in range(first_height, len(ledger.blocks)):

@@ -78,6 +78,8 @@ def _check_row(solve, row, previous_row, caps_w, signed, verdict):
         expected_w = signed.get_bid_w(row.site, solve, row.round)
     else:
         expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
+        if solve.is_correction:  # `check_corrections` checks that value.
+            expected_w[:, 0] = row.power_w[:, 0]
     if np.array_equal(row.power_w, expected_w):
         return
     if _is_capped(row.power_w, expected_w, caps_w):

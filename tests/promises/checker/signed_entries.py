@@ -16,6 +16,8 @@ class SignedEntries:
         self._restrictions = {}
         # By meter key and by the interval that begins at the reading.
         self._registers_wh = {}
+        # By meter key: each reading's height, time and registers.
+        self._readings = {}
         for height, block in ledger.blocks.items():
             for entry in block.list_accepted_entries():
                 tag, site, *fields = decode(entry[96:])
@@ -27,8 +29,10 @@ class SignedEntries:
                     entry, district.feeder_keys[site]
                 ):
                     self._restrictions.setdefault((site, fields[1]), []).append((height, *fields[2:]))
-                elif tag == wire.READING_TAG and fields[0] % wire.INTERVAL_MS == 0:
-                    self._registers_wh[entry[:32], fields[0] // wire.INTERVAL_MS] = np.array(fields[1])
+                elif tag == wire.READING_TAG:
+                    self._readings.setdefault(entry[:32], []).append((height, fields[0], np.array(fields[1])))
+                    if fields[0] % wire.INTERVAL_MS == 0:
+                        self._registers_wh[entry[:32], fields[0] // wire.INTERVAL_MS] = np.array(fields[1])
 
     def get_bid_w(self, site, solve, round_number):
         entry = self._bids.get((site, solve.number, round_number))
@@ -69,6 +73,22 @@ class SignedEntries:
             return None
         steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
         return (steps_wh[::2] - steps_wh[1::2]).tolist()
+
+    def project_mean_w(self, site, solve):
+        """Return the mean of the solve's first interval at the site's latest power; None if it is unknown."""
+        key, end_ms = self._district.sites[site].meter_key, (solve.first_interval + 1) * wire.INTERVAL_MS
+        readings = sorted(
+            (item[1:] for item in self._readings.get(key, ()) if item[0] <= solve.first_height),
+            key=lambda item: item[0],
+        )
+        if len(readings) < 2 or (start_wh := self._registers_wh.get((key, solve.first_interval))) is None:
+            return None
+        (earlier_ms, earlier_wh), (last_ms, last_wh) = readings[-2:]
+        so_far_wh, span_wh = (
+            (last_wh - item_wh) % wire.REGISTER_MODULUS for item_wh in (start_wh, earlier_wh)
+        )
+        total_wh = so_far_wh + span_wh * (end_ms - last_ms) / max(last_ms - earlier_ms, 1)
+        return 4 * (total_wh[::2] - total_wh[1::2])
 
     def _find_declaration(self, tag, site, max_height):
         for height, entry in reversed(self._declarations.get((tag, site), [])):

@@ -2,7 +2,17 @@
 
 from collections import Counter, defaultdict
 
-from tests.promises.checker import bills, drift, entries, progress, reads, schedules, tampering, wire
+from tests.promises.checker import (
+    bills,
+    corrections,
+    drift,
+    entries,
+    progress,
+    reads,
+    schedules,
+    tampering,
+    wire,
+)
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.positions import compute_positions
 from tests.promises.checker.signed_entries import SignedEntries
@@ -16,6 +26,7 @@ PROMISES = {
     "bounded": "each row is within its site's signed bounds, and each feeder within its limits",
     "signed": "each row is its site's signed bid, or its last row and signed fallback",
     "in_force": "only a successful solve replaces the schedule",
+    "corrected": "a correction trades only its own interval's rest, from what the meters have shown",
     "repaid": "drift is accounted for exactly, and repaid by the shifts that were published",
     "billed": "bills follow from the schedules and readings, and each interval's payments sum to zero",
     "admitted": "no accepted bid or reading is out of bounds, replayed or against its meter's history",
@@ -94,6 +105,7 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     bills.check_bills(district, signed, positions, documents, timeline, verdict)
     bills.check_deposits(documents, verdict)
     bills.check_settlement_order(district, ledger, verdict)
+    corrections.check_corrections(ledger, signed, timeline, verdict)
     drift.check_shifts(ledger, verdict)
     drift.check_accounts(ledger, positions, verdict)
     tampering.check_accepted_bids(district, ledger, signed, verdict)

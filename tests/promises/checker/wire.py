@@ -15,6 +15,7 @@ READ_FAILURE_TAG, BLOCK_TAG = 4, 3
 BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG, RESTRICTION_TAG = 1, 2, 3, 5, 8
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED, UNCONVERGED = range(4)
+CORRECTION = 3
 HORIZON = 96
 INTERVAL_MS = 900_000
 REGISTER_MODULUS = 1 << 32
@@ -75,6 +76,10 @@ class Header:
         """The solve's number, its first interval and its shift; or None."""
         solve = self.outcome[1]
         return solve and (solve[0], solve[2], solve[6])
+
+    @property
+    def opens_correction(self):
+        return self.outcome[1][1] == CORRECTION
 
     @property
     def solve_end(self):

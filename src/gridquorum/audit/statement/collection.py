@@ -143,7 +143,8 @@ class Collector:
             if result.value is None or (reference := result.proof.header.outcome.schedule) is None:
                 break
             summary, row = result.value
-            if summary.first_interval + HORIZON <= first_interval:
+            # The plan before a correction ends one interval later.
+            if summary.first_interval + HORIZON + reference.is_correction <= first_interval:
                 break
             # Without a binding interval, the plan has not been traded yet.
             if reference.binding_interval is not None:

@@ -56,7 +56,8 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             topology = _isolate_site(members.rewind(height), site)
         if index == 0:
             usage = create_usage(1, bill.interval)
-        while trades and trades[0].summary.first_interval <= bill.interval:
+        # A correction begins one interval before the plans that it follows.
+        while trades and trades[0].summary.first_interval <= bill.interval + (trades[0].height < height):
             trade = trades.popleft()
             caps = _stack_caps(caps_by_interval, trade.summary.first_interval)
             positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval, caps, {})

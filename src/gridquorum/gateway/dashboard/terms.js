@@ -5,6 +5,10 @@ import { formatName } from "./format.js";
 export const findTerm = (terms, key) => ({ name: formatName(key), text: "", ...terms[key] });
 
 export const TRIGGERS = {
+  correction: {
+    name: "Correction",
+    text: "The meters showed that a limit would be broken, so the rest of the interval was planned again.",
+  },
   roll: { name: "Regular", text: "Every 15 minutes, the plan moves on by one interval." },
   drift: { name: "Drift", text: "The meters showed more or less energy than was planned." },
   request: {

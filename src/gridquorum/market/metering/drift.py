@@ -4,21 +4,24 @@ Drift is metered minus scheduled energy over all sites but the grid connection. 
 gives a negative shift: all rows sum to the shift and the grid connection pays for leaving its row, so the
 other sites draw less. Every function moves energy between the account's fields and keeps their sum.
 
-No solve can change the interval in progress, so a solve also plans the drift that the sites' latest power
-causes until its end. The carried drift has the opposite sign until the readings catch up.
+Only a correction changes the interval in progress, so any other solve also plans the drift that the sites'
+latest power causes until its end. The carried drift has the opposite sign until the readings catch up.
 """
 
 from collections.abc import Collection, Mapping
 from typing import Final, Protocol
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
+from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift_trigger
 from gridquorum.market.metering.drift_trigger import DriftTrigger, SiteArray
 from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh, sum_rows
+from gridquorum.market.schedule import Correction
 from gridquorum.protocol.bills import DriftAccount
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import (
@@ -36,6 +39,8 @@ REPAYMENT_INTERVAL_COUNT: Final = 8
 MAX_CARRY_INTERVAL_COUNT: Final = 32
 # Registers count whole Wh, so a shorter span does not show a power.
 MIN_POWER_SPAN_MS: Final = 1000
+# A span that ends sooner after a correction may still show the old set-points.
+RESPONSE_MS: Final = 4000
 
 
 class ScheduledInterval(Protocol):
@@ -77,6 +82,10 @@ class Drift(Record, frozen=True):
     is_shift_requested: tuple[bool, ...] = (False,) * MARKET_COUNT
     # What all site meters and the grid's summed to in the last settled interval: losses and meter errors.
     grid_residual_qwh: int = 0
+    # When the last correction took effect.
+    corrected_ms: int = 0
+    # By corrected interval: each row, which is a mean, less the power that is due from the correction on.
+    row_offsets_w: dict[int, SiteArray] = field(default_factory=dict)
 
 
 def create_drift(site_count: int) -> Drift:
@@ -109,6 +118,7 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
         earlier_used_qwh=earlier,
         used_qwh=np.sum(earlier, axis=0),
         trigger=drift_trigger.reset_trigger(drift.trigger, thresholds_qwh),
+        row_offsets_w={key: item for key, item in drift.row_offsets_w.items() if key in positions},
     )
 
 
@@ -124,36 +134,75 @@ def count_drift(
     start_ms, end_ms = drift.interval * INTERVAL_MS, (drift.interval + 1) * INTERVAL_MS
     sites, reversed_indexes, rows = np.unique(spans[::-1, METER], return_index=True, return_inverse=True)
     last_indexes, rows = len(spans) - 1 - reversed_indexes, rows[::-1]
-    deviations_qwh, last_spans = _compute_deviations_qwh(spans, positions), spans[last_indexes]
+    deviations_qwh, last_spans = _compute_deviations_qwh(drift, spans, positions), spans[last_indexes]
     is_believed = np.array([[site not in flagged_sites] for site in sites.tolist()])
     believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
 
-    limits_qwh = _compute_limits_qwh(topology, drift, positions, sites)
-    previous_qwh = drift.counted_qwh[sites]
-    lowest_qwh = np.minimum(drift.planned_qwh[sites].clip(0) - limits_qwh, previous_qwh)
-    highest_qwh = np.maximum(drift.planned_qwh[sites].clip(max=0) + limits_qwh, previous_qwh)
-    counted_qwh, projected_qwh = drift.counted_qwh.copy(), drift.projected_qwh.copy()
-    counted_qwh[sites] = (previous_qwh + believed_qwh).clip(lowest_qwh, highest_qwh)
-    totals_qwh, added_qwh = deviations_qwh.sum(axis=0), (counted_qwh[sites] - previous_qwh).sum(axis=0)
-    accounts = tuple(
-        _write_off(
-            replace(account, drift_qwh=account.drift_qwh + total, carried_qwh=account.carried_qwh + total),
-            total - added,
-        )
-        for account, total, added in zip(drift.accounts, totals_qwh.tolist(), added_qwh.tolist(), strict=True)
-    )
+    drift = _add_drift(topology, drift, positions, sites, believed_qwh, deviations_qwh.sum(axis=0))
 
     lengths_ms = (last_spans[:, END_MS] - last_spans[:, START_MS]).clip(MIN_POWER_SPAN_MS)
     is_current = is_believed & (last_spans[:, END_MS] > start_ms)[:, None]
     power_w = deviations_qwh[last_indexes] * INTERVAL_MS // lengths_ms[:, None] * is_current
+    power_w = np.where(shows_current_power(drift, last_spans)[:, None], power_w, drift.trigger.power_w[sites])
+    projected_qwh = drift.projected_qwh.copy()
     remaining_ms = (end_ms - last_spans[:, END_MS]).clip(0, INTERVAL_MS)
     projected_qwh[sites] = power_w * remaining_ms[:, None] // INTERVAL_MS
     overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
-    durations_ms = sum_rows(overlaps_ms, rows, len(sites)) * is_believed[:, 0]
-    trigger = drift_trigger.record_drift(drift.trigger, sites, believed_qwh, durations_ms, power_w, time_ms)
-    return replace(
-        drift, accounts=accounts, counted_qwh=counted_qwh, projected_qwh=projected_qwh, trigger=trigger
-    )
+    is_new = spans[:, START_MS] >= drift.corrected_ms
+    durations_ms = sum_rows(overlaps_ms * is_new, rows, len(sites)) * is_believed[:, 0]
+    new_qwh = sum_rows(deviations_qwh * is_new[:, None], rows, len(sites)) * is_believed
+    trigger = drift_trigger.record_drift(drift.trigger, sites, new_qwh, durations_ms, power_w, time_ms)
+    return replace(drift, projected_qwh=projected_qwh, trigger=trigger)
+
+
+def shows_current_power(drift: Drift, spans: Int64Array) -> Mask:
+    """Return the spans that lie after the last correction's set-points."""
+    return (spans[:, START_MS] >= drift.corrected_ms) & (spans[:, END_MS] >= drift.corrected_ms + RESPONSE_MS)
+
+
+def get_rest_power_w(drift: Drift, interval: int, row_w: Int64Array) -> Int64Array:
+    """Return the power that is due in the rest of `interval`, whose rows are `row_w`."""
+    return row_w - drift.row_offsets_w.get(interval, 0)
+
+
+def sum_deviations_qwh(drift: Drift, spans: Int64Array, position: ScheduledInterval) -> Int64Array:
+    """Return each site's deviation so far in the current interval, which has `position`."""
+    if not len(spans):
+        return np.zeros_like(drift.counted_qwh)
+    deviations_qwh = _compute_deviations_qwh(drift, spans, {drift.interval: position})
+    return sum_rows(deviations_qwh, spans[:, METER], len(drift.counted_qwh))
+
+
+def record_correction(
+    topology: Topology,
+    drift: Drift,
+    spans: Int64Array,
+    old_position: ScheduledInterval,
+    positions: Positions,
+    correction: Correction,
+    flagged_sites: Collection[int],
+    time_ms: int,
+) -> Drift:
+    """Count the member sites' `spans` against the corrected rows. What was traded is no longer drift."""
+    interval, position = drift.interval, positions[drift.interval]
+    old_row_w, row_w = old_position.power_w.astype(np.int64), position.power_w.astype(np.int64)
+    rest_ms = (interval + 1) * INTERVAL_MS - correction.start_ms
+    rest_power_w = correction.power_w + (row_w - correction.expected_w) * INTERVAL_MS // rest_ms
+    traded_power_w = correction.power_w - get_rest_power_w(drift, interval, old_row_w)
+    old_qwh = sum_deviations_qwh(drift, spans, old_position)
+    offsets_w = drift.row_offsets_w | {interval: row_w - rest_power_w}
+    drift = replace(drift, corrected_ms=time_ms, row_offsets_w=offsets_w)
+    new_qwh, counted_qwh = sum_deviations_qwh(drift, spans, position), drift.counted_qwh
+    is_traded = correction.expected_w != old_row_w
+    # A part of the old deviation may have been written off.
+    removed_qwh = np.where(is_traded, old_qwh.clip(counted_qwh.clip(max=0), counted_qwh.clip(0)), old_qwh)
+    believed_qwh = new_qwh - removed_qwh
+    believed_qwh[list(flagged_sites)] = 0
+    sites = np.arange(len(row_w))
+    drift = _add_drift(topology, drift, positions, sites, believed_qwh, (new_qwh - old_qwh).sum(axis=0))
+    trigger = drift_trigger.record_trades(drift.trigger, is_traded, traded_power_w, time_ms)
+    projected_qwh = np.where(is_traded, trigger.power_w * rest_ms // INTERVAL_MS, drift.projected_qwh)
+    return replace(drift, projected_qwh=projected_qwh, trigger=trigger)
 
 
 def plan_shift(
@@ -220,6 +269,32 @@ def record_repayment(
     )
 
 
+def _add_drift(
+    topology: Topology,
+    drift: Drift,
+    positions: Positions,
+    sites: Int64Array,
+    believed_qwh: Int64Array,
+    totals_qwh: Int64Array,
+) -> Drift:
+    """Add `totals_qwh` to the accounts. Only `believed_qwh`, within the caps of `sites`, is carried."""
+    limits_qwh = _compute_limits_qwh(topology, drift, positions, sites)
+    previous_qwh = drift.counted_qwh[sites]
+    lowest_qwh = np.minimum(drift.planned_qwh[sites].clip(0) - limits_qwh, previous_qwh)
+    highest_qwh = np.maximum(drift.planned_qwh[sites].clip(max=0) + limits_qwh, previous_qwh)
+    counted_qwh = drift.counted_qwh.copy()
+    counted_qwh[sites] = (previous_qwh + believed_qwh).clip(lowest_qwh, highest_qwh)
+    added_qwh = (counted_qwh[sites] - previous_qwh).sum(axis=0)
+    accounts = tuple(
+        _write_off(
+            replace(account, drift_qwh=account.drift_qwh + total, carried_qwh=account.carried_qwh + total),
+            total - added,
+        )
+        for account, total, added in zip(drift.accounts, totals_qwh.tolist(), added_qwh.tolist(), strict=True)
+    )
+    return replace(drift, accounts=accounts, counted_qwh=counted_qwh)
+
+
 def _get_shift_cap_w(topology: Topology, draw_w: int) -> int:
     return min(draw_w * topology.parameters.shift_cap_ppm // PPM, MAX_POWER_W)
 
@@ -253,7 +328,7 @@ def _compute_limits_qwh(
     return (REPAYMENT_INTERVAL_COUNT * np.array(caps_w, np.int64) - drift.used_qwh[sites]).clip(0)
 
 
-def _compute_deviations_qwh(spans: Int64Array, positions: Positions) -> Int64Array:
+def _compute_deviations_qwh(drift: Drift, spans: Int64Array, positions: Positions) -> Int64Array:
     """Return metered minus scheduled energy in those parts of each span that are scheduled and unsettled."""
     deviations_qwh = np.zeros((len(spans), MARKET_COUNT), np.int64)
     first_ms, last_ms = int(spans[:, START_MS].min()), int(spans[:, END_MS].max())
@@ -265,4 +340,11 @@ def _compute_deviations_qwh(spans: Int64Array, positions: Positions) -> Int64Arr
             )
             deviations_qwh += QWH_PER_WH * get_net_wh(cut_spans(spans, start_ms, start_ms + INTERVAL_MS))
             deviations_qwh -= power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
+            if interval in drift.row_offsets_w:
+                # The first span is due the whole offset, which the later ones make up for.
+                offsets_w = drift.row_offsets_w[interval][spans[:, METER]]
+                for sign, time_ms in ((-1, to_ms), (1, from_ms)):
+                    deviations_qwh += (
+                        sign * (time_ms > 0) * (offsets_w * (INTERVAL_MS - time_ms) // INTERVAL_MS)
+                    )
     return deviations_qwh

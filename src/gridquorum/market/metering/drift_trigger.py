@@ -14,6 +14,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR
+from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
@@ -85,6 +86,18 @@ def record_solve(trigger: DriftTrigger, time_ms: int) -> DriftTrigger:
         allowance_times_ms=trigger.allowance_times_ms.clip(full_ms) + ALLOWANCE_PERIOD_MS * is_charged,
         due_ms=None,
     )
+
+
+def record_trades(trigger: DriftTrigger, is_traded: Mask, power_w: Int64Array, time_ms: int) -> DriftTrigger:
+    """A correction has made `power_w` of the sites' deviations part of their rows."""
+    power_w = trigger.power_w - power_w
+    trigger = replace(
+        trigger,
+        power_w=power_w,
+        planned_power_w=np.where(is_traded, power_w, trigger.planned_power_w),
+        outlook_qwh=trigger.outlook_qwh * ~is_traded,
+    )
+    return replace(trigger, due_ms=_find_due_ms(trigger, time_ms))
 
 
 def _find_due_ms(trigger: DriftTrigger, time_ms: int) -> int | None:

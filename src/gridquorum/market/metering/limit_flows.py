@@ -36,7 +36,10 @@ def record_flow_errors(
     topology: Topology, errors_w: FlowErrors, scheduled_w: Int64Array, deliveries: Deliveries
 ) -> FlowErrors:
     """Add a settled interval. `scheduled_w` is by site."""
-    flows_w = confirm_flows(topology, QWH_PER_WH * deliveries.net_wh, deliveries.is_estimated)
+    meter_w, is_unknown = QWH_PER_WH * deliveries.net_wh, deliveries.is_estimated
+    own, sites = list_limit_meters(topology), slice(topology.site_count)
+    own_w = get_own_flows(topology, meter_w[own])
+    flows_w = confirm_flows(topology, own_w, is_unknown[own], meter_w[sites], is_unknown[sites])
     new_errors_w = flows_w - split_directions(sum_by_limit(topology, scheduled_w))
     return np.concatenate((errors_w[..., 1:], new_errors_w[..., None]), -1)
 
@@ -65,26 +68,27 @@ def list_limit_meters(topology: Topology) -> list[int]:
 
 
 def get_own_flows(topology: Topology, meter_w: Int64Array) -> Int64Array:
-    """Return by limit the draw that its own meter shows. `meter_w` is by meter and market."""
-    flows_w = meter_w[list_limit_meters(topology)]
+    """Return the draw through each limit, given its own meter's. The grid's meter counts import as supply."""
+    flows_w = meter_w.copy()
     flows_w[GRID_LIMIT, ELECTRICITY] *= -bool(topology.grid_sites)
     flows_w[GRID_LIMIT, HEAT] = 0
     return flows_w
 
 
-def confirm_flows(topology: Topology, meter_w: Int64Array, is_unknown: Mask) -> Int64Array:
-    """Return the flows by limit and direction. `meter_w` and `is_unknown` are by meter.
+def confirm_flows(
+    topology: Topology, own_flows_w: Int64Array, is_own_unknown: Mask, site_w: Int64Array, is_unknown: Mask
+) -> Int64Array:
+    """Return the flows by limit and direction. The first two arrays are by limit, and the others by site.
 
     Each is that of the limit's own meter, but at most what the sites' meters explain. An unknown site may be
     anywhere within its connection. Without the limit's own meter, the flow is the sum of the sites'.
     """
-    parameters, sites = topology.parameters, slice(topology.site_count)
-    site_w = split_directions(meter_w[sites])
+    parameters, site_w = topology.parameters, split_directions(site_w)
     slack_ppm = 2 * (parameters.meter_tolerance_ppm + parameters.meter_noise_ppm) + parameters.feeder_loss_ppm
-    largest_w = np.where(is_unknown[sites, None, None], topology.connections_w, site_w)
+    largest_w = np.where(is_unknown[:, None, None], topology.connections_w, site_w)
     explained_w = sum_by_limit(topology, largest_w + np.abs(largest_w) * slack_ppm // PPM)
     return np.where(
-        is_unknown[list_limit_meters(topology), None, None],
+        is_own_unknown[:, None, None],
         sum_by_limit(topology, site_w),
-        np.minimum(split_directions(get_own_flows(topology, meter_w)), explained_w),
+        np.minimum(split_directions(own_flows_w), explained_w),
     )

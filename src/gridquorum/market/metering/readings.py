@@ -128,6 +128,14 @@ def apply_service(meter: Meter, service: MeterService, height: int) -> Meter:
     )
 
 
+def get_last_span(meter: Meter) -> tuple[int, ...] | None:
+    """Return the span between the last two believed readings, unless a refused one has followed."""
+    earlier, later = meter.previous_base, meter.base
+    if earlier is None or later is None or meter.glitch or meter.is_suspended:
+        return None
+    return earlier.time_ms, later.time_ms, *_compute_steps_wh(meter.card, earlier, later)
+
+
 def _find_conflicting_link(meter: Meter, reading: Reading) -> ChainLink | None:
     # A reading from before the last one's predecessors may be a replay from before a service record.
     if reading.time_ms < meter.last_time_ms and meter.service_count:

@@ -66,6 +66,12 @@ def add_spans(usage: Usage, spans: Int64Array) -> Usage:
     return replace(usage, span_batches=batches)
 
 
+def list_spans(usage: Usage, meters: list[int]) -> Int64Array:
+    """Return the unsettled spans of `meters`."""
+    spans = np.concatenate((np.zeros((0, SPAN_COLUMN_COUNT), np.int64), *usage.span_batches))
+    return spans[np.isin(spans[:, METER], meters)]
+
+
 def cut_spans(spans: Int64Array, from_ms: Int64Array | int, to_ms: Int64Array | int) -> Int64Array:
     """Return each row's energies between the two times. Adjacent cuts sum to the whole exactly."""
     start_ms, steps_wh = spans[:, START_MS], spans[:, STEPS_WH]

@@ -8,7 +8,14 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.credit.cases import Approvals, Cases, get_quarantined_sites, quarantine_equivocators
+from gridquorum.market.arithmetic import ZERO_PAIR
+from gridquorum.market.credit.cases import (
+    Approvals,
+    Cases,
+    get_flagged_sites,
+    get_quarantined_sites,
+    quarantine_equivocators,
+)
 from gridquorum.market.credit.claims import Claim, record_claim
 from gridquorum.market.credit.ranges import Credit, create_credit, suspend_credit
 from gridquorum.market.members.proposals import OpenProposals
@@ -16,7 +23,8 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering.drift import Drift
 from gridquorum.market.metering.metering import Metering, create_metering
-from gridquorum.market.schedule import Plan
+from gridquorum.market.metering.usage import list_spans
+from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.settlement.bills import Funds, create_funds
 from gridquorum.market.settlement.clearing import (
     Clearing,
@@ -37,7 +45,7 @@ from gridquorum.market.settlement.rent import Tariffs, get_import_prices
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Flag, SolveFailure
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 
 class Accounts(Record, frozen=True):
@@ -95,6 +103,26 @@ def plan_target(topology: Topology, accounts: Accounts, time_ms: int) -> tuple[A
     accounts = advance_drift_interval(topology, accounts, time_ms)
     drift, shift_w = drift_rules.plan_shift(topology, accounts.metering.drift, accounts.positions, time_ms)
     return _set_drift(accounts, drift), shift_w
+
+
+def keep_target(accounts: Accounts, first_interval: int) -> tuple[Accounts, Int64Array]:
+    """Return the shifts in force, for a solve that plans no new drift."""
+    positions = map(accounts.positions.get, range(first_interval, first_interval + HORIZON))
+    shift_w = np.array([item.shift_w if item else ZERO_PAIR for item in positions], np.int64).T.copy()
+    drift = replace(accounts.metering.drift, is_shift_requested=(False,) * MARKET_COUNT)
+    return _set_drift(accounts, drift), shift_w
+
+
+def book_correction(
+    topology: Topology, accounts: Accounts, old_position: Position, correction: Correction, time_ms: int
+) -> Accounts:
+    """`book_plan` has replaced `old_position`, which is the current interval's."""
+    metering, flagged_sites = accounts.metering, get_flagged_sites(accounts.cases)
+    spans = list_spans(metering.usage, topology.member_sites)
+    drift = drift_rules.record_correction(
+        topology, metering.drift, spans, old_position, accounts.positions, correction, flagged_sites, time_ms
+    )
+    return _set_drift(accounts, replace(drift, published_accounts=drift.accounts))
 
 
 def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interval: int) -> Accounts:

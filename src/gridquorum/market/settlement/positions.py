@@ -122,7 +122,7 @@ def trade_plan(
     caps: Int64Array,
     tariffs: Tariffs,
 ) -> dict[int, Position]:
-    """Return the positions after trading at the billed prices. Intervals that have begun keep theirs."""
+    """Return the positions after trading at the billed prices. Earlier intervals keep theirs."""
     billed_prices, shadow_prices = compute_billed_prices(plan, caps), compute_shadow_prices(plan)
     zones = find_price_zones(topology, plan)
     congested_sites = np.flatnonzero(zones)

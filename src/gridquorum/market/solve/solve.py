@@ -6,17 +6,18 @@ from functools import cached_property
 import numpy as np
 from msgspec import Struct
 
+from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask, split_rows, split_vectors
 from gridquorum.market.exchange.accuracy import PriceMean
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.margins import Margins
-from gridquorum.market.schedule import Plan
+from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
 from gridquorum.protocol.encoding import encode, encode_power_vector, encode_vector64
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, Trigger
+from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, SiteCorrection, Trigger
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
 
@@ -27,6 +28,14 @@ class Phase(Enum):
     OVERDUE = auto()
     PUBLISHED = auto()
     FAILED = auto()
+
+
+class CorrectionTask(Struct, frozen=True):
+    # By limit and direction.
+    is_threatened: Mask
+    # Of the deviations and the excesses, the share to correct.
+    share_ppm: int = PPM
+    retry_count: int = 0
 
 
 class Task(Struct, frozen=True):
@@ -41,6 +50,7 @@ class Task(Struct, frozen=True):
     is_narrowed: Mask | None = None
     # False in a retry, since a margin gives way before planning stops.
     has_margins: bool = True
+    correction: CorrectionTask | None = None
 
 
 class Progress(Struct, frozen=True):
@@ -68,6 +78,7 @@ class Solve(Struct, frozen=True, dict=True):
     margins: Margins
     # By grid connection: `Request.margins_w`.
     grid_margins_w: dict[int, bytes]
+    correction: Correction | None
     # The round that sites are to answer now.
     round: int = 1
     progress: Progress = Progress()
@@ -152,7 +163,15 @@ class Solve(Struct, frozen=True, dict=True):
         ]
         premiums = map(zone_premiums.__getitem__, self.exchange.zones.site_zones.tolist())
         columns = (sites, heard_rounds, references, steps, limits, salts, premiums, skipped_rounds)
-        return Document(map(encode, map(Request, *columns, map(self.grid_margins_w.get, sites))))
+        terms = map(self.grid_margins_w.get, sites), map(self._site_corrections.get, sites)
+        return Document(map(encode, map(Request, *columns, *terms)))
+
+    @property
+    def _site_corrections(self) -> dict[int, SiteCorrection]:
+        if (correction := self.correction) is None:
+            return {}
+        rows = enumerate(correction.expected_w.tolist())
+        return {site: SiteCorrection(correction.start_ms, tuple(expected_w)) for site, expected_w in rows}
 
     @cached_property
     def leaf_indexes(self) -> dict[int, int]:
@@ -194,10 +213,10 @@ class Solve(Struct, frozen=True, dict=True):
         if prices is None:
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
-        margins = self.margins.published
+        terms = self.margins.published, self.correction
         return (
             Plan(
-                self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, margins
+                self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, *terms
             ),
             WarmStart(task.first_interval, prices[0], power_w, self.exchange.weights, premiums),
         )

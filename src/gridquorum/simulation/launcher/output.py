@@ -141,8 +141,11 @@ class Output:
         for kind, rows in create_schedule_tables(schedule, self._site_ids, starts, self._unit).items():
             self._write_csv(kind, summary.solve, rows)
 
-    def write_states(self, schedule: Schedule, states: Mapping[int, list[DeviceState]]) -> None:
+    def write_states(
+        self, schedule: Schedule, states: Mapping[int, list[DeviceState]], is_correction: bool
+    ) -> None:
         document = {
+            "is_correction": is_correction,
             "first_interval": schedule.summary.first_interval,
             "held_sites": [self._site_ids[row.site] for row in schedule.rows if row.is_held],
             "margins": [

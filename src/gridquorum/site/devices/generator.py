@@ -13,7 +13,7 @@ from gridquorum.site.devices.model import (
     create_first_interval_values,
 )
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Term, Values
+from gridquorum.site.solver.program import Term, Values, create_durations
 from gridquorum.site.specification import Chp, Generator
 
 
@@ -29,6 +29,13 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
         unit, builder = self.device, context.builder
         state = 0.0 if context.outage_length else state
         lower_kw, upper_kw = self._compute_output_range(context, state)
+        durations = create_durations(context.first_fraction)
+        if unit.ramp_kw is not None and context.controls_kw:
+            # Within an interval, the output moves only as far as the ramp allows in the rest of it.
+            reach_kw = np.where(durations < 1, unit.ramp_kw * durations, np.inf)
+            lower_kw, upper_kw = np.clip(
+                context.controls_kw[0] + np.outer([-1, 1], reach_kw), lower_kw, upper_kw
+            )
         output = builder.add_variable(
             lower_kw, upper_kw, context.get_series(unit.cost_per_kwh), 2 * unit.quadratic_cost
         )
@@ -37,7 +44,11 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
             if state is None:
                 limit_kw[0] = np.inf
             change = builder.add_variable(-limit_kw, limit_kw)
-            terms = [Term(output, 1.0), Term(output, -1.0, lag=1), Term(change, -1.0)]
+            terms = [
+                Term(output, 1 / durations),
+                Term(output, -1 / np.roll(durations, 1), lag=1),
+                Term(change, -1.0),
+            ]
             builder.add_row(terms, create_first_interval_values(state or 0.0))
         return [output]
 

@@ -43,6 +43,10 @@ class PlanContext:
     account_unit_value: float = 1.0
     # Of the device that is being added: its controls will be 0 in this many first intervals.
     outage_length: int = 0
+    # Of the first interval, the part that the plan controls. A control's first value is its power times this.
+    first_fraction: float = 1.0
+    # Of the device that is being added: its set-points in force, if the first interval has begun.
+    controls_kw: Sequence[float] = ()
     # What a grid keeps free of its export limit, and of its import limit, by interval.
     grid_margins_kw: FloatArray = field(default_factory=lambda: np.zeros((2, HORIZON)))
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
@@ -97,6 +101,12 @@ class DeviceModel(Generic[DeviceT]):
             for share in (fraction, 0.0)
         )
         return end - (1 - fraction) * (idle_end - require_state(state))
+
+    def advance_within(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
+    ) -> State:
+        """Return the state after `fraction` of the interval. None if it changes only between intervals."""
+        return None
 
     def limit_controls(
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float

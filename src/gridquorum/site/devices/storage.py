@@ -16,7 +16,7 @@ from gridquorum.site.devices.model import (
     require_state,
 )
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Relaxation, Term
+from gridquorum.site.solver.program import Relaxation, Term, create_durations
 from gridquorum.site.specification import Storage
 
 # A battery reports its charge to a few percent.
@@ -53,9 +53,13 @@ class StorageModel(DeviceModel[Storage]):
         charge = builder.add_variable(0.0, np.inf, store.cost_per_kwh)
         discharge = builder.add_variable(0.0, np.inf, store.cost_per_kwh)
         unused = builder.add_variable(0.0, np.inf)
-        builder.add_row([Term(charge, 1.0), Term(discharge, 1.0), Term(unused, 1.0)], store.max_kw)
+        durations = create_durations(context.first_fraction)
+        builder.add_row(
+            [Term(charge, 1.0), Term(discharge, 1.0), Term(unused, 1.0)], store.max_kw * durations
+        )
+        kept_kwh = stored_kwh * (1 - store.loss_per_hour * INTERVAL_HOURS * context.first_fraction)
 
-        lowest_kwh = self._compute_lowest_levels(context, stored_kwh)
+        lowest_kwh = self._compute_lowest_levels(context, kept_kwh)
         energy = builder.add_variable(lowest_kwh / INTERVAL_HOURS, store.capacity_kwh / INTERVAL_HOURS)
         builder.add_row(
             [
@@ -64,7 +68,7 @@ class StorageModel(DeviceModel[Storage]):
                 Term(charge, -self._charge_gain),
                 Term(discharge, -self._discharge_gain),
             ],
-            create_first_interval_values(self._retention * stored_kwh / INTERVAL_HOURS),
+            create_first_interval_values(kept_kwh / INTERVAL_HOURS),
             _MIN_LEVEL_RELAXATION if store.min_kwh else _FINAL_LEVEL_RELAXATION,
         )
         return [charge, discharge]
@@ -80,6 +84,11 @@ class StorageModel(DeviceModel[Storage]):
     ) -> State:
         inflow_kw = self._charge_gain * controls_kw[0] + self._discharge_gain * controls_kw[1]
         return self._clip_energy(self._retention * require_state(state) + INTERVAL_HOURS * inflow_kw)
+
+    def advance_within(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
+    ) -> State:
+        return self.advance_part(forecast, interval, state, controls_kw, fraction)
 
     def limit_controls(
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
@@ -97,12 +106,13 @@ class StorageModel(DeviceModel[Storage]):
     def _clip_energy(self, energy_kwh: float) -> float:
         return min(max(energy_kwh, 0.0), self.device.capacity_kwh)
 
-    def _compute_lowest_levels(self, context: PlanContext, stored_kwh: float) -> FloatArray:
+    def _compute_lowest_levels(self, context: PlanContext, kept_kwh: float) -> FloatArray:
         """Return `min_kwh`, and at the end `initial_kwh`, but at most the level of charging at full power."""
         store = self.device
-        retentions = self._retention ** np.arange(HORIZON + 1)
+        retentions = self._retention ** np.arange(HORIZON)
         step_kwh = INTERVAL_HOURS * self._charge_gain * store.max_kw
-        reachable_kwh = retentions[1:] * stored_kwh + retentions[:-1].cumsum() * step_kwh
+        elapsed_kwh = (1 - context.first_fraction) * step_kwh
+        reachable_kwh = retentions * (kept_kwh - elapsed_kwh) + retentions.cumsum() * step_kwh
         if reachable_kwh[-1] < store.initial_kwh - MIN_REPORTED_SHORTFALL_KWH:
             context.warnings.append(
                 f"storage can reach only {reachable_kwh[-1]:.3f} kWh by the plan's end, "

@@ -52,6 +52,7 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         for variable, sign in ((in_band, 1.0), (above, 1.0), (below, -1.0)):
             terms += [Term(variable, sign), Term(variable, -sign * self._retention, lag=1)]
         right_side = zone.conductance_kw_per_k * (context.get_series(zone.ambient_c) - start_c)
+        right_side[0] *= context.first_fraction
         builder.add_row(terms, right_side, _HARD_LIMIT_RELAXATION if self._has_hard_limit else None)
         return [power]
 
@@ -59,6 +60,11 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]
     ) -> State:
         return self._compute_temperature(forecast, interval, require_state(state), controls_kw[0])
+
+    def advance_within(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
+    ) -> State:
+        return self.advance_part(forecast, interval, state, controls_kw, fraction)
 
     def limit_controls(
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
@@ -88,6 +94,10 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
             interval = context.first_interval + index
             coldest_c = self._compute_temperature(context.forecast, interval, coldest_c, cooling_kw)
             warmest_c = self._compute_temperature(context.forecast, interval, warmest_c, heating_kw)
+            if not index:
+                coldest_c, warmest_c = (
+                    item - (item - start_c) * (1 - context.first_fraction) for item in (coldest_c, warmest_c)
+                )
             lowest_c[index] = min(hard_min_c, warmest_c - REACH_MARGIN_K)
             highest_c[index] = max(hard_max_c, coldest_c + REACH_MARGIN_K)
         return lowest_c, highest_c

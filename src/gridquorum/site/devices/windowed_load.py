@@ -42,15 +42,17 @@ class WindowedLoadModel(DeviceModel[LoadT]):
         first, end = context.first_interval, context.first_interval + HORIZON
         max_kw, required = np.zeros(HORIZON), np.zeros(HORIZON)
         continues, is_last = np.zeros(HORIZON, dtype=bool), np.zeros(HORIZON, dtype=bool)
+        elapsed_fraction = 1 - context.first_fraction
         for window, energy_kwh in self.find_windows(context.forecast.timezone, first, end):
             start, stop = max(window.start, first) - first, min(window.stop, end) - first
             counted = range(max(window.start, self.start_interval), min(window.stop, end))
             remaining_kwh = energy_kwh * len(counted) / len(window)
-            if window.start < first:
+            if window.start < first + elapsed_fraction:
                 remaining_kwh -= require_state(state)
             max_kw[start:stop] = self.device.max_kw
             continues[start : stop - 1] = is_last[stop - 1] = True
-            required[stop - 1] = self._limit_energy(context, remaining_kwh, stop - start) / INTERVAL_HOURS
+            interval_count = stop - max(start, elapsed_fraction)
+            required[stop - 1] = self._limit_energy(context, remaining_kwh, interval_count) / INTERVAL_HOURS
 
         # `delivered` accumulates within a window. The row of its last interval takes `required` out.
         builder = context.builder
@@ -79,6 +81,11 @@ class WindowedLoadModel(DeviceModel[LoadT]):
     ) -> State:
         return self.advance_state(forecast, interval, state, [fraction * controls_kw[0]])
 
+    def advance_within(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float], fraction: float
+    ) -> State:
+        return require_state(state) + INTERVAL_HOURS * fraction * controls_kw[0]
+
     def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:
         """Return what the window in progress still needs, if there is one."""
         for window, energy_kwh in self.find_windows(forecast.timezone, interval, interval + 1):
@@ -89,7 +96,7 @@ class WindowedLoadModel(DeviceModel[LoadT]):
                 }
         return {"remaining_kwh": None}
 
-    def _limit_energy(self, context: PlanContext, energy_kwh: float, interval_count: int) -> float:
+    def _limit_energy(self, context: PlanContext, energy_kwh: float, interval_count: float) -> float:
         reachable_kwh = self.device.max_kw * INTERVAL_HOURS * interval_count
         if energy_kwh > reachable_kwh + MIN_REPORTED_SHORTFALL_KWH:
             context.warnings.append(

@@ -18,7 +18,7 @@ from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
-from gridquorum.site.problem import W_PER_KW
+from gridquorum.site.problem import W_PER_KW, Remainder
 from gridquorum.site.specification import SiteSpecification
 
 StepFunction = Callable[[FloatArray, FloatArray, FloatArray], FloatArray]
@@ -78,17 +78,27 @@ class OptimizerPlanner(SitePlanner):
         scheduled_w: Int64Array | None = None,
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
+        remainder: Remainder | None = None,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, account_unit_value=self.account_unit_value)
         limits_w = self._limits_w
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
+        if remainder is not None:
+            # An optimizer plans whole intervals, so the site signs its row in force with the expected mean.
+            power_w = np.array(
+                self.compute_fallback(first_interval) if scheduled_w is None else scheduled_w, np.int64
+            )
+            power_w[:, 0] = remainder.expected_w
+            power_kw = power_w.clip(limits_w[:, :1], limits_w[:, 1:]) / W_PER_KW
+            return _OptimizerProblem(self.specification, context, lambda *_: power_kw, limits_w, remainder)
         lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
         step = self._optimizer.start_solve(first_interval, lower_kw, upper_kw)
         return _OptimizerProblem(self.specification, context, step, limits_w)
 
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
-        self._optimizer.adopt_schedule(first_interval, plan.power_w / W_PER_KW)
+        if plan.problem.first_fraction == 1:
+            self._optimizer.adopt_schedule(first_interval, plan.power_w / W_PER_KW)
 
     def adopt_row(self, first_interval: int, power_w: Int64Array) -> LocalPlan:
         plan = LocalPlan(power_w.astype(np.int64), None, super().create_problem(first_interval), None)
@@ -104,9 +114,14 @@ class OptimizerPlanner(SitePlanner):
 
 class _OptimizerProblem(LocalProblem):
     def __init__(
-        self, site: SiteSpecification, context: PlanContext, step: StepFunction, limits_w: Int64Array
+        self,
+        site: SiteSpecification,
+        context: PlanContext,
+        step: StepFunction,
+        limits_w: Int64Array,
+        remainder: Remainder | None = None,
     ) -> None:
-        super().__init__(site, context, ())
+        super().__init__(site, context, (), remainder=remainder)
         self._step, self._limits_w, self._unit_value = step, limits_w, context.account_unit_value
 
     def solve_step(self, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array) -> LocalPlan:

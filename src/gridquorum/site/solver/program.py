@@ -93,6 +93,15 @@ class ProgramBuilder:
         )
         return control
 
+    def shorten_first_value(self, control: int | FloatArray, fraction: float) -> int | FloatArray:
+        """Return a variable, or fixed values, whose first value is its power times `fraction`."""
+        durations = create_durations(fraction)
+        if not isinstance(control, int):
+            return control * durations
+        lower, upper, cost, curvature = self._variables[control]
+        self._variables[control] = (lower * durations, upper * durations, cost, curvature / durations)
+        return control
+
     def add_row(
         self, terms: Sequence[Term], right_side: Values, relaxation: Relaxation | None = None
     ) -> None:
@@ -111,6 +120,13 @@ class ProgramBuilder:
         matrix = csc_array((coefficients[order], indices, pointers), shape=(row_count * HORIZON, len(cost)))
         right_side = _stack_values(self._right_sides).T.ravel()
         return Program(lower, upper, cost, curvature, matrix, right_side, self._relaxations)
+
+
+def create_durations(first_fraction: float) -> FloatArray:
+    """Return the share of each interval that a plan controls."""
+    durations = np.ones(HORIZON)
+    durations[0] = first_fraction
+    return durations
 
 
 def _stack_values(rows: Sequence[Values]) -> FloatArray:

@@ -1,0 +1,83 @@
+"""The current interval's means, as they will be if every meter keeps its latest power.
+
+An interval's energy in quarter Wh is also its mean power in W.
+"""
+
+from collections.abc import Collection
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.drift import ScheduledInterval, shows_current_power, sum_deviations_qwh
+from gridquorum.market.metering.limit_flows import get_own_flows, list_limit_meters
+from gridquorum.market.metering.metering import NEVER_MS, Metering
+from gridquorum.market.metering.readings import ROUNDING_ALLOWANCE_WH, get_last_span
+from gridquorum.market.metering.usage import (
+    BOUNDARY_TOLERANCE_MS,
+    END_MS,
+    METER,
+    SPAN_COLUMN_COUNT,
+    START_MS,
+    STEPS_WH,
+    cut_spans,
+    get_net_wh,
+    list_spans,
+    sum_rows,
+)
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, QWH_PER_WH, Int64Array
+
+# A site whose meter has missed two periodic readings has no known power.
+MAX_READING_AGE_MS: Final = 150_000
+
+
+class LimitMeters(NamedTuple):
+    """By limit: what its own meter projects, and how much of that may be the rounding of its registers."""
+
+    flows_w: Int64Array
+    resolution_w: Int64Array
+    is_known: Mask
+
+
+def project_limit_meters(topology: Topology, metering: Metering, interval: int) -> LimitMeters:
+    start_ms, end_ms, meters = (
+        interval * INTERVAL_MS,
+        (interval + 1) * INTERVAL_MS,
+        list_limit_meters(topology),
+    )
+    no_span = (0,) * (SPAN_COLUMN_COUNT - 1)
+    last = np.array(
+        [(meter, *(get_last_span(metering.meters[meter]) or no_span)) for meter in meters], np.int64
+    )
+    is_known = (last[:, START_MS] >= start_ms - BOUNDARY_TOLERANCE_MS) & (last[:, END_MS] > start_ms)
+    is_known &= shows_current_power(metering.drift, last)
+    spans, meter_count = list_spans(metering.usage, meters), len(metering.meters)
+    energy_wh = sum_rows(get_net_wh(cut_spans(spans, start_ms, end_ms)), spans[:, METER], meter_count)
+    overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
+    rest_ms = INTERVAL_MS - sum_rows(overlaps_ms, spans[:, METER], meter_count)[meters]
+    lengths_ms = (last[:, END_MS] - last[:, START_MS]).clip(1)
+    power_w = get_net_wh(last[:, STEPS_WH]) * is_known[:, None] * HOUR_MS // lengths_ms[:, None]
+    means_w = QWH_PER_WH * energy_wh[meters] + power_w * rest_ms[:, None] // INTERVAL_MS
+    resolution_w = ROUNDING_ALLOWANCE_WH * QWH_PER_WH * (1 + rest_ms // lengths_ms)
+    return LimitMeters(get_own_flows(topology, means_w), resolution_w, is_known)
+
+
+def project_site_deviations(
+    topology: Topology,
+    metering: Metering,
+    position: ScheduledInterval,
+    flagged_sites: Collection[int],
+    time_ms: int,
+) -> tuple[Int64Array, Int64Array, Mask]:
+    """Return by site the deviations of its mean and of its latest power, and whether they are unknown.
+
+    Both are 0 for the grid connection, and where they are unknown.
+    """
+    drift, until_ms = metering.drift, metering.reported_until_ms[: topology.site_count]
+    is_unknown = (until_ms < time_ms - MAX_READING_AGE_MS) | (until_ms == NEVER_MS)
+    is_unknown[list(flagged_sites)] = True
+    is_unknown[topology.grid_sites] = False
+    spans = list_spans(metering.usage, topology.member_sites)
+    deviations_qwh = sum_deviations_qwh(drift, spans, position) + drift.projected_qwh
+    return deviations_qwh * ~is_unknown[:, None], drift.trigger.power_w * ~is_unknown[:, None], is_unknown

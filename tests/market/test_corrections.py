@@ -1,0 +1,201 @@
+"""Corrections, with real agents and meters. The flexible site has a store beside the depot."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum import market
+from gridquorum.market.corrections import MAX_CORRECTION_COUNT
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.payloads import FeederRestriction
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.events import LoadStep, SiteSilent, SiteSlow
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
+from gridquorum.simulation.scenario_feeders import FlowLimits
+from tests.market.limited_district import (
+    BATTERY,
+    DEPOT,
+    FLEXIBLE_SITE,
+    GRID,
+    LIMIT_KINDS,
+    LIMIT_KW,
+    PLANT,
+    create_limited_scenario,
+    list_imports_kw,
+    start_district,
+)
+
+CHECK_METER = 3
+
+
+def create_step(delta_kw, at_minute=20, end_minute=30):
+    timing = {"at_minute": at_minute, "duration_minutes": end_minute - at_minute}
+    return LoadStep(sites=("plant",), market="electricity", delta_kw=delta_kw, **timing)
+
+
+def run_until(district, minute):
+    """Commit the readings every 3 s."""
+    start_ms = district.district.genesis.first_interval * INTERVAL_MS
+    for time_s in range(max(district.time_ms - start_ms, 0) // 1000 + 1, round(60 * minute) + 1, 3):
+        district.run_until(time_s / 60)
+    return district
+
+
+def list_corrections(district):
+    return [end for end in district.solve_ends if end.trigger == Trigger.CORRECTION]
+
+
+def sum_lines(bill, *kinds):
+    return sum(line.amount_micros for line in bill.lines if not kinds or line.kind in kinds)
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+@pytest.mark.parametrize("at_minute", [15, 20, 27])
+def test_a_load_step_is_corrected_within_its_interval_and_traded(kind, at_minute):
+    district = start_district(kind, (DEPOT, BATTERY), events=(create_step(500, at_minute),))
+    run_until(district, at_minute + 0.25)
+    assert district.physics.compute_power_w()[FLEXIBLE_SITE, 0] < -90_000
+    run_until(district, 31)
+    assert [end.failure for end in list_corrections(district)] == [None]
+    assert LIMIT_KW - 8 < list_imports_kw(district)[1] <= LIMIT_KW
+    _, bills = district.bills[1]
+    assert bills[PLANT].scheduled_w[0] == pytest.approx(600_000 + 500_000 * (30 - at_minute) / 15, abs=1500)
+    for bill in bills:
+        assert 4 * bill.metered_wh[0] == pytest.approx(bill.scheduled_w[0], abs=3000)
+    account = district.state.accounts.metering.drift.accounts[0]
+    assert abs(account.drift_qwh) < 3000
+    assert abs(account.scheduled_qwh + account.carried_qwh) < 3000
+    assert not district.flags
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_a_second_step_and_a_step_that_ends_are_accounted_for(kind):
+    events = (create_step(200, 17, 30), create_step(300, 22, 26))
+    district = run_until(start_district(kind, (DEPOT, BATTERY), events=events), 31)
+    assert [end.failure for end in list_corrections(district)] == [None, None]
+    assert list_imports_kw(district)[1] <= LIMIT_KW
+    deviation_w = sum(4 * bill.metered_wh[0] - bill.scheduled_w[0] for bill in district.bills[1][1][:GRID])
+    assert deviation_w == pytest.approx(-300_000 * 4 / 15, abs=3000)
+    account = district.state.accounts.metering.drift.accounts[0]
+    assert account.drift_qwh == pytest.approx(deviation_w, abs=200)
+    assert abs(account.written_off_qwh) < 10  # The rounding of each span.
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_drift_within_the_limits_is_spread_as_before(kind):
+    district = run_until(start_district(kind, (BATTERY,), events=(create_step(300),)), 21)
+    assert not list_corrections(district)
+    assert district.state.schedule.plan.shift_w[0, 0] < 0
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_too_little_flexibility_is_still_used(kind):
+    district = run_until(start_district(kind, (DEPOT,), events=(create_step(700),)), 31)
+    assert [end.is_retried for end in list_corrections(district)] == [True, False]
+    assert list_corrections(district)[-1].failure is None
+    # The depot can stop 400 of the 700 kW, for two thirds of the interval.
+    assert LIMIT_KW + 200 < list_imports_kw(district)[1] < LIMIT_KW + 240
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_a_silent_site_is_held_at_its_metered_mean(kind):
+    events = (create_step(300), SiteSilent(sites=("plant",), at_minute=19))
+    district = run_until(start_district(kind, (DEPOT, BATTERY), events=events), 20.5)
+    plan = district.state.schedule.plan
+    assert plan.rounds[PLANT] == 0
+    assert plan.power_w[PLANT, 0, :2] == pytest.approx([800_000, 600_000], abs=1500)
+    assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW
+
+
+def test_a_correction_that_reaches_the_boundary_changes_nothing():
+    slow = SiteSlow(sites=("plant", "flexible", "grid"), at_minute=29, duration_minutes=1, delay_ms=60_000)
+    district = run_until(start_district("grid", (DEPOT, BATTERY), events=(create_step(600, 29.1), slow)), 31)
+    assert [end.failure.cause for end in list_corrections(district)] == [FailureCause.TIMEOUT]
+    assert district.bills[1][1][PLANT].scheduled_w[0] == 600_000
+    assert district.state.schedule.plan.first_interval == district.time_ms // INTERVAL_MS + 1
+
+
+def test_a_correction_that_is_confirmed_after_a_halt_binds_only_later_intervals():
+    def halt_after_publishing(_, transition):
+        end = transition.outcome.solve_end
+        if end and end.trigger == Trigger.CORRECTION and len(list_corrections(district)) == 1:
+            district.time_ms += 90_000
+
+    events = (create_step(300),)
+    district = start_district("grid", (DEPOT, BATTERY), events=events, on_block=halt_after_publishing)
+    before_w = run_until(district, 19.9).physics.compute_power_w()[FLEXIBLE_SITE, 0]
+    while not district.state.schedule.reference.is_correction:
+        district.run_until((district.time_ms / 60_000) % 60 + 0.02)
+    published = district.state.schedule
+    district._commit([])
+    assert district.state.schedule.plan is published.plan
+    assert district.state.schedule.reference.binding_interval == published.plan.first_interval + 1
+    assert district.physics.compute_power_w()[FLEXIBLE_SITE, 0] == before_w
+    assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW
+
+
+def test_a_snapshot_after_a_correction_gives_the_same_roots():
+    blocks = []
+    district = start_district(
+        "feeder", (DEPOT, BATTERY), events=(create_step(300),), on_block=lambda *item: blocks.append(item)
+    )
+    run_until(district, 21)
+    data, genesis = market.encode_state(district.state), district.district.genesis
+    state = market.state.decode_snapshot(genesis, data, market.State)
+    state = replace(state, root=district.state.root)
+    assert state.schedule.reference.is_correction
+    blocks.clear()
+    run_until(district, 31)
+    for block, transition in blocks:
+        state = market.execute_block(state, block).state
+        assert state.root == transition.state_root
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+@pytest.mark.parametrize("meter", [PLANT, FLEXIBLE_SITE])
+def test_a_site_s_lying_meter_provokes_no_correction(kind, meter):
+    district = run_until(start_district(kind, (DEPOT, BATTERY)), 16)
+    district.physics.meters[meter].adversaries.append(ScaledMeter(1.8))
+    assert not list_corrections(run_until(district, 31))
+
+
+@pytest.mark.parametrize(("kind", "meter"), [("grid", GRID), ("feeder", CHECK_METER)])
+def test_a_limit_s_lying_meter_moves_no_more_than_the_meters_tolerance(kind, meter):
+    district = run_until(start_district(kind, (DEPOT, BATTERY)), 16)
+    district.physics.meters[meter].adversaries.append(ScaledMeter(1.8))
+    run_until(district, 31)
+    assert len(list_corrections(district)) <= MAX_CORRECTION_COUNT
+    drawn_kw = sum(4 * bill.metered_wh[0] for bill in district.bills[1][1][:GRID]) / 1000
+    assert 0.96 * LIMIT_KW < drawn_kw <= LIMIT_KW
+
+
+def test_a_meter_that_exaggerates_a_real_step_gains_nothing():
+    costs_micros = []
+    for factor in (1, 1.2):
+        district = run_until(start_district("grid", (DEPOT, BATTERY), events=(create_step(450),)), 20)
+        district.physics.meters[PLANT].adversaries.append(adversary := ScaledMeter(factor))
+        run_until(district, 20.5)
+        district.physics.meters[PLANT].adversaries.remove(adversary)
+        _, bills = run_until(district, 31).bills[1]
+        assert list_corrections(district)
+        costs_micros.append(np.array([sum_lines(bill) for bill in bills]))
+    extra_micros = costs_micros[1] - costs_micros[0]
+    assert extra_micros[PLANT] > 0
+    # An accomplice with the battery is asked for no more than the registers' resolution explains.
+    assert abs(extra_micros[FLEXIBLE_SITE]) < abs(costs_micros[0][FLEXIBLE_SITE]) / 100
+
+
+def test_a_restriction_of_the_current_interval_takes_effect_at_once():
+    scenario = create_limited_scenario("feeder", (DEPOT, BATTERY))
+    # A later interval's limit makes 800 kW the firm one.
+    scenario.forecast.columns["limit"] = np.where(np.arange(288) == 280, 800.0, LIMIT_KW)
+    feeder = replace(scenario.feeders[0], electricity=FlowLimits("limit", LIMIT_KW))
+    district = run_until(InProcessDistrict(replace(scenario, feeders=(feeder,))), 20)
+    bounds = (Bounds(900_000, 1000 * LIMIT_KW),)
+    restriction = FeederRestriction(0, district.time_ms, 0, district.time_ms // INTERVAL_MS, bounds)
+    genesis, keys = district.district.genesis, district.district.keys
+    district.submit(sign_entry(restriction, keys.feeders[0].owner, genesis.fingerprint))
+    assert 892 < list_imports_kw(run_until(district, 31))[1] <= 900

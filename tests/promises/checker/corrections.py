@@ -1,0 +1,51 @@
+"""A correction plans from its own interval, keeps the shifts, and holds a site between row and meter."""
+
+import numpy as np
+
+from tests.promises.checker import wire
+from tests.promises.checker.positions import list_traded_intervals
+
+MIN_REMAINING_MS = 30_000
+# The registers' resolution over a span of 4 s.
+TOLERANCE_W = 2000
+
+
+def check_corrections(ledger, signed, timeline, verdict):
+    shifts_w, rows_w = {}, {}
+    for solve in ledger.solves.values():
+        leaves = ledger.get_schedule_leaves(solve.last_height) if solve.is_published else None
+        rows, shift_w = wire.decode_rows(leaves or []), wire.decode_vector(solve.shift)
+        if solve.is_correction:
+            verdict.count("corrected")
+            _check_terms(ledger, solve, shifts_w, verdict)
+            # A liar may be held within its metered range instead.
+            lying_sites, _ = timeline.find_liars(solve.first_height)
+            for row, in_force_w in zip(rows, rows_w.get(solve.first_interval, ()), strict=False):
+                if not row.round and row.site not in lying_sites:
+                    _check_held_mean(solve, row, in_force_w, signed, verdict)
+        for interval in list_traded_intervals(ledger, solve):
+            column = interval - solve.first_interval
+            shifts_w[interval], rows_w[interval] = (
+                shift_w[:, column],
+                [row.power_w[:, column] for row in rows],
+            )
+
+
+def _check_terms(ledger, solve, shifts_w, verdict):
+    remaining_ms = (solve.first_interval + 1) * wire.INTERVAL_MS - ledger.get_header(
+        solve.first_height
+    ).time_ms
+    if not MIN_REMAINING_MS <= remaining_ms <= wire.INTERVAL_MS:
+        verdict.fail("corrected", f"solve {solve.number} began {remaining_ms} ms before its interval's end")
+    in_force_w = [shifts_w.get(solve.first_interval + column, (0, 0)) for column in range(wire.HORIZON)]
+    if not np.array_equal(wire.decode_vector(solve.shift).T, in_force_w):
+        verdict.fail("corrected", f"solve {solve.number} does not keep the shifts in force")
+
+
+def _check_held_mean(solve, row, in_force_w, signed, verdict):
+    if (metered_w := signed.project_mean_w(row.site, solve)) is None:
+        return
+    verdict.count("held in a correction")
+    lowest_w, highest_w = np.sort([in_force_w, metered_w], axis=0)
+    if ((row.power_w[:, 0] < lowest_w - TOLERANCE_W) | (row.power_w[:, 0] > highest_w + TOLERANCE_W)).any():
+        verdict.fail("corrected", f"solve {solve.number} holds site {row.site} beyond its row and its meter")
