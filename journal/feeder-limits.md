@@ -51,3 +51,20 @@ Booking a plan of 4,000 sites with 40 congested feeders took 88 ms of CPU agains
 Multiplying directly when the product fits, and summing only the congested feeders' sites, made that 40 ms and 26 ms (on a busy machine).
 
 A row repeats its feeder's premiums, 1.5 kB, so that an agent needs no second leaf for its fallback and its savings.
+
+## Results
+Solves of the differential test's driver, without margins: a cold one, then rolls and drift solves. The generated districts have
+`scenario generate --feeder-limits`; three of 400 sites and one of 4,000 had an earlier choice of feeders, and ran before active sets applied at 400.
+
+| District | Published | Limits that bound | Overload | Compared with the optimum | Worst cost gap | Warm rounds, with / without limits |
+| --- | --- | --- | --- | --- | --- | --- |
+| A park of 21 sites | 10 of 10 | 2 of 3 | None | 10 | 0.023% | |
+| Five of 400 sites | 50 of 50 | 4 of 4 | None | 40 | 0.062% | 12.4 / 11.2 |
+| Two of 4,000 sites | 8 of 8 | 40 of 40 | None | 2 | 0.044% | 16.3 / 14.7 |
+
+The target of a re-solve at most a tenth slower is missed. Besides 11% more rounds, an active set always includes the sites of congested feeders,
+which doubled the bids of four warm solves at 400 sites (8,336 against 4,116). A validator's execution took 1.3 and 2.3 times the CPU at 400 sites, and 2.4 times
+at 4,000, on a busy machine. Its profile has no single cause. Asking only a congested feeder's most flexible sites is the next thing to try.
+
+The generator first avoided feeders with a CHP. In a small district every feeder has one, and three of five limits did not bind. It now subtracts
+the CHP's output from the peak.
