@@ -130,7 +130,7 @@ def test_district_that_records_no_payment_has_no_default_and_keeps_its_credit():
     assert district.accounts.credit.available_micros.tolist() == COLLATERAL_MICROS
 
 
-def test_members_that_pay_ten_days_late_run_for_months_under_the_default_terms():
+def test_members_that_pay_calls_on_time_and_invoices_ten_days_late_run_for_months_under_the_default_terms():
     district = ClearedDistrict(BillingParameters())
     # Past the day on which the first invoice would default, and two periods.
     for _ in range(77):
@@ -140,10 +140,43 @@ def test_members_that_pay_ten_days_late_run_for_months_under_the_default_terms()
         assert not any(bill.account.arrears_micros for bill in bills)
         assert (district.accounts.credit.available_micros >= COLLATERAL_MICROS).all()
         is_late = any(item.due_ms + 10 * DAY_MS == district.time_ms for item in bills[0].account.invoices)
-        payments = {bill.site: bill.due_micros * is_late for bill in bills}
+        is_called = bills[0].account.call_due_ms < district.time_ms + DAY_MS
+        payments = {
+            bill.site: bill.due_micros if is_late else bill.account.called_micros * is_called
+            for bill in bills
+        }
         assert district.pay(payments | {GRID: -bills[GRID].account.payable_micros}, is_complete=True) == []
+    assert district.flags == []
     assert district.bank_micros == district.accounts.clearing.deposits_micros.sum()
     assert district.bills[-1][0].account.required_collateral_micros == 45 * INVOICES_MICROS[0]
+
+
+@pytest.mark.parametrize("paying_day_count", [0, 4, 8])
+def test_member_that_stops_paying_is_flagged_before_it_owes_one_period_beyond_its_deposit(paying_day_count):
+    """Its first invoice would default only after 15 days. Site 0 pays each call on its last day."""
+    district = ClearedDistrict(
+        BillingParameters(period_day_count=6, payment_term_day_count=6, payment_grace_day_count=3)
+    )
+    for day in range(paying_day_count + 7):
+        district.run_days(1)
+        bills = district.bills[-1][: 2 if day < paying_day_count else 1]
+        is_last_day = bills[0].account.call_due_ms < district.time_ms + DAY_MS
+        district.pay(
+            {bill.site: bill.account.called_micros * is_last_day for bill in bills}, is_complete=True
+        )
+        district.run(1)
+        if district.flags:
+            break
+    assert [(flag.site, flag.rule) for flag in district.flags] == [(1, "overdue_call")]
+    assert district.accounts.credit.available_micros[1] == 0
+    bill = district.bills[-1][1]
+    invoiced_micros = sum(invoice.amount_micros for invoice in bill.account.invoices)
+    assert bill.account.uninvoiced_micros + invoiced_micros - bill.deposit_micros <= 6 * INVOICES_MICROS[1]
+
+    district.pay({1: bill.due_micros})
+    district.run(1)
+    assert district.accounts.cases.open_cases == {}
+    assert district.accounts.credit.available_micros[1] >= COLLATERAL_MICROS[1]
 
 
 AMOUNTS = st.integers(-3_000_000_000, 3_000_000_000)

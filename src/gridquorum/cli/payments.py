@@ -133,6 +133,8 @@ def _list_balances(bill: "Bill", account: "Account") -> Iterator[tuple[str, int]
     yield "billed since the last invoice", account.uninvoiced_micros
     yield "deposited", bill.deposit_micros
     yield "required as collateral", account.required_collateral_micros
+    if account.called_micros:
+        yield f"called as collateral, due {format_time(account.call_due_ms)}", account.called_micros
     if account.arrears_micros:
         yield "in default", account.arrears_micros
     if bill.held_micros:

@@ -310,6 +310,8 @@ class Account(Struct):
     arrears: str
     required_collateral: str
     due: str
+    called: str
+    call_due: datetime
 
 
 class SiteBill(Struct):

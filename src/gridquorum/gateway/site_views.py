@@ -102,6 +102,8 @@ def _describe_account(bill: Bill, unit: AccountUnit) -> models.Account | None:
         unit.format_micros(account.arrears_micros),
         unit.format_micros(account.required_collateral_micros),
         unit.format_micros(bill.due_micros),
+        unit.format_micros(account.called_micros),
+        convert_time(account.call_due_ms),
     )
 
 

@@ -74,6 +74,9 @@ class Account(Record, frozen=True):
     payment_micros: int
     # The largest payout that the ledger would accept.
     payable_micros: int
+    # What is unpaid of the current collateral call, and when that is due.
+    called_micros: int
+    call_due_ms: Counter
 
 
 class FeederPrices(Record, frozen=True):
@@ -108,12 +111,12 @@ class Bill(Record, frozen=True):
 
     @property
     def due_micros(self) -> int:
-        """The payment that would cover the site's invoices, arrears and required collateral."""
+        """The payment that would cover the site's invoices, arrears, required collateral and call."""
         if (account := self.account) is None:
             return 0
         invoiced_micros = sum(max(invoice.amount_micros, 0) for invoice in account.invoices)
         owed_micros = invoiced_micros + account.arrears_micros + account.required_collateral_micros
-        return max(owed_micros - self.deposit_micros, 0)
+        return max(owed_micros - self.deposit_micros, account.called_micros)
 
 
 class BillsSummary(Record, frozen=True):

@@ -94,6 +94,7 @@ class Clearance(IntEnum):
     NEXT_SOLVE = 0
     COMPLETE_READINGS = 1
     RULING = 2
+    PAYMENT = 3
 
 
 class Flag(Record, frozen=True):

@@ -18,7 +18,9 @@ Bill = namedtuple(
     "feeder_prices",
     defaults=(0, 0, b"", None, None),
 )
-Account = namedtuple("Account", "uninvoiced invoices required arrears payment payable")
+Account = namedtuple(
+    "Account", "uninvoiced invoices required arrears payment payable called due_ms", defaults=(0, 0)
+)
 Summary = namedtuple("Summary", "prices shadow_prices caps is_unplanned batch_number reference_prices")
 BillsDocument = namedtuple(
     "BillsDocument", "interval height account_payments_micros bills summary", defaults=(None,)

@@ -37,6 +37,10 @@ function createAccountTable({ account, held, deposit }, currency) {
     [ACCOUNT_TERMS.uninvoiced.name, account.uninvoiced],
     ...invoices,
     Number(account.arrears) !== 0 && [ACCOUNT_TERMS.arrears.name, account.arrears],
+    Number(account.called) !== 0 && [
+      `${ACCOUNT_TERMS.called.name}, due ${formatDay(account.call_due)}`,
+      account.called,
+    ],
     Number(held) !== 0 && [LINE_KINDS.held.name, held],
     [ACCOUNT_TERMS.collateral.name, account.required_collateral],
     [ACCOUNT_TERMS.deposit.name, deposit],

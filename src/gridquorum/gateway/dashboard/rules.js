@@ -48,6 +48,10 @@ export const RULES = {
     describe: () =>
       "The site signed two different bids for one round. It keeps its last plan, and cannot bid.",
   },
+  overdue_call: {
+    name: "Collateral call unpaid",
+    describe: () => "The site has not paid a collateral call by its due date, and has no credit.",
+  },
   equivocation: { name: "Conflicting bids", describe: () => "It signed two different bids for one round." },
   out_of_bounds: { name: "Bid out of bounds", describe: () => "It bid more than its signed limits allow." },
   non_convex: {

@@ -92,6 +92,10 @@ export const ACCOUNT_TERMS = {
   estimated: { name: "Estimated", text: "A reading was missing, so the plan stands in until a correction." },
   uninvoiced: { name: "Billed, not invoiced yet", text: "The sum of your bills since the last invoice." },
   arrears: { name: "Arrears", text: "What you left unpaid of earlier invoices." },
+  called: {
+    name: "Collateral call",
+    text: "Bills that your money with the district did not cover. A payment counts towards your invoices.",
+  },
   collateral: { name: "Required collateral", text: "Refundable money that must stay with the district." },
   deposit: {
     name: "Your money with the district",

@@ -12,6 +12,7 @@ from gridquorum.protocol.outcome import Clearance, Flag, Reason
 from gridquorum.protocol.payments import PaymentBatch
 
 RULE_QUARANTINE: Final = "quarantine"
+RULE_OVERDUE_CALL: Final = "overdue_call"
 
 Approvals = dict[PublicKey, Approval]
 
@@ -46,11 +47,14 @@ def list_flags(cases: Cases) -> list[Flag]:
 
 def has_gap_account(flag: Flag) -> bool:
     """Whether the case concerns the gap of `flag.feeder`, or of the district if that is None."""
-    return flag.rule != RULE_QUARANTINE
+    return flag.rule not in (RULE_QUARANTINE, RULE_OVERDUE_CALL)
 
 
 def get_flagged_sites(cases: Cases) -> set[int]:
-    return {flag.site for flag in list_flags(cases) if flag.site is not None}
+    """Return the sites that may have lied. An overdue call only shows a debt."""
+    return {
+        flag.site for flag in list_flags(cases) if flag.site is not None and flag.rule != RULE_OVERDUE_CALL
+    }
 
 
 def get_quarantined_sites(cases: Cases) -> list[int]:
@@ -66,6 +70,18 @@ def quarantine_equivocators(cases: Cases, flags: Iterable[Flag], height: int) ->
             cases = open_case(
                 cases, Flag(flag.site, RULE_QUARANTINE, heights=heights, clearance=Clearance.RULING)
             )
+    return cases
+
+
+def flag_overdue_calls(cases: Cases, overdue_sites: Collection[int], height: int) -> Cases:
+    """Keep one case open for each of `overdue_sites`, so that the district sees whom to remove."""
+    numbers = {flag.site: flag.case for flag in list_flags(cases) if flag.rule == RULE_OVERDUE_CALL}
+    for site, number in numbers.items():
+        if site not in overdue_sites:
+            cases = close_case(cases, number)
+    for site in sorted(site for site in overdue_sites if site not in numbers):
+        flag = Flag(site, RULE_OVERDUE_CALL, heights=(height, height), clearance=Clearance.PAYMENT)
+        cases = open_case(cases, flag)
     return cases
 
 

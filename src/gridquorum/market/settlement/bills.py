@@ -13,7 +13,7 @@ import numpy as np
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_FEEDER, BY_SITE
-from gridquorum.market.credit.cases import Cases, has_gap_account, list_flags
+from gridquorum.market.credit.cases import Cases, get_flagged_sites, has_gap_account, list_flags
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement.amounts import (
@@ -292,7 +292,7 @@ class Draft:
             if flag.site is not None and has_gap_account(flag):
                 site_count = len({other.site for other in gap_flags if other.feeder == flag.feeder} - {None})
                 disputed[flag.site] = max(disputed[flag.site], unexplained // site_count)
-        is_flagged = _create_mask(len(disputed), (flag.site for flag in flags if flag.site is not None))
+        is_flagged = _create_mask(len(disputed), get_flagged_sites(cases))
         amounts = disputed - self._held
         amounts = np.where(is_flagged, np.maximum(amounts, -self.sum_lines()).clip(0), amounts)
         self.add_line(LineKind.HELD, None, amounts)

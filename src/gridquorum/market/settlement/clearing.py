@@ -5,6 +5,7 @@ its invoice. The deposits and the reserve are never negative, and they sum to th
 nobody can be paid what was not collected.
 """
 
+from itertools import repeat
 from typing import Annotated, Final
 
 import numpy as np
@@ -15,6 +16,7 @@ from gridquorum.market.columns import BY_SITE
 from gridquorum.market.credit.cases import Approvals, add_approval, list_supporters
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.settlement.amounts import scale_amounts, share_amount, sum_amounts
+from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.waterfall import Exposure, allocate_default, merge_exposures
 from gridquorum.protocol.bills import Account, Invoice
 from gridquorum.protocol.encoding import PublicKey, Record
@@ -52,6 +54,7 @@ class Clearing(Record, frozen=True):
     settled_losses_micros: Annotated[Int64Array, BY_SITE]
     open_losses_micros: Annotated[Int64Array, BY_SITE]
     open_period: Period
+    calls: Calls
     # Of the next batch of payments, by signer.
     approvals: Approvals
     closed_periods: tuple[Period, ...] = ()
@@ -72,7 +75,18 @@ def create_clearing(collateral_micros: Int64Array, first_interval: int) -> Clear
     """The founders attest with the genesis that each has paid `collateral_micros`."""
     zeros = np.zeros_like(collateral_micros)
     period = _create_period(first_interval, zeros)
-    return Clearing(collateral_micros, collateral_micros, zeros, zeros, zeros, zeros, zeros, period, {})
+    return Clearing(
+        collateral_micros,
+        collateral_micros,
+        zeros,
+        zeros,
+        zeros,
+        zeros,
+        zeros,
+        period,
+        Calls(zeros, zeros),
+        {},
+    )
 
 
 def post_opening_collateral(topology: Topology, clearing: Clearing, site: int) -> Clearing:
@@ -88,7 +102,8 @@ def post_opening_collateral(topology: Topology, clearing: Clearing, site: int) -
 def compute_collateral(clearing: Clearing) -> Int64Array:
     """A payment towards an invoice is no collateral, and an invoice that is not yet cleared takes none."""
     surplus_micros = (clearing.deposits_micros - clearing.required_micros).clip(0)
-    return np.asarray(clearing.deposits_micros - np.minimum(surplus_micros, _sum_invoices(clearing)))
+    collateral_micros = clearing.deposits_micros - np.minimum(surplus_micros, _sum_invoices(clearing))
+    return np.asarray(collateral_micros * (clearing.calls.overdue_micros == 0))
 
 
 def compute_payable(clearing: Clearing) -> Int64Array:
@@ -186,7 +201,16 @@ def book_bills(
     if interval + 1 >= period.first_interval + parameters.period_day_count * HORIZON:
         clearing = _close_period(parameters, clearing, interval + 1)
     required_micros = np.maximum(get_base_collateral(topology), clearing.term_debts_micros) * ~is_released
-    return replace(clearing, required_micros=required_micros)
+    debts_micros = sum(item.amounts_micros for item in (*clearing.closed_periods, clearing.open_period))
+    calls = advance_calls(
+        parameters,
+        clearing.calls,
+        clearing.payments_micros,
+        debts_micros + clearing.arrears_micros - clearing.deposits_micros,
+        (interval + 1) * INTERVAL_MS,
+        clearing.complete_until_ms,
+    )
+    return replace(clearing, required_micros=required_micros, calls=calls)
 
 
 def list_accounts(clearing: Clearing) -> list[Account]:
@@ -206,6 +230,8 @@ def list_accounts(clearing: Clearing) -> list[Account]:
             clearing.arrears_micros.tolist(),
             clearing.payments_micros.tolist(),
             compute_payable(clearing).tolist(),
+            clearing.calls.called_micros.tolist(),
+            repeat(clearing.calls.due_ms),
         )
     )
 

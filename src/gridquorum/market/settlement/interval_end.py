@@ -2,8 +2,10 @@
 
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.credit.cases import flag_overdue_calls
 from gridquorum.market.credit.meter_cases import record_findings
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.metering import has_all_readings, measure_interval
@@ -49,9 +51,12 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
     accounts, summary, bills = bill_interval(
         topology, accounts, position, measured.deliveries, measured.undecided_feeders, salts
     )
+    overdue_sites = set(np.flatnonzero(accounts.clearing.calls.overdue_micros).tolist())
+    overdue_sites.difference_update(topology.get_departed_sites(interval))
     document = Document([encode(summary), *map(encode, bills)])
     return replace(
         accounts,
+        cases=flag_overdue_calls(accounts.cases, overdue_sites, height),
         unsettled_interval=interval + 1,
         settlement_deadline_ms=None,
         bills=BillsReference(interval, height, document.root),

@@ -1,0 +1,44 @@
+"""Collateral calls, which bound a member's uncovered debt by the bills of one period.
+
+An unpaid invoice shows only after its period, payment term and grace, and its site draws all that time. So
+several times a period each site's debt beyond its deposit is called, and is due by the next call.
+"""
+
+from typing import Annotated, Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.columns import BY_SITE
+from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.parameters import BillingParameters
+from gridquorum.protocol.units import DAY_MS, Int64Array
+
+# A debt spans at most two calls. The third leaves time to record the payments that were due.
+CALLS_PER_PERIOD: Final = 3
+
+
+class Calls(Record, frozen=True):
+    # What is unpaid of the current call, and the part of it that an earlier call had already asked for.
+    called_micros: Annotated[Int64Array, BY_SITE]
+    overdue_micros: Annotated[Int64Array, BY_SITE]
+    due_ms: int = 0
+
+
+def advance_calls(
+    parameters: BillingParameters,
+    calls: Calls,
+    payments_micros: Int64Array,
+    uncovered_micros: Int64Array,
+    time_ms: int,
+    complete_until_ms: int,
+) -> Calls:
+    """`payments_micros` is since the last bills, and `uncovered_micros` is each debt beyond its deposit."""
+    paid_micros = payments_micros.clip(0)
+    called_micros = np.minimum(calls.called_micros - paid_micros, uncovered_micros).clip(0)
+    overdue_micros = np.minimum(calls.overdue_micros - paid_micros, called_micros).clip(0)
+    # Only a record that is complete past the due date shows that a call is unpaid.
+    if calls.due_ms > (complete_until_ms if called_micros.any() else time_ms):
+        return replace(calls, called_micros=called_micros, overdue_micros=overdue_micros)
+    due_ms = time_ms + parameters.period_day_count * DAY_MS // CALLS_PER_PERIOD
+    return Calls(uncovered_micros.clip(0), called_micros, due_ms)
