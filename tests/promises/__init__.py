@@ -1,1 +1,1 @@
-"""Fault campaigns on real processes, and a checker of their histories (docs/promises.md)."""
+"""Fault campaigns on real processes, and a checker of their histories (see README.md)."""
