@@ -32,7 +32,7 @@ from gridquorum.storage.store import DEFAULT_LIMITS
 RELAY_COUNT = 31
 SOLVES_PER_DAY = 128
 IDLE_BLOCKS_PER_DAY = DAY_MS // IDLE_BLOCK_INTERVAL_MS
-# With the certificate of 31 validators; see docs/storage.md.
+# With the certificate of 31 validators; see docs/performance.md.
 HEADER_BYTES = 1620
 SEGMENT_BLOCK_COUNT = DEFAULT_LIMITS.archive_block_count
 SEGMENT_MINUTES = SEGMENT_BLOCK_COUNT * IDLE_BLOCK_INTERVAL_MS // MINUTE_MS

@@ -1,4 +1,4 @@
-"""Plays every attack on one district, and prints the table of docs/threat-model.md.
+"""Plays every attack on one district, and prints the table of tests/attacks/README.md.
 
 Run it from the repository's root: python -m benchmarks.attacks SCENARIO_DIRECTORY
 It exits with 1 if a feasible solve failed, an honest site was flagged, a rejected value changed a price,

@@ -36,3 +36,15 @@ estimated interval.
 
 Both the audit's two snapshots and the statement's scan of all headers proved too slow at a real ledger's block rate, and
 were replaced; see [soak.md](soak.md).
+
+## Speed with the archive format of release 0.1.0
+
+Signatures and certificates are checked on all cores (`--jobs`). Execution runs in parallel from the genesis and from
+each snapshot, of which a validator archives one per 8,192 blocks (about 5 hours). A validator that was wiped has none
+for the blocks that it fetched; one core executes those about 650 times faster than the time they cover.
+
+A soak's day at 400 sites, with 1.04 million signatures, takes 23 s with `--jobs 8`: 3,700 times
+faster than the time it covers. On 8 cores, a day with 31 validators and 7,800 blocks takes 56 s. On 12 cores, the soak's month takes 126 s.
+
+A statement makes 6 to 12 reads per interval. From a copy, an hour takes 1.1 s and that month 28 s. Running validators
+limit a client's share of their time, so it is several times slower from them.

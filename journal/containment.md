@@ -136,7 +136,7 @@ and by convexity bounds the gain from above.
 A full-size month takes hours on one core, so its agents were split over four processes that each executed the same blocks.
 At 12 sites that gave the same counts as one process. Before the rule for accomplices, four such months (seeds 77 to 80, 13,224
 solves) and four of 100 sites (seeds 21 and 22) had no flag, penalty, cap, suspect or failed solve. Neither had two more full-size months
-(seed 81, 6,600 solves) before the rule for defaulters. The runs with that rule are in `docs/threat-model.md`. Two more of 100 sites (seed 94, 6,619 solves)
+(seed 81, 6,600 solves) before the rule for defaulters. The runs with that rule are in `tests/attacks/README.md`. Two more of 100 sites (seed 94, 6,619 solves)
 were clean too, but the command exits 1 for that seed, because no standby boiler had a first run in its autumn.
 
 ## Also found

@@ -81,7 +81,7 @@ A real district waited 293 s for a solve, and a model up to 744 s. Three trigger
 another or in an interval's last minute, and the adaptive threshold ignored 535 kW in a 17 MW district. All of it saved solves that cost a
 second each. The sections above describe that design (commit 8a07f2c); the cap, the spreading and the infeasible shifts still hold.
 
-The rule is now: unplanned drift so far, plus the change in power over 15 minutes, against 0.5% of the draw. Figures are in `docs/meters.md`.
+The rule is now: unplanned drift so far, plus the change in power over 15 minutes, against 0.5% of the draw. Figures are in `docs/performance.md`.
 
 | Question | Choice | The others |
 | --- | --- | --- |
@@ -108,3 +108,26 @@ at most that share, which leaves 2% - 0.75% for the threshold and an earlier off
 - A load that fluctuates would sign every 4 s. Small steps therefore spend an allowance, and without it the meter reports 20 s means, which
   also averages the noise that the ledger sees. With 5% of noise per second on every site, 400 meters still signed 257 times an hour each, and caused 220
   solves an hour. A threshold that adapts to such noise is what failed before, so it stays a parameter.
+
+## The delay by kind of step
+
+`python -m tests.market.drift_model` runs the real signing policy and drift rules for 400 sites and 65 MW, with a block every 2 s and
+1.5 s per solve. Each step is 2% of the draw, and is timed until the end of a solve that plans at least half of it.
+
+| Step | Steps | Median / p99 / maximum, in seconds |
+| --- | --- | --- |
+| On one site, at any offset | 500 | 6.5 / 7.5 / 12 |
+| From 15 s before a boundary to 10 s after it | 100 | 6.5 / 13 / 13 |
+| Just after a solve starts | 1,000 | 6.5 / 7 / 8 |
+| In bursts of ten on one site | 1,000 | 6.5 / 8 / 12 |
+| Spread over all sites; and with `--draw-mw 17` | 200; 150 | 8 / 9 / 9; 9 / 14 / 14 |
+| Beside a lying meter | 200 | 6 / 7.5 / 8 |
+| On a meter that has spent its allowance | 200 | 46 / 46 / 46 |
+
+Real validators agree with it. In a `gridquorum trial` of 40 agents and 4 validators on the wall clock, 48 steps reached every site's set-points after a
+median of 6 s. All took under 9 s but six, of up to 33 s, while the shared machine had six times more work than cores. In `gridquorum simulate`
+with 400 sites and 31 validators on that machine, 12 steps took 5 to 11 s.
+
+With forecast errors of 3%, the district has about two solves per interval, and a meter signs 68 readings an hour, of 163 bytes each.
+**One lying meter** can add 1,944 solves a day. At 400 sites such a solve has 2.7 MB of bids and rows, or 0.36 MB compressed, which makes 0.7 GB of
+archive a day. It can also send readings at any key's rate, which is 0.4 GB a day through each relay.

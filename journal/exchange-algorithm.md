@@ -143,7 +143,7 @@ The options, on the first set and in the order tried. The first five are from a 
 
 ## Fewer rounds, second attempt
 Six unseen districts of 400 sites took a warm median of 11 rounds and at most 24 before these changes, and the four of
-`docs/exchange.md` take 10 and at most 16 after them (9 and 17 before). The aim was 15 and 40, so no accuracy was traded for
+the manual take 10 and at most 16 after them (9 and 17 before). The aim was 15 and 40, so no accuracy was traded for
 rounds. Means on the 8 ordinary districts, in the floating-point model; differences under one round are noise.
 
 | Option | Cold | Roll | Drift | Outage | Worst gap |

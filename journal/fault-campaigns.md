@@ -2,7 +2,7 @@
 
 The deterministic simulator has no CPU cost, no sockets and rarely 31 validators. The campaigns run the real
 processes under each fault, and a checker that shares no code with them judges what clients saw
-(`docs/promises.md`). No run broke a safety check. Every defect was one of progress or of resources, and the
+(`tests/promises/README.md`). No run broke a safety check. Every defect was one of progress or of resources, and the
 worst did not show with 7 validators.
 
 All times are single runs with 400 sites, 31 validators and `--min-rounds 20`, on a 32-core virtual machine that
@@ -193,7 +193,7 @@ without a warning. They were rollbacks to a copy that had no floor.
 | 6a42cd1 | 101,000 simulator seeds; all campaigns but `lying`; `lying` | Passed |
 | feeaa80 | All campaigns in one district; network partitions and two power losses | Passed; 6.8 s, and 21.5 s under a flood |
 | f7bd474 | `outages halts lying`; 1,000 simulator seeds | Passed |
-| e0d51f1 | `phases outages halts`; `byzantine mixed lying floods` with 10 ms of added round trip; network partitions and two power losses | Passed, with `billed` and `repaid`; the tables of `docs/promises.md` |
+| e0d51f1 | `phases outages halts`; `byzantine mixed lying floods` with 10 ms of added round trip; network partitions and two power losses | Passed, with `billed` and `repaid`; the tables below |
 
 On one overloaded machine (20 of 32 vCPUs, at a load of 33 to 65), all campaigns of e0d51f1 passed in one district. Solves took 7 to 30 s.
 
@@ -217,3 +217,41 @@ A reader who wrote none of them compared every changed test, the soak's verdict 
 | The simulator draws long solves, and has two more adversaries | Every seed is a new schedule, so earlier sweeps do not cover this code. |
 | The oracle has two more solver attempts | As strict: they accept no larger error than the last one did. |
 | The soak limits `wrong_solve` rejections by the number of pauses | Stricter. |
+
+## The results for release 0.1.0
+
+Three runs of commit e0d51f1, with 400 sites, passed every check. The 31 validators had a 2-vCPU AMD EPYC virtual machine each,
+and the sites four with 8 vCPUs. Such machines differ in speed by up to a factor of 2.
+
+| Campaigns | Round trip | Solves | Receipts | Billed intervals |
+| --- | --- | --- | --- | --- |
+| `phases outages halts` | 3 ms | 22 | 288,538 | 14 |
+| `byzantine mixed lying floods` | 13 ms | 50 | 736,421 | 32 |
+| `none --solves 16 --min-rounds 100`, with network partitions of 21/10, 20/11 and 15/16, and power losses | 3 ms | 16 | 683,512 | 7 |
+
+| Fault of the next ten leaders, at 3 ms | Slowest solve, s | Fault of the next ten leaders, at 13 ms | Slowest solve, s |
+| --- | --- | --- | --- |
+| `crash`, also at each phase | 2.8 | `equivocate`, `withhold`, `censor`, `forge` | 4.7 |
+| `pause`, also at each phase | 4.3 | `delay`, `corrupt_tags` | 6.7 |
+| `partition`, `split` 21/10 | 3.2 | Mixes | 6.4 |
+| `wipe`, `rollback` | 2.5 | Mixes, with up to 50 lying sites | 15.2 |
+
+The slowest of these solves had 80 rounds, and the others 21 to 44. Apart from the halts below, no solve or entry waited over 3.0 s for a block.
+
+The floods ran with 50 sites lying and ten validators down. Validators' requests took a solve to 8.2 s, their
+batches to 7.4 s, and the other kinds to at most 5.9 s. A validator's memory peaked at 355 MiB.
+
+| Halt | Seconds from healing or restart to the next block |
+| --- | --- |
+| `split` 20/11 and 15/16, for 6 s | 0.3 and 0.2 |
+| Three simulated hours | 0.8 |
+| SIGKILL of all validators | 2.1 |
+| Network partitions of 20/11 and 15/16, for 20 s | 1.3 and 1.0 |
+| Power loss on all 31 machines, twice | 4.7 and 4.1 |
+
+All seven campaigns in one district also passed on one machine, on 20 vCPUs that other jobs shared: 71 solves and 1,033,328 receipts.
+There the slowest solve took 30.4 s, and the longest wait for a block with an honest quorum 7.1 s.
+
+`python -m tests.simulator --validators N --seeds 0:COUNT` passes 90,000 seeds with 4 validators, 9,000 with 7 and
+1,000 with 31, and 1,000 with `--handover`. Each of the first three has at least 50 views under faults. They take about
+38 CPU hours.

@@ -2,7 +2,7 @@
 
 ## Problem
 Honest meters on a feeder disagree by up to 3%. A large site that reads 25% low must have its money held
-within two hours, a small one eventually, and no honest site at all. Current figures are in `docs/market.md`.
+within two hours, a small one eventually, and no honest site at all. Current figures are in `docs/performance.md`.
 
 ## Design
 - A band around honest error detects large gaps in one or two intervals, but never sees a small site.
@@ -142,7 +142,7 @@ shortfall matched the step. The rest scored 65 to 97 against a threshold of 100,
 | **The fourth row with a score of 64, and only if no shortfall explains half** | 4 | 14% |
 
 The highest honest score was 10 on these seeds and 29 on the next. 64 is the cautious choice: just after a restart the prediction's error
-is the same in every sample, so 49 needs only 3.9 standard deviations of one sample's noise. Fresh seeds 61-63 are in `docs/market.md`. Their
+is the same in every sample, so 49 needs only 3.9 standard deviations of one sample's noise. Fresh seeds 61-63 are in `docs/performance.md`. Their
 13,410 coincidences named no honest site.
 
 ## A false alarm from noise
@@ -196,7 +196,7 @@ Seeds 1-3, with 900 to 1,200 large thieves and as many lying check meters per ro
 | **Only close matches; without one, every site that is large enough** | 99.9% | 99.6% | 5% / 98% |
 
 The rational thief bids as it meters, since that avoids the deviation adder, and within two hours it looks like a lying check meter. Holding its
-money was judged worth more than sparing neighbours a hold that is returned. The price of dropping the filter is in `docs/meters.md`: fewer thieves are named
+money was judged worth more than sparing neighbours a hold that is returned. The price of dropping the filter is in `docs/performance.md`: fewer thieves are named
 on the ledger, and a few are missed whose theft coincides with a large change in the mix of loads.
 
 The first margin was one standard deviation plus five of the baseline's, with an alarm at 10. Honest months peaked at 0.16 of that alarm, so it

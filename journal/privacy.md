@@ -80,3 +80,24 @@ Two 200-round runs of one generated district had gaps of 0.0005% and 0.036%, and
 0.026% with every factor at 1.05, and 0.009 to 0.030% over six random draws. So the two draws of one district above understated the mask's
 cost tenfold. The loss is at most the mask's 5% of the curtailment that it prevents or causes, so it reaches 0.1% only if curtailment worth 2% of
 the district's cost lies within 5% of the price. The mask stays on.
+
+## The figures for release 0.1.0
+
+| Estimated within 1% / 5% of the truth | Without the mask | With it |
+| --- | --- | --- |
+| 90 curtailment costs, after 4 hours | 14% / 14% | 1% / 14% |
+| ... after 6 solves with the import limit cut by a fifth | 38% / 38% | 7% / 38% |
+| The grid's import tariff, by interval, after 4 hours | 71% / 71% | 71% / 71% |
+| ... by any member, from published prices alone | 57% / 69% | 58% / 69% |
+
+| District | Largest added cost gap | Largest loss of a site, per its payments |
+| --- | --- | --- |
+| 400 sites | 0.003% | 0.19% |
+| 100 sites | 0.004% | 0.13% |
+| 12 sites, if the mask is turned on | 0.026% | 0.32% |
+| 400 sites, of which one can curtail 880 kW at almost the peak price (`benchmarks.resolve --seed 271 --season summer`) | 0.036% | Not measured |
+| 2 sites with a curtailment cost 2.5% above the tariff, if it is turned on | 1.25% | 1.2% |
+
+Each of the first three rows is the worst of a normal day, a cut import limit, and cheap curtailment:
+`python -m benchmarks.privacy cost SCENARIO... --defence default`, also with `--import-factor 0.8` and with
+`--curtailment-factor 0.25`. The last row is the scenario `benchmarks/privacy/two_sites` with `--draws 20`.

@@ -56,7 +56,7 @@ all bids are late once, in bursts or always. Percentages are the worst lost oppo
 | **And a level is lowered only when half of the steps have answered it** | 0.07% | 25.8 |
 
 Solves without late bids are unchanged. With 10% of the sites and the energy centre late, the median warm solve of 4
-districts went from 14 to 16 rounds, and the longest from 30 to 37; in those of `docs/exchange.md`, from 16/22 to 18/31.
+districts went from 14 to 16 rounds, and the longest from 30 to 37; in those of the manual, from 16/22 to 18/31.
 Delaying the largest sites that stay below half of
 the steps, or all small ones, reached 0.30% in 96 solves. The second rule ends in the last quarter of the timeout, since
 it makes closing up to five times as long.

@@ -87,7 +87,7 @@ of a busy machine. One run each:
 
 ## Commands
 One run each at e5f48e1 on the idle 32-core machine, with start-up. [soak.md](soak.md) has the long audits, and
-`docs/storage.md` the reads at old heights.
+`journal/soak.md` the reads at old heights.
 
 | Command | Small, s | Large, s |
 | --- | --- | --- |

@@ -245,3 +245,24 @@ handshakes of the sites that redial it and are refused until it has rejoined; 40
 
 The day with 31 validators was not repeated to its end. On 20 cores at a load of 45 it would have taken half an hour, and was stopped after
 27 solves. So the miss of 5 s above stands for ten validators that return at once on a shared machine.
+
+## The figures for release 0.1.0
+
+`python -m benchmarks.soak DIRECTORY --reading-seconds 900 --seed 84`, on 12 cores of that machine while the others were busy: 30 days, 400
+sites, 4 validators, 47,000 blocks and 2 GB. That run had the archive format of release 0.1.0. A real month has 1.3 million blocks, and was not run. The last four rows are from
+such a month on an 8-core virtual machine, with `python -m benchmarks.reads DIRECTORY` on day 29, while solves ran back to back.
+
+| Item | Value |
+| --- | --- |
+| Log, spare segments and snapshots | Daily medians of 135 to 215 MB |
+| A validator's memory | 122 MB in the first week and 129 MB in the last; the peak of any is 160 MB |
+| A restarted / a wiped validator votes, at worst | After 3.1 / 2.8 s (medians 1.9 / 1.3 s), and 0.3 s more to start Python |
+| A re-solve during which a restarted / a wiped validator returns | 3% / 16% slower per round (medians of 31 / 9). The latter is about 65 ms, and misses the goal of 10%. |
+| A wiped validator fetches the history | A day of it in about 23 s, if no solve runs |
+| Opening the store | 0.4 s |
+| A verified header / schedule / block at a random height, median | 1 / 7 / 15 ms |
+| ... p99 | 19 / 35 / 201 ms |
+| Moving / restoring 40 segments (1.8 GB) | 11 / 9 s |
+
+`python -m benchmarks.recovery`, with 400 sites and 31 validators on an idle 32-core machine: a follower that restarts, or
+starts with an empty disk, during a solve of 120 rounds slows it by 0.1% and 1.6%, and votes after at most 2.4 s.

@@ -78,7 +78,7 @@ have chosen. The first version let closing proceed during the grace period; a re
 its price error was 0.0064 against the test's 0.005.
 
 ## Open
-The study on fresh seeds is in `docs/exchange.md`; it misses the targets for prices, cost and lost opportunity in 0.4% to 5.5% of the solves.
+The study on fresh seeds is in `docs/performance.md`; it misses the targets for prices, cost and lost opportunity in 0.4% to 5.5% of the solves.
 Its first run also found two faults of the comparison itself: unmetered sites ran out of credit, and the oracle's fit bought deviations
 at prices above its fixed penalty. The 12 districts that they affected were run again.
 
@@ -87,3 +87,19 @@ at prices above its fixed penalty. The 12 districts that they affected were run 
 - Seed 20167 failed a feasible solve in round 181, when it was overdue.
 - Late sites take far more rounds than in 0.1.0: at most 135 for a warm solve instead of 31.
 - The accuracy measure adds two passes over the sites. A round of 400 took 6.0 and 9.6 ms instead of 3.9 and 5.4, alternating on a busy machine.
+
+## Rounds per solve after the rebuild
+
+Each row below is `python -m benchmarks.rounds ARGUMENTS`. Rounds are median/maximum; *warm* is rolls and drift, and *outage* is the
+energy centre's CHP failing or returning. The percentages are the worst of all solves.
+
+| Arguments | Cold | Warm | Outage | Cost gap | Lost opportunity |
+| --- | --- | --- | --- | --- | --- |
+| `400:winter:52 400:spring:51 400:summer:53 400:autumn:54 --steps rdrrdrordrr` | 28/42 | 10/22 | 30/38 | | |
+| `40:winter:61 40:spring:62 100:summer:63 100:autumn:64 --steps rdrordr --check --fault missing` | 50/89 | 10/47 | 42/68 | 0.017% | 0.12% |
+| ... `--fault silent` (the cold solve includes 80 rounds of grace) | 81/82 | 10/28 | 32/38 | 0.017% | 0.07% |
+| ... `--fault late` | 99/146 | 24/135 | 74/197 | 0.012% | 0.12% |
+| ... `--fault grid` | 71/82 | 23/38 | 52/97 | 0.014% | 0.09% |
+
+`python -m benchmarks.execute_block` times one round with its request tree: 6 ms of CPU for 400 sites, and 54 ms for 4,000. A
+solve's last block also checks one signature per site, and takes about 40 ms for 400.

@@ -93,7 +93,7 @@ of earlier chunks. Options that lost:
 A wrong guess: `omit_defaults` did not drop the index's new field from a chunk of the old format, so release 0.1.0 could not have read it. A test of
 the raw index found that.
 
-`docs/storage.md` has the sizes. When every round asked every site (11 bids per site and solve), the same benchmark gave 16.0 GB for the run's 169 solves a day,
+`docs/performance.md` has the sizes. When every round asked every site (11 bids per site and solve), the same benchmark gave 16.0 GB for the run's 169 solves a day,
 or 13.7 GB for 128. Scaling by solves understates the bases, which are per segment, by up to 0.3 GB.
 
 Times on a busy machine, for 34 minutes of a recorded 4,000-site district tiled to 40,000, with 1.6 million entries:
@@ -119,3 +119,12 @@ Deltas against an earlier frame would also let one damaged frame take the later 
 
 The state takes 9.4 kB per site, or 377 MB. It was encoded twice per checkpoint, and decompressed on the event loop for every peer that asked. It is now
 encoded once, and sent as stored, at about a third of that size. It is still hashed whole at each checkpoint and sent in one frame, which is what breaks next.
+
+## The wait for a sync
+
+`python benchmarks/storage_log.py`: 31 validators on one disk, 355 KB bodies, range of three medians.
+
+| Time that a round waits for storage | ms |
+| --- | --- |
+| Recycled log segments (the steady state) | 1.9-2.5 |
+| New log segments (until the first segment is dropped) | 4.2-5.3 |

@@ -73,3 +73,15 @@ takes 17.3, 18.3 and 25.9 us, against 14.8, 15.4 and 17.7 us before (`benchmarks
 
 The first leader that predicted digests passed with the endless loop planted again: its own honest proposal ended the term before
 the pool overflowed. It now withholds that proposal, and the planted loop hangs the test.
+
+## Costs per frame and connection
+
+`python benchmarks/transport.py` measures both ends together, over loopback. These are the ranges of three runs on
+a shared AMD EPYC virtual machine, with Python 3.11 and OpenSSL 3.0.
+
+| Cost | |
+| --- | --- |
+| A frame of 900 B (a bid) | 17-22 us of CPU |
+| A frame of 7,000 B (an update) | 24-32 us of CPU |
+| A handshake | 1.9-2.0 ms of CPU |
+| A connection | 44 KiB, without the kernel's buffers |

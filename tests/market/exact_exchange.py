@@ -1,4 +1,4 @@
-"""The formulas of docs/exchange.md in Python integers, which cannot overflow, with products for shifts."""
+"""The formulas of market/exchange/update.py in unbounded integers, with products for shifts."""
 
 import numpy as np
 

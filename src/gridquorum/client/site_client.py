@@ -1,4 +1,11 @@
-"""A site's client: it follows the rounds through a relay and f standbys."""
+"""A site's client: it follows the rounds through a relay and f standbys.
+
+A site's first relay is validator `site % n`. Its standbys are in an order derived from its key, so the sites
+of a failed relay scatter. The site tells each standby which validators it prefers to that one. While all of
+those are down or were silent for a round, that standby acts as the relay, so a paused validator costs its
+sites one round at most. After a missed round the first standby pushes the request too, and after two all do.
+They also push a row that is overdue.
+"""
 
 from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple

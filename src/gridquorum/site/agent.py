@@ -1,4 +1,19 @@
-"""Connects an agent core to the validators."""
+"""Connects an agent core to the validators.
+
+Together with `AgentCore`, it keeps these rules:
+
+- It answers only the latest finalized request, and only after adopting the row in force.
+- It syncs a solve's number before it signs that solve's first bid. After a restart it skips the rest of that
+  solve.
+- It signs no vector that fails the validators' convexity check.
+- It adopts the plan behind its published bid, or the nearest feasible plan if it was held. It adopts only the
+  intervals that the schedule binds. Until the next block has said which those are, it goes by its own clock.
+- It submits a fallback at the start. It recomputes the fallback hourly and after `request_solve()`, and
+  replaces it if the mean change in a market exceeds 2% of the connection's width.
+- Inputs are frozen for a solve. After changing the planner's inputs, call `request_solve()`.
+- Its sequence numbers start from the clock. If the clock is set back across a restart, fallbacks and solve
+  requests are rejected as replays until it has caught up.
+"""
 
 import asyncio
 import contextlib

@@ -1,4 +1,13 @@
-"""The format of the log: segments of checksummed frames, addressed by one ever-growing position."""
+"""The format of the log: segments of checksummed frames, addressed by one ever-growing position.
+
+A log frame is the segment's random salt (8 bytes), a checksum (4), the kind (1), the payload's size (4), the
+log position that was durable before the write (8) and the payload. Integers are little-endian, and payloads
+use the ledger's MessagePack encoding. A body is written once; block and commit frames refer to its position.
+
+Each sync is followed by a marker frame, which is not itself synced. If a power loss drops the marker and the
+frames of that last sync are damaged too, the damage looks like a torn tail. Like a restored backup, it is
+caught only when the validator asks its peers for its latest votes.
+"""
 
 import re
 import struct

@@ -1,7 +1,31 @@
 """The exchange update in integers: relaxed ADMM with a step for each site, market and interval.
 
-docs/exchange.md gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
+journal/exchange-algorithm.md has the evidence for the constants.
 The limits below keep every intermediate value within int64.
+
+Power is in W, and prices are in 2^-24 units of account per kWh. The reference z, step d and weight w exist
+per site, market and interval. A site answers
+
+    x = argmin  cost(x) / dt + price . x + sum((x - z)^2 / (2 d))
+
+and validators compute, with sums over sites:
+
+    g  = (z - x) / d - price                 # marginal cost, from the request that x answers
+    s  = (sum(x) - target) / sum(d)
+    a  = d |g + price + s| + |x - previous x| + 8
+    b  = d |g - previous g| + d |s| + 8
+    w  = clip(w 4^((a - b) / (a + b)), minimum, 5.7)
+    d' = width * w * step_scale / max(1, |price|), rounded to a power of two
+    price' = -sum(d' g) / sum(d')
+    z' = x - 5/4 d' (sum(x) - target) / sum(d') - r d' (g + price')
+
+With d' = d, r = 0 and 1 in place of 5/4, this is the exchange form of ADMM. r is 1/2 while searching after
+round 1, and otherwise 0. width is the distance between the site's signed bounds. A price moves by the
+imbalance over the sum of the steps, so the minimum weight halves wherever an imbalance persists, and a small
+shortage soon reaches a costly device. At infeasible_price the price stays, and the imbalance counts as 0.
+
+A cold solve starts from z = 0, w = 1 and starting_prices. A warm one starts from the last published vectors,
+prices and weights, never from a failed solve.
 """
 
 from collections.abc import Iterator

@@ -1,7 +1,7 @@
 """Adapts the step of each site, market and interval: step = width * weight * step_scale.
 
 The factors are base-2 logarithms in 1 / OCTAVE, so a product is a sum of 16-bit integers.
-docs/exchange.md gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
+update.py gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
 """
 
 from math import isqrt

@@ -1,4 +1,15 @@
-"""Reads profile CSV files into a forecast with exactly one value per interval."""
+"""Reads profile CSV files into a forecast with exactly one value per interval.
+
+Besides a clean file, these are read correctly:
+
+- Text in UTF-8, or in UTF-16 with a byte-order mark, with any line ends.
+- Fields separated by commas, semicolons, tabs or bars, with quotes or spaces.
+- Titles above the header, and names in any letter case, with spaces for underscores.
+- Rows in any order, every 15, 30 or 60 minutes; empty rows, `# ` comments and a last row of totals.
+- ISO 8601 times, local times such as `11.01.2027 07:30` or `1/11/27 7:30 AM`, and a date and time in two
+  columns. A year-first time without an offset is refused, unless the time zone equals UTC then.
+- One decimal mark per file, exponents, percent and currency signs, and unambiguous thousands separators.
+"""
 
 import datetime
 from collections.abc import Collection, Mapping
