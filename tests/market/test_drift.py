@@ -151,8 +151,8 @@ def test_only_the_infeasible_shift_is_dropped():
     assert any(end.is_retried for end in district.solve_ends)
     assert district.solve_ends[-1].failure is None
     electricity, heat = district.state.accounts.metering.drift.accounts
-    assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=1_000), 0)
-    assert (heat.scheduled_qwh, heat.written_off_qwh) == (0, pytest.approx(400_000, abs=1_000))
+    assert (electricity.scheduled_qwh, electricity.written_off_qwh) == (pytest.approx(400_000, abs=20), 0)
+    assert (heat.scheduled_qwh, heat.written_off_qwh) == (0, pytest.approx(400_000, abs=20))
 
 
 def test_restored_snapshot_and_competing_blocks_give_the_same_roots():

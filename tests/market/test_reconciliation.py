@@ -12,6 +12,7 @@ from tests.market.district import District, create_key
 from tests.market.metered_district import NOISE, START_INTERVAL, MeteredDistrict, create_scenario
 
 LOADS_KW = [2_000, 1_500, 800, 400, 200, 100]
+SPIKE_PRICE = 4
 
 
 def start_district(seed=0):
@@ -163,7 +164,8 @@ def test_liar_whose_own_deviation_hides_its_shortfall_is_held(seed):
         LoadStep(sites=("site-1",), market="electricity", delta_kw=1200, at_minute=0)
     )
     district.run(7, lost_meters=(len(LOADS_KW),))
-    assert 1 in list_held_sites(district)
+    # No site matches the gap, so site 0 is a suspect by its size.
+    assert list_held_sites(district) == [0, 1]
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -331,6 +333,43 @@ def test_thief_beside_an_absent_meter_has_its_money_held_within_two_hours(absenc
     # The feeder's account also has the meter errors since the neighbour's meter failed.
     assert district.bills[-1][0].held_micros == district.accounts.funds.unexplained_micros[0]
     assert district.bills[-1][0].held_micros > 0.9 * 1_250 * 2 * 200_000
+
+
+def test_honest_site_with_a_suspended_meter_has_at_most_its_deposit_held_for_a_thief():
+    district = MeteredDistrict(create_scenario([5_000, *LOADS_KW[1:]], **NOISE))
+    district.publish()
+    district.run(8)
+    district.physics.start_event(SiteAttack(sites=("site-5",), mode="meter_rollback", at_minute=0))
+    attack(district, "meter_scale", 0.75)
+    district.run(40)
+    bills = district.bills[-1]
+    assert bills[5].held_micros <= 1.5 * bills[5].deposit_micros
+    assert bills[0].held_micros == district.accounts.funds.unexplained_micros[0] > 5 * bills[5].held_micros
+
+
+def run_with_silent_spike(delta_kw, lost_meters, spike_count):
+    """Site 1 draws `delta_kw` beyond its row during a price spike. Return what each site pays."""
+    district = MeteredDistrict(create_scenario(LOADS_KW, **NOISE))
+    district.publish(
+        price=np.where((np.arange(96) >= 8) & (np.arange(96) < 8 + spike_count), SPIKE_PRICE, 0.2)
+    )
+    district.run(8)
+    step = LoadStep(sites=("site-1",), market="electricity", delta_kw=delta_kw, at_minute=0)
+    district.physics.start_event(step)
+    district.run(spike_count, lost_meters)
+    district.physics.end_event(step)
+    district.run(6 - spike_count, lost_meters)
+    district.run(6)
+    assert district.flags == []
+    return np.array([district.sum_lines(site) for site in range(len(LOADS_KW))]) / 1e6
+
+
+@pytest.mark.parametrize(("delta_kw", "spike_count"), [(1_400, 1), (1_400, 6), (0, 6)])
+def test_withholding_readings_does_not_average_away_a_price_spike(delta_kw, spike_count):
+    reported, withheld = (run_with_silent_spike(delta_kw, lost, spike_count) for lost in ((), (1,)))
+    # The meters' tolerances hide 3% of the feeder's energy.
+    tolerance = 0.03 * (sum(LOADS_KW) + delta_kw) * spike_count / 4 * SPIKE_PRICE
+    assert withheld == pytest.approx(reported, abs=tolerance)
 
 
 @pytest.mark.parametrize("delta_kw", [-2_300, 700])

@@ -91,7 +91,10 @@ class Driver:
         restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
         self._commit([*map(self._sign_fallback, faulty_sites), *restrictions], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, ())
-        parent = structs.replace(self.state, solve=None)
+        # The oracle knows no credit limits, and losses can limit a draw beyond the last row.
+        accounts = self.state.accounts
+        credit = structs.replace(accounts.credit, available_micros=np.full(len(self.keys), 1 << 60))
+        parent = structs.replace(self.state, solve=None, accounts=structs.replace(accounts, credit=credit))
         self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
         result = Result(KINDS[step], *self._run_rounds())
         if not result.is_published:

@@ -42,6 +42,8 @@ class LineKind(IntEnum):
     MISSED_ROW = 13
     # A feeder's rent was negative, as after its limit fell. The sites that gained by its price cover that.
     FEEDER_SHORTFALL = 14
+    # The check meter showed energy at a premium while the site's meter was silent, and no correction paid it.
+    SILENT_PREMIUM = 15
 
 
 class Line(Record, frozen=True):

@@ -74,6 +74,10 @@ export const LINE_KINDS = {
     name: "Missed row",
     text: "Your site left more than an eighth of its row undelivered, so that energy is settled at the usual price.",
   },
+  silent_premium: {
+    name: "Premium while silent",
+    text: "Your meter was silent while the feeder's check meter showed extra energy at an unusual price.",
+  },
   feeder_shortfall: {
     name: "Feeder shortfall",
     text: "Your feeder bought back more energy than its rent covers, so your site returns part of its gain.",

@@ -51,6 +51,8 @@ class Funds(Record, frozen=True):
     held_micros: Annotated[Int64Array, BY_SITE]
     # The value of unexplained energy that no site has been charged for.
     unexplained_micros: Annotated[Int64Array, BY_FEEDER]
+    # The premiums in that value that a site may have avoided while its energy was estimated.
+    silent_premiums_micros: Annotated[Int64Array, BY_SITE]
     balancing_micros: int = 0
     # The value of the district's gap that is in doubt. The balancing account has paid it, and does not share
     # it out yet.
@@ -60,7 +62,8 @@ class Funds(Record, frozen=True):
 
 
 def create_funds(topology: Topology) -> Funds:
-    return Funds(np.zeros(topology.site_count, np.int64), np.zeros(len(topology.feeder_sites), np.int64))
+    zeros = np.zeros(topology.site_count, np.int64)
+    return Funds(zeros, np.zeros(len(topology.feeder_sites), np.int64), zeros)
 
 
 def compute_energy_lines(
@@ -127,6 +130,7 @@ class Draft:
         # A site without a feeder has the index after the last.
         self._feeders = np.array([feeder_count if item is None else item for item in topology.site_feeders])
         self._held, self._unexplained = funds.held_micros, funds.unexplained_micros.copy()
+        self._silent_premiums = funds.silent_premiums_micros
         self._district_gap, self._rent = funds.district_gap_micros, funds.rent_micros
         self.weights_qwh = compute_weights(self._gross_wh, None) * (self._is_present & self._is_member)
         has_row = self._is_member & (np.arange(site_count) < position.row_count)
@@ -250,9 +254,14 @@ class Draft:
             np.append(has_invented_energy, None in in_doubt)[self._feeders] & self._is_member
         )
         expected_wh = self._sum_by_feeder(self._gross_wh) * topology.parameters.feeder_loss_ppm // PPM
-        charges = np.where(is_in_doubt[:, None], compute_values(QWH_PER_WH * expected_wh, prices), gaps)
+        losses = compute_values(QWH_PER_WH * expected_wh, prices)
+        charges = np.where(is_in_doubt[:, None], losses, gaps)
         unexplained = self._unexplained + (gaps - charges).sum(1)
         self._unexplained = unexplained * is_in_doubt
+        released = unexplained - self._unexplained
+        # This interval's gap has the corrections that the late readings bring.
+        unpaid = released + (charges - losses).sum(1)
+        released -= self._charge_silent_premiums(unpaid, expected_wh, is_in_doubt)
         if None in in_doubt and topology.grid_sites:
             meters = topology.district_meters + topology.grid_sites
             # This gap arises outside the feeders, so it has the district's price.
@@ -261,7 +270,7 @@ class Draft:
             self._district_gap -= sum_amounts(gap_values[:, ELECTRICITY])
         else:
             self._district_gap = 0
-        amounts = (*charges.T, unexplained - self._unexplained)
+        amounts = (*charges.T, released)
         return tuple(zip(*map(self._share_by_feeder, LOSS_RATE_MARKETS, amounts), strict=True))
 
     def apply_rulings(self, cases: Cases) -> None:
@@ -283,6 +292,7 @@ class Draft:
         """A flagged site is paid nothing. It and each suspect cover the unexplained energy of their case."""
         flags, disputed = list_flags(cases), np.zeros_like(self._held)
         gap_flags = [flag for flag in flags if has_gap_account(flag)]
+        suspect_feeders = {case.flag.feeder for case in cases.open_cases.values() if case.suspects}
         for case in cases.open_cases.values():
             flag, unexplained = case.flag, self._get_unexplained(case.flag.feeder)
             for site in case.suspects:
@@ -291,7 +301,11 @@ class Draft:
                 disputed[site] = max(disputed[site], amount)
             if flag.site is not None and has_gap_account(flag):
                 site_count = len({other.site for other in gap_flags if other.feeder == flag.feeder} - {None})
-                disputed[flag.site] = max(disputed[flag.site], unexplained // site_count)
+                amount = unexplained if case.suspects else unexplained // site_count
+                if not case.suspects and flag.feeder in suspect_feeders:
+                    # The gap has other suspects, so this site's broken meter makes it only one of them.
+                    amount = min(amount, self._topology.required_deposits_micros[flag.site])
+                disputed[flag.site] = max(disputed[flag.site], amount)
         is_flagged = _create_mask(len(disputed), get_flagged_sites(cases))
         amounts = disputed - self._held
         amounts = np.where(is_flagged, np.maximum(amounts, -self.sum_lines()).clip(0), amounts)
@@ -315,7 +329,9 @@ class Draft:
         old = self._funds
         surplus = sum_amounts(self.sum_lines()) - sum_amounts(self._held - old.held_micros)
         balancing = old.balancing_micros + surplus + sum_amounts(self._unexplained - old.unexplained_micros)
-        return Funds(self._held, self._unexplained, balancing, self._district_gap, self._rent)
+        return Funds(
+            self._held, self._unexplained, self._silent_premiums, balancing, self._district_gap, self._rent
+        )
 
     def list_lines(self) -> list[tuple[Line, ...]]:
         """Return each site's lines, without those of amount 0."""
@@ -325,6 +341,32 @@ class Draft:
         lines = tuple(map(Line, kinds, markets, amounts[is_billed].tolist()))
         ends = is_billed.sum(1).cumsum().tolist()
         return [lines[start:end] for start, end in zip([0, *ends], ends, strict=False)]
+
+    def _charge_silent_premiums(
+        self, unpaid: Int64Array, losses_wh: Int64Array, is_in_doubt: Mask
+    ) -> Int64Array:
+        """Return by feeder what silent sites pay of `unpaid`, the gaps that are no longer in doubt.
+
+        A correction has the mean price of its time, so a site could draw through a spike and withhold its
+        readings. The check meter shows that energy, and the sites that were estimated pay its premium first.
+        """
+        topology, deliveries, feeders = self._topology, self._deliveries, self._feeders
+        tolerance_wh = (
+            self._sum_by_feeder(self._gross_wh) * 2 * topology.parameters.meter_tolerance_ppm // PPM
+        )
+        gaps_wh = self._compute_gaps(deliveries.net_wh) - losses_wh
+        excess_w = QWH_PER_WH * (gaps_wh - gaps_wh.clip(-tolerance_wh, tolerance_wh))
+        spans_w = topology.connections_w.sum(2)
+        excess_w = np.vstack((excess_w, np.zeros(MARKET_COUNT, np.int64)))[feeders].clip(-spans_w, spans_w)
+        premiums = compute_values(excess_w, self.premiums).clip(0).sum(1)
+        premiums = self._silent_premiums + premiums * deliveries.is_estimated[: len(feeders)]
+        charges = np.zeros_like(premiums)
+        for feeder in np.flatnonzero((unpaid > 0) & (self._sum_by_feeder(premiums) > 0)).tolist():
+            sites = topology.feeder_sites[feeder]
+            charges[sites] = scale_amounts(premiums[sites], int(unpaid[feeder]), sum_amounts(premiums[sites]))
+        self.add_line(LineKind.SILENT_PREMIUM, None, charges)
+        self._silent_premiums = premiums * np.append(is_in_doubt, False)[feeders]
+        return self._sum_by_feeder(charges)
 
     def _compute_rents(self, price: int, power_w: Int64Array) -> Int64Array:
         rents = np.zeros(self._topology.site_count, np.int64)

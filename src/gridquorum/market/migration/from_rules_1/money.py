@@ -38,6 +38,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
             Funds,
             held_micros=np.array(funds.held_micros, np.int64),
             unexplained_micros=np.array(funds.unexplained_micros, np.int64),
+            silent_premiums_micros=np.zeros_like(deposits_micros),
         ),
         "clearing": replace(clearing, reserve_micros=max(reserve_micros, 0)),
         "credit": _migrate_credit(old, deposits_micros),
