@@ -84,7 +84,6 @@ at prices above its fixed penalty. The 12 districts that they affected were run 
 
 - Four districts with a lost opportunity of 10% or more were examined. Each has a peak charge on a nearly unlimited connection. Prices that sum to slightly more than that charge
   make it worth importing everything, and a weight per interval cannot see that freedom.
-- Seed 20167 failed a feasible solve in round 181, when it was overdue.
 - Late sites take far more rounds than in 0.1.0: at most 135 for a warm solve instead of 31.
 - The accuracy measure adds two passes over the sites. A round of 400 took 6.0 and 9.6 ms instead of 3.9 and 5.4, alternating on a busy machine.
 
@@ -103,3 +102,14 @@ energy centre's CHP failing or returning. The percentages are the worst of all s
 
 `python -m benchmarks.execute_block` times one round with its request tree: 6 ms of CPU for 400 sites, and 54 ms for 4,000. A
 solve's last block also checks one signature per site, and takes about 40 ms for 400.
+
+## Two ways not to end
+**Weights that never settle.** Seed 20167 cycled between prices of -10 and -256 until it was overdue, and then failed as infeasible in round
+181. ADMM converges only if the adaptation dies out, so after each 48 steps the weights adapt in fewer of them. That solve then took 95
+rounds (77 with 30 instead of 48, 118 with halved changes, and 210 with a limit of 500 steps). On 600 fresh solves the mean went from 18.8 to
+18.5 rounds, and 9 instead of 14 took over 60. A solve that ends without a proof now fails as `UNCONVERGED`.
+
+**A supplier that withholds its bids while closing.** The others cannot balance heat without the energy centre, so the error grew and the
+search restarted at full steps. That undid closing, and the cycle repeated: 222, 237, 109 and 383 rounds in districts of 6, 30, 30 and 60
+sites. Halving the search's step scale at each restart gives 51, 22, 32 and 111. Halving it at every restart, also where no bid was missing,
+raised the honest solves that miss the lost opportunity from 10 to 13 of 480, and the worst from 0.8% to 1.7%.

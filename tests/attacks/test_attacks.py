@@ -83,6 +83,17 @@ def test_pausing_closing_neither_moves_the_prices_nor_prolongs_a_solve_for_long(
     assert district.state.accounts.penalties.due_micros == {}
 
 
+@pytest.mark.parametrize(("mode", "seed"), [("leave_closing", 2), ("pause_closing", 3)])
+def test_heat_supplier_cannot_restart_the_search_for_ever(tmp_path, mode, seed):
+    generate_scenario(tmp_path, 30, seed=seed)
+    district = ObservedDistrict(load_scenario(tmp_path))
+    centre = next(site for site in district.scenario.sites if site.kind == "energy_centre")
+    district.add_event(SiteAttack((centre.id,), mode, at_minute=15))
+    district.run_until(16)
+    assert district.solves[-1].failure is None
+    assert district.solves[-1].round_count < 100
+
+
 def test_lying_check_meter_names_no_site(scenario):
     district = play(scenario, "check_meter_scale")
     assert [(flag.rule, flag.site, flag.feeder) for flag in district.flags] == [("feeder_gap", None, 0)]

@@ -13,12 +13,13 @@ Each block that closes a round admits its bids, measures the error of the standi
    last solve delays only the end, until RETURN_ROUND_COUNT.
 2. A round is a *step* if sites with 7/8 of the step weight have answered since the last step. Only steps
    shrink the step scale or use up MAX_STEP_COUNT, so delaying bids gains a leader nothing.
-3. SEARCHING uses the full step scale. It becomes CLOSING once the error is within its target.
+3. SEARCHING uses the full step scale. It becomes CLOSING once the error is within its target, or somewhat
+   below that if the district has active sets.
 4. CLOSING shrinks the step scale in each step until the vectors balance within the feeders' limits, and then
-   enlarges it while the
-   error exceeds its target. When neither applies the solve is PUBLISHED, unless a signature is invalid: that
-   contains its site, and restarts the search. Small steps cannot move a site far, so an error beyond
-   REOPENING_ERROR_PERCENT restarts the search too.
+   enlarges it while the error exceeds its target. When neither applies the solve is PUBLISHED, unless a
+   signature is invalid: that contains its site, and restarts the search. Small steps cannot move a site far,
+   so an error beyond REOPENING_ERROR_PERCENT restarts the search too. If closing lacked a bid, that halves
+   the search's step scale, or a site that withholds its bids could repeat the same cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE is CLOSING that ignores the error and admits no further site.
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
@@ -74,6 +75,7 @@ ACTIVE_CLOSING_ERROR_PERCENT: Final = 75
 MISSING_STEP_DIVISOR: Final = 8
 MAX_STEP_COUNT: Final = 160
 MIN_STEP_SCALE: Final = 4
+MAX_HALVING_COUNT: Final = 4
 # ADMM converges only if the weights settle. After each this many steps, they adapt in fewer of them.
 ADAPTATION_STEP_COUNT: Final = 48
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
@@ -126,7 +128,8 @@ def close_round(
     is_accurate = is_overdue or accuracy.error_percent <= TARGET_ERROR_PERCENT
     step_scale, admitted = solve.exchange.step_scale, solve.bids
     if not solve.is_closing:
-        step_scale = solve.exchange.full_step_scale
+        halving_count = min(progress.reopening_count, MAX_HALVING_COUNT)
+        step_scale = max(solve.exchange.full_step_scale >> halving_count, MIN_STEP_SCALE)
     elif is_step and not is_balanced:
         step_scale = max(step_scale * 5 // 8, MIN_STEP_SCALE)
     elif is_step and not is_accurate:
@@ -140,8 +143,8 @@ def close_round(
         return replace(solve, round=solve.round + 1)
     if solve.bids.entries is not admitted.entries:
         # The other sites need their full steps to follow a jump to a held vector.
-        progress = replace(progress, phase=Phase.OVERDUE if is_overdue else Phase.SEARCHING)
-        solve = replace(solve, progress=replace(progress, price_mean=PriceMean()))
+        phase = Phase.OVERDUE if is_overdue else Phase.SEARCHING
+        solve = replace(solve, progress=Progress(phase, progress.step_count, progress.step_round))
         step_scale = solve.exchange.full_step_scale
     elif _needs_full_round(solve, observation, parameters):
         solve = include_all_sites(solve)
@@ -217,9 +220,12 @@ def _advance_progress(
     elif accuracy.error_percent <= max_error_percent and not solve.is_waiting:
         phase = Phase.CLOSING
     else:
-        return replace(progress, phase=Phase.SEARCHING, price_mean=PriceMean())
+        count = progress.reopening_count + (progress.has_missed_bid and not solve.is_waiting)
+        return Progress(Phase.SEARCHING, progress.step_count, progress.step_round, reopening_count=count)
     price_mean = progress.price_mean.add_round(solve.exchange, observation)
-    return replace(progress, phase=phase, price_mean=price_mean)
+    is_missing = _find_counted_sites(solve) & ~observation.is_accepted
+    has_missed_bid = progress.has_missed_bid or bool(is_missing.any())
+    return replace(progress, phase=phase, price_mean=price_mean, has_missed_bid=has_missed_bid)
 
 
 def _admit_bids(

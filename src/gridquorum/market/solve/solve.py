@@ -58,6 +58,9 @@ class Progress(Struct, frozen=True):
     step_count: int = 0
     # The round of the last step.
     step_round: int = 0
+    # Whether a round since the search last ended has lacked a bid, and how often such a closing has failed.
+    has_missed_bid: bool = False
+    reopening_count: int = 0
     # Of the rounds since the search last ended.
     price_mean: PriceMean = PriceMean()
 
