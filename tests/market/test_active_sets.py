@@ -5,7 +5,7 @@ import pytest
 
 from gridquorum import market
 from gridquorum.market.solve import active_set
-from gridquorum.market.solve.active_set import MAX_ACTIVE_ROUND_COUNT
+from gridquorum.market.solve.active_set import MAX_ACTIVE_ROUND_COUNT, MIN_OVERDUE_ROUND_COUNT
 from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.entries import parse_entry
@@ -136,8 +136,21 @@ def test_active_rounds_do_not_shorten_the_time_for_a_late_bid():
     assert district.commit([late_bid, *district.create_bids(excluded=[late_site])]).rejections == ()
 
 
-def test_forged_standing_answer_is_not_published():
+def test_overdue_solve_closes_with_few_full_rounds():
+    district = create_district()
+    district.demand_w[6:] *= 3
+    while not district.state.solve.is_past_closing_deadline:
+        district.commit(elapsed_ms=5000, closes_round=False)
+
+    asked_sets = run_rounds(district, district.create_bids)
+
+    assert len(asked_sets) > 4
+    assert asked_sets.count(ALL_SITES) <= 1 + len(asked_sets) // MIN_OVERDUE_ROUND_COUNT
+
+
+def test_forged_standing_answer_is_not_published(monkeypatch):
     district, forger = create_district(), SITE_COUNT - 2
+    monkeypatch.setattr(active_set, "_select_sites", lambda *_: np.arange(SITE_COUNT // 2))
     forged_rounds = []
 
     def create_entries():

@@ -7,7 +7,8 @@
 2. The error covers the standing answers at each round's prices. So the active set cannot publish prices that
    the others' signed marginal costs contradict, whoever is in it.
 3. A full round follows once the standing answers cause a large error, unless closing is within its target. A
-   smaller one suffices after PROMPT_ROUND_COUNT active rounds, in which the set has done what it can.
+   smaller one suffices after PROMPT_ROUND_COUNT active rounds, in which the set has done what it can. An
+   overdue solve has time for few full rounds, so it first runs MIN_OVERDUE_ROUND_COUNT active ones.
 4. A full round follows after MAX_ACTIVE_ROUND_COUNT active rounds in any case, and `phases.py` can demand it.
 
 journal/active-sets.md has the evidence for the constants.
@@ -21,7 +22,7 @@ from msgspec.structs import replace
 from gridquorum.market.arrays import Mask
 from gridquorum.market.exchange.accuracy import TARGET_ERROR_PERCENT, Accuracy
 from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
-from gridquorum.market.solve.solve import Solve
+from gridquorum.market.solve.solve import Phase, Solve
 from gridquorum.protocol.units import Int64Array
 
 # Each of the two scores selects one in this many sites.
@@ -30,6 +31,7 @@ MAX_ACTIVE_ROUND_COUNT: Final = 24
 # The standing answers' error that ends the active rounds: in the first PROMPT_ROUND_COUNT of them, and later.
 PROMPT_ROUND_COUNT: Final = 3
 STANDING_ERROR_PERCENTS: Final = (70, 35)
+MIN_OVERDUE_ROUND_COUNT: Final = 8
 
 
 def choose_asked_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Solve:
@@ -37,6 +39,8 @@ def choose_asked_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> So
     if (standing := solve.standing) is None:
         return _start_active_rounds(solve, accuracy, is_counted)
     round_count = solve.round - standing.full_round
+    if solve.progress.phase == Phase.OVERDUE and round_count < MIN_OVERDUE_ROUND_COUNT:
+        return solve
     max_error_percent = STANDING_ERROR_PERCENTS[round_count >= PROMPT_ROUND_COUNT]
     is_accurate = solve.is_closing and accuracy.error_percent <= TARGET_ERROR_PERCENT
     is_stale = not is_accurate and standing.measure_error(accuracy) > max_error_percent

@@ -27,8 +27,9 @@ Each block that closes a round admits its bids, measures the error of the standi
    UNCONVERGED once it is OVERDUE at the smallest step scale. A site that has stopped answering cannot move,
    so its vector is first replaced by its held one if that helps.
 7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile.
-8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is OVERDUE,
-   has used half of its steps, has an imbalance at the maximum price, or must last a minimum number of rounds.
+8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is early in
+   a cold start, has used half of its steps but not of its time, has an imbalance at the maximum price, or
+   must last a minimum number of rounds.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
 is heard, published prices agree with the marginal costs that those sites have signed.
@@ -45,7 +46,6 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.exchange.accuracy import (
     TARGET_ERROR_PERCENT,
     Accuracy,
-    PriceMean,
     is_infeasibility_proven,
     measure_accuracy,
 )
@@ -76,6 +76,8 @@ MISSING_STEP_DIVISOR: Final = 8
 MAX_STEP_COUNT: Final = 160
 MIN_STEP_SCALE: Final = 4
 MAX_HALVING_COUNT: Final = 4
+# From a cold start all sites have far to move. Its rounds are full until they have taken this many bids.
+COLD_FULL_BID_COUNT: Final = 20_000
 # ADMM converges only if the weights settle. After each this many steps, they adapt in fewer of them.
 ADAPTATION_STEP_COUNT: Final = 48
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
@@ -167,8 +169,8 @@ def _uses_active_sets(solve: Solve, parameters: MarketParameters) -> bool:
 def _needs_full_round(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
     return (
         not _uses_active_sets(solve, parameters)
-        or solve.progress.phase == Phase.OVERDUE
-        or 2 * solve.progress.step_count >= MAX_STEP_COUNT
+        or (solve.is_cold and solve.submission_count < COLD_FULL_BID_COUNT)
+        or (2 * solve.progress.step_count >= MAX_STEP_COUNT and not solve.is_past_closing_deadline)
         or bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
     )
 
