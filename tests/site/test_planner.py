@@ -105,6 +105,17 @@ def test_fixed_load_beyond_the_connection_limit_is_clipped_and_warns(caplog):
     assert "electricity connection limit cannot be met" in caplog.text
 
 
+@pytest.mark.parametrize("other_devices", [(), (spec.Generator("electricity", 10, 0.1),)])
+def test_row_below_the_need_names_the_trading_range_until_a_later_plan_meets_it(other_devices):
+    planner = create_planner(LOAD, *other_devices)
+    limits_w = np.array([[0, 60_000], [0, 0]])
+    planner.adopt_plan(START, answer_prices(planner.create_problem(START, trading_limits_w=limits_w), 0.2))
+    (warning,) = planner.warnings
+    assert "electricity trading range of 0.0 to 60.0 kW" in warning
+    adopt_answer(planner, START + 1)
+    assert planner.warnings == []
+
+
 def test_flexibility_is_spent_on_an_unreachable_connection_limit_at_any_price(caplog):
     generator = spec.Generator("electricity", 30, 50.0)
     load = spec.FixedLoad("electricity", "load", 100)

@@ -51,6 +51,11 @@ class SitePlanner:
         self._trading_limits_w: Int64Array | None = None
         self.reset(start_interval, start_interval)
 
+    @property
+    def warnings(self) -> list[str]:
+        """What the latest adopted plan cannot meet."""
+        return [] if self._last_plan is None else list(self._last_plan.problem.warnings)
+
     def reset(self, start_interval: int, origin_interval: int) -> None:
         """Forget all plans and states. Only `origin_interval`, the first run's start, cuts a window."""
         self.origin_interval = origin_interval

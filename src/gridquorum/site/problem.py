@@ -99,7 +99,7 @@ class LocalProblem:
         self.controls: list[Sequence[int | FloatArray]] = []
         self._site_id = specification.id
         limits_w = np.array([(limits.lower_w, limits.upper_w) for limits in specification.limits])
-        self.width_w = np.diff(limits_w).astype(np.float64)
+        self.width_w, connection_w = np.diff(limits_w).astype(np.float64), limits_w
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
 
@@ -111,7 +111,6 @@ class LocalProblem:
             uncontrolled_kw = _compute_uncontrolled_kw(context, devices, remainder)
             fixed_kw[:, 0] += uncontrolled_kw
             if not self._grid_variables:  # The connection also limits the power in the rest of the interval.
-                connection_w = np.array([(item.lower_w, item.upper_w) for item in specification.limits])
                 reach_w = np.rint(uncontrolled_kw * W_PER_KW + remainder.fraction * connection_w.T)
                 lower_kw[:, 0], upper_kw[:, 0] = (reach_w / W_PER_KW).clip(lower_kw[:, 0], upper_kw[:, 0])
         self._fixed_power_w = (
@@ -120,7 +119,7 @@ class LocalProblem:
         markets = [market for market in range(MARKET_COUNT) if terms[market]]
         exchanges = {}
         for market, name in enumerate(MARKETS):
-            description = f"the {name} connection limit"
+            description = _describe_limit(name, limits_w[market], connection_w[market])
             if market in markets:
                 exchanges[market] = context.builder.add_variable(lower_kw[market], upper_kw[market])
                 relaxation = Relaxation(description, _ALL_INTERVALS_MASK, CONNECTION_PENALTY)
@@ -247,13 +246,23 @@ def _compute_uncontrolled_kw(
     return mean_kw
 
 
+def _describe_limit(market_name: str, limits_w: Int64Array, connection_w: Int64Array) -> str:
+    if np.array_equal(limits_w, connection_w):
+        return f"the {market_name} connection limit"
+    lower_kw, upper_kw = limits_w / W_PER_KW
+    return (
+        f"the {market_name} trading range of {lower_kw:,.1f} to {upper_kw:,.1f} kW, "
+        "which the district allows by the site's meter history and credit,"
+    )
+
+
 def _report_relaxation(site_id: str, warnings: list[str], description: str) -> None:
     warnings.append(_describe_relaxation(description))
     _logger.warning("site %s: %s", site_id, warnings[-1])
 
 
 def _describe_relaxation(description: str) -> str:
-    return f"{description} cannot be met; the plan is the nearest one within the connection limits"
+    return f"{description} cannot be met; the plan is the nearest one within the site's limits"
 
 
 def _add_rescheduling_cost(

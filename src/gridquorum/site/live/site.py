@@ -96,6 +96,7 @@ class LiveSite:
         client = self._agent.client if self._agent else None
         commitments = self._controller.record.commitments if self._controller else []
         forecast_end = self._forecasts.end_interval
+        plan_warnings = self._controller.planner.warnings if self._controller else []
         return Status(
             site=self.setup.specification.id,
             is_connected=client is not None and client.links.relay is not None,
@@ -105,7 +106,7 @@ class LiveSite:
             forecast_expires=None if forecast_end is None else format_time(forecast_end * INTERVAL_MS),
             queued_reading_count=len(self._readings),
             input_errors=dict(self._input_errors),
-            warnings=self._shedding_warnings + self.deviations.warnings,
+            warnings=plan_warnings + self._shedding_warnings + self.deviations.warnings,
             problems=format_problems(self._monitor.list_problems() if self._monitor else ()),
         )
 
