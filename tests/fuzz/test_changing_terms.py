@@ -122,6 +122,8 @@ class ReplicatedDistrict(District):
                 self.genesis, restarted.snapshot, restarted.state_root
             )
         assert decode(encode(outcome), Outcome) == outcome
+        if end := outcome.solve_end:
+            self.coverage[end.trigger.name] += 1
         for leaf in self.state.solve.request_document.leaves if self.state.solve else ():
             decode(leaf, Request)
         for kind, document in zip(outcome.document_kinds, self.transition.documents, strict=True):

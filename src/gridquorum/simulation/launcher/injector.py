@@ -55,7 +55,7 @@ class Injector:
         self.reports = [EventReport(event.type_name) for event in scenario.events]
         # The highest view that a header or a validator's status has shown.
         self.view = 0
-        # With `awaits_recovery`, events skip the solves that open while a validator has lost its votes.
+        # With `awaits_recovery`, validator faults skip the solves that open while one has lost its votes.
         self.skipped_solve_count = self._latest_solve = 0
         self._awaits_recovery = awaits_recovery
         self._lost_disk_events: set[int] = set()
@@ -132,8 +132,9 @@ class Injector:
             # Drift opens solves without a skip of time. Over f validators that lose their votes never resume.
             if self._awaits_recovery and self._lost_disk_events and self._round_triggers:
                 self.skipped_solve_count += 1
+                # A site starts its own event in `at_solve`, so that one cannot be postponed.
                 self._round_triggers = {
-                    index: (solve + 1, round_number)
+                    index: (solve + isinstance(self._scenario.events[index], ValidatorFault), round_number)
                     for index, (solve, round_number) in self._round_triggers.items()
                 }
         for index, (solve, round_number) in list(self._round_triggers.items()):
