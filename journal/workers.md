@@ -18,6 +18,8 @@ of raft's asynchronous storage writes do. The simulator runs the same jobs inlin
   would escape the CPU throttle of the peer that asked for it.
 - **It did not get smaller.** I had expected that. The change added about 230 lines, because a sync and an execution that finish
   later need state that a blocking call kept on the stack.
+- **It costs about 1 ms of CPU a round**, probably for the extra step between an execution and its vote. With 4 validators, 52 sites and 200 rounds on a busy
+  machine, a validator took 16.0 / 15.4 / 16.1 ms before (bfaca0e) and 16.5 / 17.0 / 17.3 ms after (5281e73). The wall times overlap.
 - **The padding test caught a regression.** The timeout had started with the step that executed and voted. With the vote in a later
   step, execution no longer counted, and a leader could pad its blocks without limit. It now starts with the execution.
 - The simulator's vote checker looked at the block when a vote left. By then the block may be finalized, so it checks the block when the
