@@ -47,7 +47,9 @@ def find_violations(history, **options):
 def add_fault(history, mode, validators, start_ms, end_ms, sites=()):
     event = len(history["FaultStart"])
     history["FaultStart"].append(RECORD_TYPES["FaultStart"](start_ms, event, mode, validators, sites, False))
-    history["FaultEnd"].append(RECORD_TYPES["FaultEnd"](end_ms, event))
+    # A record at an infinite time would extend the run, and make a solve that is open at its end late.
+    if end_ms < math.inf:
+        history["FaultEnd"].append(RECORD_TYPES["FaultEnd"](end_ms, event))
 
 
 def copy_read(history, query, change_reply):
