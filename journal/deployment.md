@@ -141,3 +141,16 @@ whose `start` lies ahead, so the test now waits for the first block.
 On two busy cores, `serve` once kept running after SIGTERM, and its test waited for good. All its tasks had ended but one validator's
 status poll. In Python 3.11, `asyncio.wait_for` returns the result and drops the cancellation if both arrive in one iteration of the
 event loop. The poll now uses `asyncio.timeout`.
+
+## Five commands per party
+
+Counted from the manual, a site needed `chmod`, `card site`, `genesis show`, an editor for its config, `site init`, `site run` and a
+forecast. The config held nothing that `card` did not know, except the time zone, so `card` now writes it and restricts the device file.
+That leaves five commands for a site, four for a validator and three for a meter.
+
+Folding `init` into `run` would save one more, and was rejected: an empty directory would then look like a founding, and a validator
+that had lost its disk could vote twice. Guessing the time zone from the machine was rejected too, since servers usually run in UTC
+and daily windows would shift silently.
+
+The tutorial's test first chose its ports from the ephemeral range, a minute before the validators bound them. Three were in use by
+then, so it now takes them from below that range.

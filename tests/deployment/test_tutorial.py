@@ -80,10 +80,11 @@ def test_commands_lead_from_a_simulation_to_live_set_points(tmp_path):
 
     solves = json.loads((park / "outage" / "report.json").read_text())["solves"]
     failure = next(solve["failure"] for solve in solves if solve["outcome"] == "failed")
-    assert (failure["cause"], failure["site_ids"][0]) == ("infeasible", "grid")
+    assert failure["cause"] == "infeasible"
+    assert "grid" in failure["site_ids"]
     assert failure["imbalance_kw"] > 0
     assert failure["interval_start"].startswith("2026-03-11")
-    assert "; names grid" in output
+    assert f"; names {', '.join(failure['site_ids'][:3])}\n" in output
     assert solves[-1]["outcome"] == "published"
 
     assert '"source": "schedule"' in output

@@ -1,0 +1,26 @@
+"""The reference must name every command and parameter."""
+
+import re
+from pathlib import Path
+
+from typer.main import get_command
+
+from gridquorum.cli.main import app
+from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
+
+REFERENCE_NAMES = set(
+    re.findall(r"`(\w+)`", (Path(__file__).parents[2] / "docs" / "reference.md").read_text())
+)
+# Two tables, and two values that follow from a charter's top-level keys.
+INDIRECT_NAMES = {"metering", "billing", "account_unit_exponent", "currency"}
+
+
+def test_reference_names_every_command():
+    assert set(get_command(app).commands) - REFERENCE_NAMES == set()
+
+
+def test_reference_names_every_parameter():
+    records = (MarketParameters, MeteringParameters, BillingParameters)
+    assert {
+        name for record in records for name in record.__struct_fields__
+    } - REFERENCE_NAMES == INDIRECT_NAMES
