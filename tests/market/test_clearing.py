@@ -23,6 +23,7 @@ GRID = 2
 INVOICES_MICROS = [1_920_000_000, 480_000_000, -2_400_000_000]
 COLLATERAL_MICROS = [800_000_000, 200_000_000, 0]
 DAILY = BillingParameters(period_day_count=1, payment_term_day_count=0, payment_grace_day_count=0)
+SIX_DAYS = BillingParameters(period_day_count=6, payment_term_day_count=6, payment_grace_day_count=3)
 
 
 class ClearedDistrict(MeteredDistrict):
@@ -154,9 +155,7 @@ def test_members_that_pay_calls_on_time_and_invoices_ten_days_late_run_for_month
 @pytest.mark.parametrize("paying_day_count", [0, 4, 8])
 def test_member_that_stops_paying_is_flagged_before_it_owes_one_period_beyond_its_deposit(paying_day_count):
     """Its first invoice would default only after 15 days. Site 0 pays each call on its last day."""
-    district = ClearedDistrict(
-        BillingParameters(period_day_count=6, payment_term_day_count=6, payment_grace_day_count=3)
-    )
+    district = ClearedDistrict(SIX_DAYS)
     for day in range(paying_day_count + 7):
         district.run_days(1)
         bills = district.bills[-1][: 2 if day < paying_day_count else 1]
@@ -177,6 +176,18 @@ def test_member_that_stops_paying_is_flagged_before_it_owes_one_period_beyond_it
     district.run(1)
     assert district.accounts.cases.open_cases == {}
     assert district.accounts.credit.available_micros[1] >= COLLATERAL_MICROS[1]
+
+
+def test_gain_from_a_site_that_does_not_pay_covers_no_debt():
+    """Site 0 buys 300 kW from site 1 at a high price, and sells it back. Neither ever pays."""
+    district = ClearedDistrict(SIX_DAYS)
+    district.publish(create_power_w(700, -200), price=4)
+    for _ in range(9):
+        district.run_days(1)
+        district.pay({}, is_complete=True)
+        district.run(1)
+    assert district.sum_lines(1) < 0
+    assert [(flag.site, flag.rule) for flag in district.flags] == [(0, "overdue_call"), (1, "overdue_call")]
 
 
 AMOUNTS = st.integers(-3_000_000_000, 3_000_000_000)

@@ -17,7 +17,12 @@ from gridquorum.market.credit.cases import Approvals, add_approval, list_support
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.settlement.amounts import scale_amounts, share_amount, sum_amounts
 from gridquorum.market.settlement.calls import Calls, advance_calls
-from gridquorum.market.settlement.waterfall import Exposure, allocate_default, merge_exposures
+from gridquorum.market.settlement.waterfall import (
+    Exposure,
+    allocate_default,
+    compute_charges,
+    merge_exposures,
+)
 from gridquorum.protocol.bills import Account, Invoice
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Reason
@@ -201,12 +206,11 @@ def book_bills(
     if interval + 1 >= period.first_interval + parameters.period_day_count * HORIZON:
         clearing = _close_period(parameters, clearing, interval + 1)
     required_micros = np.maximum(get_base_collateral(topology), clearing.term_debts_micros) * ~is_released
-    debts_micros = sum(item.amounts_micros for item in (*clearing.closed_periods, clearing.open_period))
     calls = advance_calls(
         parameters,
         clearing.calls,
         clearing.payments_micros,
-        debts_micros + clearing.arrears_micros - clearing.deposits_micros,
+        _compute_uncovered_debts(clearing),
         (interval + 1) * INTERVAL_MS,
         clearing.complete_until_ms,
     )
@@ -253,6 +257,20 @@ def _sum_invoices(clearing: Clearing) -> Int64Array:
     for period in clearing.closed_periods:
         debts_micros += period.amounts_micros.clip(0)
     return debts_micros
+
+
+def _compute_uncovered_debts(clearing: Clearing) -> Int64Array:
+    """A gain from a site that has missed a call covers no debt, because its default would unwind that."""
+    periods, calls = (*clearing.closed_periods, clearing.open_period), clearing.calls
+    debts_micros = sum(period.amounts_micros for period in periods) + clearing.arrears_micros
+    is_late = (
+        calls.called_micros if clearing.complete_until_ms >= calls.due_ms else calls.overdue_micros
+    ) > 0
+    unpaid_micros = (debts_micros - clearing.deposits_micros).clip(0) * is_late
+    for period in periods if unpaid_micros.any() else ():
+        losses_micros = np.minimum(period.exposure.losses_micros, unpaid_micros)
+        debts_micros += compute_charges(period.exposure, losses_micros).clip(0)
+    return np.asarray(debts_micros - clearing.deposits_micros)
 
 
 def _is_clearable(parameters: BillingParameters, clearing: Clearing, period: Period) -> bool:

@@ -94,7 +94,7 @@ def allocate_default(exposure: Exposure, shortfalls_micros: Int64Array, energy_q
         target_micros = (shortfalls_micros + charges_micros).clip(unwound_micros, exposure.losses_micros)
         if np.array_equal(target_micros, unwound_micros):
             break
-        unwound_micros, charges_micros = target_micros, _compute_charges(exposure, target_micros)
+        unwound_micros, charges_micros = target_micros, compute_charges(exposure, target_micros)
     # A site that covered its own invoice owes the rest of its charge with its next one.
     is_defaulter = shortfalls_micros > 0
     write_offs_micros = np.maximum((shortfalls_micros + charges_micros) * is_defaulter, unwound_micros)
@@ -104,7 +104,8 @@ def allocate_default(exposure: Exposure, shortfalls_micros: Int64Array, energy_q
     )
 
 
-def _compute_charges(exposure: Exposure, unpaid_micros: Int64Array) -> Int64Array:
+def compute_charges(exposure: Exposure, unpaid_micros: Int64Array) -> Int64Array:
+    """Return what each site gives back if `unpaid_micros` of the losses is not paid, less its refund."""
     parts = {
         site: min(int(unpaid_micros[site]), unwind.loss_micros)
         for site, unwind in exposure.unwinds.items()
