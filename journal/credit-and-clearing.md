@@ -31,7 +31,12 @@ and no limit may cut that range. The guarantee therefore has to come from the wa
 
 Losses on *delivered* energy do not reduce credit. Otherwise every buyer would lose its excess after a shortage that did not come. An energy
 centre with a real outage does lose its excess: in a 6-site district its credit fell from 3,626 to 273. On a district's first day that kept a repaired plant below its
-rating, with a cost gap of 0.27%, so losses do not limit a new site's supply.
+rating, with a cost gap of 0.27%. An older plant that had run at part load, or a standby generator behind a load with losses, had the same
+limit. So losses limit the supply only of a site whose meter has shown no equipment for a day. Exempting every site would let a shell sell ahead and
+withdraw for ever. Counting earnings as collateral fails early in a period.
+
+One loss was an artefact. When a shortage raised the price of energy that the grid connection had sold earlier, the rent that it *could* have earned was
+shared out as the members' loss. Two hours took an honest plant's credit from 1,000 to -1,420 although it delivered every row. That share is now at least 0.
 
 The earlier rules had four ranges, suspects, accomplices and defaulters. They held honest sites at rows that those could not follow, and one
 signed request defeated them. `credit` had 763 lines, and has under 500 with the meter cases that moved in. What is lost: attackers that together
@@ -70,10 +75,41 @@ same energy back, and that diluted the partner's share. With deviations counted,
 Missed *draw* used to be excused within the metered range, for factories that stop. That would let a shell with a bought range hold prices
 up for ever. It now counts, and costs an honest factory only its excess.
 
-### Still open: real buyers that default
-Forty of 100 real sites that bid up prices and default gained 23,028 to 49,772, although paying would have cost them 13,119 to 746,039. Ten lost either way.
-The likely cause, not yet isolated, is that their losses are on energy that they drew, which the waterfall spreads over everyone. Counting every buyer's premium as
-unwindable does not suffice, since honest buyers would dilute the partner's share. It needs an unwind per debtor that ignores the other losers.
+### Real buyers that default
+Forty of 100 real sites that bid up prices and defaulted still gained. Replaying the recorded intervals showed why: 12%, 41% and 51% of what they left
+unpaid was a loss on energy that they drew, which fell on everyone. The guess that honest losers diluted the unwind was wrong, since those had lost about 20.
+
+| Rule, each added to the last | `shell_trade` | `shell_ahead` | `shell_hold` |
+| --- | --- | --- | --- |
+| Only undelivered losses are unwound | +38,245 | +13,544 | +33,140 |
+| A site that overbid by 1/8 has its whole loss unwound | +35,142 | -772 | +16,479 |
+| A gain counts up to 4 times the interval's loss, and the cap of one loss applies to the sum | +20,938 | -9,012 | -10,666 |
+| One record per interval, instead of one for the last price and one for the reference | -3,832 | -9,439 | -9,484 |
+| The rules below, in a new run | -5,994 | -16,173 | -13,400 |
+
+Unwinding every buyer's premium was rejected without being built: one honest bankruptcy would reprice a real shortage. Summing gains by day or by period
+is simpler, but unrelated gains then dilute the partner's share.
+
+A four-site district then showed two more gains, for a hospital that bids 2,400 kW and draws 2,000 kW, with a flexible store as its partner:
+
+| Gain | Cause | Rule |
+| --- | --- | --- |
+| 37,375 by round trips and a default | Delivered energy excused any loss up to the highest price, although it had been bought at 0.2 | It counts as traded at the interval's first price |
+| 4,652 by holding the row | Over half was delivered, so the rest was refunded at the cap. The grid connection paid 3,831 to buy it back. | A row is missed from 1/8, and its premium first covers the connection's negative rent |
+
+That pair now loses 840 and 2,605. With the plant as the partner, holding still gains 151 on a loss of 17,311, probably because the unwind estimates each
+share of the balancing account from one interval's energy. Without any threshold, every forecast error in a shortage would be charged, so a phantom under 1/8 remains.
+
+### Withheld readings
+A correction has the mean price of the silent time. A site that drew 1,400 kW through one interval at 4, and stayed silent for six, saved 777, which its
+neighbours paid as feeder losses, with no flag. The highest price instead of the mean would miss a site that shifts its energy, whose correction is 0.
+Charging the check meter's gap at once would charge a long spike twice. So the premium is recorded, and is charged only as far as the feeder's account
+still lacks it after the corrections. The same site now pays 40 more than with its readings.
+
+### Money held from honest sites
+A false check meter makes suspects of honest sites in 98% of trials. That stays: the same rule holds a thief that bids as it meters, and a suspect has
+no flag, no limit, and at most its base collateral held until the ruling. A site with a broken meter had no such bound, and had 1,351 held for a neighbour's
+theft, against a collateral of 200. It now has a suspect's bound once the gap has other suspects.
 
 ## Payments
 | Question | Chosen | Rejected, and why |
@@ -84,8 +120,18 @@ unwindable does not suffice, since honest buyers would dilute the partner's shar
 | The first collateral | Attested by the genesis or the approval | Collected by the first invoice: a new district would have no excess for two months |
 | Batch identity | An explicit number | The next free number: the owners who sign after it took effect would record it twice |
 
-Default on delivered energy cannot be bounded by one period alone, since a site draws on during the payment term. So from its first invoice,
-its collateral covers 45 days of it. Before that, a member that never pays costs up to 75 days of its energy, less its base collateral.
+A site draws on during the payment term, so from its first invoice its collateral covers 45 days. That left 75 days on the base collateral to a member that
+never paid, or that grew after a small first invoice.
+
+| Option | Result |
+| --- | --- |
+| An opening collateral of 45 days at the connection | About 200 per kW instead of 1, mostly for power that is never drawn |
+| No payment term for a site without that collateral | 45 days, with the grace period |
+| Call the uncovered debt twice a period | One period only if payments are recorded at once. Daily records made a 4-day period's bound 6 days. |
+| **Call it three times a period** | One period, with a sixth of it left for the records |
+
+The cost is that a member with only its base collateral pays in instalments in its first months, and cannot wait for its invoice. A shell could at first
+cover its partner's debt with a trading gain, so gains from a site that has missed a call do not count. The partner is flagged one call later than the shell.
 
 ## The cap
 A cap that falls while an interval is still traded lets a site sell at 4 and buy back at 1. So the first scarce price fixes an interval's cap,
