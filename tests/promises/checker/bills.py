@@ -61,6 +61,14 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
         position = positions.get(document.interval)
         for error in _list_price_errors(district, position, document.summary):
             verdict.fail("billed", f"interval {document.interval} has {error}")
+        lines = [line for bill in document.bills for line in bill.lines if line[1] == 0]
+        if (
+            sum(amount for kind, _, amount in lines if kind == MISSED_ROW or (kind == RENT and amount < 0))
+            < 0
+        ):
+            verdict.fail(
+                "billed", f"interval {document.interval} refunds congestion rent beyond its missed rows"
+            )
         if position is None:
             zeros = np.zeros((len(document.bills), 2), np.int64)
             position = Position(
@@ -134,11 +142,7 @@ def _list_errors(district, signed, position, summary, bill):
     is_grid = district.sites[bill.site].is_grid_connection
     has_row = not (is_grid or summary.is_unplanned)
     adder = has_row * district.deviation_adder_micros_per_kwh
-    if (
-        amounts_micros[RENT, None] > 0
-        or amounts_micros[RENT, 0] < 0
-        or (amounts_micros[RENT, 0] and not is_grid)
-    ):
+    if amounts_micros[RENT, None] > 0 or (amounts_micros[RENT, 0] and not is_grid):
         errors.append("congestion rent that does not go from the grid connection to the members")
     prices = position.site_prices[bill.site].tolist()
     if prices != (bill.feeder_prices or summary)[0]:
