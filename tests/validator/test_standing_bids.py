@@ -41,14 +41,17 @@ def test_checks_ahead_shorten_the_publishing_block_and_change_no_result(monkeypa
             job.finish(job.run())
         checked_entries.clear()
         transition = execute_block(state, replace(block, check_signatures=cache.check_signatures))
-        if checked_entries:
+        if transition.outcome.solve_end and market.find_standing_round(state):
             counts_by_block.append(len(checked_entries))
         assert transition.state_root == execute_block(state, block).state_root
         return transition
 
     monkeypatch.setattr(market, "execute_block", execute_with_workers)
     assert district.run_solve(partial(create_entries, district, forger)).failure is None
-    assert counts_by_block[0] < SITE_COUNT / 2
-    assert [site for site, row in enumerate(district.get_rows()) if row.round == 0] == (
-        [forger] if forger else []
-    )
+    held_sites = [site for site, row in enumerate(district.get_rows()) if row.round == 0]
+    assert held_sites == ([forger] if forger else [])
+    # A solve that ends in a full round has no standing bids, so several are run.
+    for shift_w in (1000, -3000, 5000, -8000):
+        district.demand_w[:, 0, :8] += shift_w
+        assert district.run_solve().failure is None
+    assert counts_by_block and max(counts_by_block) < SITE_COUNT / 2
