@@ -147,3 +147,5 @@ and when all costs tripled during a solve. With 12 of 80 sites answering 45 to 8
 
 The simulator's profile is flat: `Node.step` is 65% of a seed, and executing blocks 24%. Sharing executions between
 nodes would save a part of that, but hide a nondeterministic market, so a seed still costs 0.8 s with 4 validators.
+
+The timeouts and accounts of this page were later merged into one budget; see [down-validators.md](down-validators.md).

@@ -116,14 +116,16 @@ class LeaderMonitor:
 
     def detect_down_peers(self, timer: Timer) -> None:
         """Between solves a delay matters less, and with little traffic TCP repairs a loss later."""
-        pacemaker, is_idle = self._pacemaker, self._dissemination.collection is None
-        margin_ms = (
-            pacemaker.timeout_ms if is_idle else max(pacemaker.peak_allowance_ms, MIN_SILENCE_MARGIN_MS)
+        pacemaker, peers = self._pacemaker, self._peers
+        margin_ms = max(pacemaker.peak_allowance_ms, MIN_SILENCE_MARGIN_MS)
+        silence_ms = STATUS_INTERVAL_MS + (
+            margin_ms if self._dissemination.collection else pacemaker.timeout_ms
         )
-        self._peers.update_down_indexes(STATUS_INTERVAL_MS + margin_ms, timer.now_ms)
-        pacemaker.is_quorum_bare = 0 < self._simplex.committee.max_faulty <= len(self._peers.down_indexes)
-        if leader := self._peers.by_index.get(self._simplex.leader):
-            timer.has_passed(leader.heard_ms + STATUS_INTERVAL_MS + margin_ms)
+        peers.update_down_indexes(silence_ms, timer.now_ms)
+        pacemaker.is_quorum_bare = 0 < self._simplex.committee.max_faulty <= len(peers.down_indexes)
+        if leader := peers.by_index.get(self._simplex.leader):
+            # Asks for a step at the time at which the leader will count as down.
+            timer.has_passed(leader.heard_ms + silence_ms)
 
     def find_complaint_terms(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> range:
         """Return no term, or the current one and those after it that would be ended as they begin."""
@@ -131,10 +133,8 @@ class LeaderMonitor:
             return range(0)
         terms = range(self._term, self._term + self._simplex.committee.size)
         is_disrupted = self._is_disrupted or (self._is_leader_failing and not self._is_leader_down)
-        return range(
-            self._term,
-            next((term for term in terms[1:] if self._is_term_tried(term, is_disrupted)), terms.stop),
-        )
+        tried_terms = (term for term in terms[1:] if self._is_term_tried(term, is_disrupted))
+        return range(self._term, next(tried_terms, terms.stop))
 
     def _has_complaint(self, faulty_term: int, voting_floor: int | None, timer: Timer) -> bool:
         simplex, pacemaker = self._simplex, self._pacemaker
@@ -151,15 +151,11 @@ class LeaderMonitor:
             return True
         if is_leader:
             return False
+        is_late = timer.has_passed(pacemaker.get_deadline_ms())
+        is_dishonest = simplex.term == faulty_term or self._dissemination.is_leader_censoring
         # An honest leader can miss a long solve's pace, so that costs it no reputation.
-        self._is_leader_failing = (
-            simplex.term == faulty_term
-            or self._dissemination.is_leader_censoring
-            or (timer.has_passed(pacemaker.get_deadline_ms()) and pacemaker.has_timed_out(timer.now_ms))
-        )
-        return (
-            self._is_leader_failing or timer.has_passed(pacemaker.get_deadline_ms()) or self._is_leader_down
-        )
+        self._is_leader_failing = is_dishonest or (is_late and pacemaker.has_timed_out(timer.now_ms))
+        return is_dishonest or is_late or self._is_leader_down
 
     def _end_term(self) -> None:
         simplex, collection = self._simplex, self._dissemination.collection
