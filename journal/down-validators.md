@@ -21,9 +21,9 @@ and 0.7 s with loss. Each row includes those above it.
 | Change | Commit | LAN | 20 ms, 2% loss |
 | --- | --- | --- | --- |
 | Before | eff0f1c | 2.79 | 8.77 |
-| A site tells each standby whom it prefers. The one whose preferred validators are all down acts as the relay. | d173e80 | 2.69 | @ACT@ |
-| A complaint covers all terms that would fail at once. Silence counts after 200 ms and an allowance. | 20dafd3 | 2.26 | @RANGE@ |
-| One budget. With f validators down the others are honest: four allowances, and no acknowledgements. | 648cd4a | 2.27 | @BUDGET@ |
+| A site tells each standby whom it prefers. The one whose preferred validators are all down acts as the relay. | d173e80 | 2.69 | 8.25 |
+| A complaint covers all terms that would fail at once. Silence counts after 200 ms and an allowance. | 20dafd3 | 2.26 | 7.89 |
+| One budget. With f validators down the others are honest: four allowances, and no acknowledgements. | 648cd4a | 2.27 | 6.08 |
 | All later changes | db68507 | 2.11 | 6.56 |
 | Healthy | db68507 | 1.45 | 3.85 |
 
@@ -61,7 +61,13 @@ The slow `pause` solves had a cause that the model lacked. They directly followe
 resumed were needed for the quorum. The statuses that had waited in their sockets gave them a round trip of 200 ms, and so timeouts
 of 2 s. Five had asked a validator for blocks that was paused next, and waited that out. Each skipped term also restarted their
 delay before asking. d8e499e ignores round trips that span the validator's own pause, and gives up on a source that is down.
-@REAL@
+
+Three further runs of eight `pause` solves at b5b4edd, on a host with other load, had medians of 1.35, 1.38 and 1.21 s, and at most
+1.86, 2.18 and 2.08 s. The target of 1.5 s is missed by the solves with 15 or more rounds, and by some that directly follow another.
+
+With 4,000 sites and `mix` at 23f116d, before active sets, the first faulty solve took **37 s** for 26 rounds, against a target of 8 s. A healthy
+round took 0.65 s and a faulty one 1.4 s. Two more runs, on a busier host, reached their limit of 100 s during that solve. None was checked.
+
 ## One budget
 
 The timeout, the sum of slow blocks, a long solve's pace and postponed bids are now one account, and `docs/protocol.md` lists
@@ -71,7 +77,13 @@ and the scaling went into them too.
 
 | 200 rounds, 10 validators, 20 ms round trip; model, seconds | In [fault-tail.md](fault-tail.md) | Now |
 | --- | --- | --- |
-@LONG@
+| Healthy | 28.7 | 28.5 |
+| `delay` | 41.1 | 43.0 |
+| `mix` | 36.9 | 36.9 |
+| `withhold-steady` | 35.3 | 33.5 |
+| `delay-pulsing` | 39.2 | 37.2 |
+| `postpone-some` | 30.1 | 30.3 |
+
 Two bounds moved. A leader may postpone bids in one round of six for good, instead of three in 16. A leader that only postpones
 or misses the pace loses no later turns.
 
@@ -103,6 +115,9 @@ These have unit tests, and were not run with 40,000 sites here.
   Judging from the time at which a follower holds all bids would give about 140 ms. But relays that are late only for the leader could then
   cause 155 ms and move the lead to the faulty validators, which is no better. Healthy rounds' last bids come at up to twice the time
   of the first 85%, so the window has no slack either.
+- **Counting a solve as long after 5 s**, so that the pace rule and the short window act in large districts. It is three lines in
+  `Collection`. In the model with the costs of 4,000 sites and 24 rounds, `delay` fell from 29.8 to 24.6 s and `mix` from 26.3 to 23.6 s, and a healthy
+  solve kept its leader. It was left out because every healthy solve of 40,000 sites would then be long, which no real run has tried. It is the next step.
 - **Fewer standbys in a large district.** At 40,000 sites a validator holds 14,000 connections, about 320 MB; the 20 GB are all ends on one machine.
   With three standbys, 270 sites would have only faulty validators, and would never learn that a solve has opened. They would need
   a header every few seconds to notice that, which is 20,000 updates a second, and every stall would start 280,000 handshakes.
