@@ -129,9 +129,10 @@ def main():
         wait_until(lambda: any(not solve["held_site_count"] for solve in trial.list_solves()))
         trial.set_minute(-0.03)
         trial.sleep_until(STEP_SPACING_MINUTES + PAUSE_DELAY_MINUTES)
-        if faulty:
-            pause_validators(stack, faulty)
-        trial.sleep_until((options.steps + 1) * STEP_SPACING_MINUTES)
+        with ExitStack() as pauses:
+            if faulty:
+                pause_validators(pauses, faulty)
+            trial.sleep_until((options.steps + 1.5) * STEP_SPACING_MINUTES)
         trial.set_minute(14.98)
         import_kw, solves = wait_until(trial.read_import_kw), trial.list_solves()
     durations_s, start_ms = [], trial.scenario.convert_minute_to_ms(0)
