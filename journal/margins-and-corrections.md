@@ -26,15 +26,16 @@ infeasible, also without margins, and a correction plans a whole day too. A corr
 ## Live agents
 
 `python -m benchmarks.corrections PARK` runs `gridquorum trial` with 21 agent processes, and steps of 5% of the contract every 15 s. The machine
-was shared, with a load of 30 to 70 on 32 cores, and the samples are too few for a p99.
+was shared, with a load of 20 to 70 on 32 cores, and the samples are too few for a p99.
 
 | Validators | Seconds from each step until all set-points | Metered mean, of 1,540 kW |
 | --- | --- | --- |
 | 4 | 5.3, 4.4, 5.7 | 1,531 |
 | 4, with 1 paused | 5.2, 6.3, 5.4, 2.7 | 1,532 |
+| 31 | 8.4, 4.9, 6.3, 5.6, 4.9, 6.2, 5.6, 3.2 | 1,533 |
 | 31, with 10 paused | 5.4, 5.0, 9.2, 8.5, 8.0, 10.0, 10.0, 6.5 | Not read |
 
-A meter needs 4 s to show a new power, and the solve took 0.1 to 1 s. With validators paused, the solve opened up to 5 s later. The likely cause is
+A meter needs 4 s to show a new power, and the solve took 0.1 to 2.6 s. With validators paused, the solve opened up to 5 s later. The likely cause is
 a reading that waits for its receipt's timeout at a paused relay.
 
 Two earlier runs were worse. With 31 validators at a load of 70, every solve took 2 to 18 s, and two steps took 15 and 22 s; the mean still held.

@@ -123,7 +123,8 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         wait_until(lambda: len(list(tmp_path.rglob("site-*.log"))) == SITE_COUNT)
         wait_for_set_points(None, -15)
         set_minute(0)
-        [step] = wait_for_set_points("drift", 0.2)["load_steps"]
+        # The step takes the import past the contract.
+        [step] = wait_for_set_points("correction", 0.2)["load_steps"]
         assert (step["delta_kw"], step["duration_seconds"] > 0) == (400, True)
         set_minute(5)
         wait_for_set_points("request", 5)
