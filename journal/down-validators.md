@@ -68,9 +68,13 @@ Three further runs of eight `pause` solves at b5b4edd, on a host with other load
 With 4,000 sites and `mix` at 23f116d, before active sets, the first faulty solve took **37 s** for 26 rounds, against a target of 8 s. A healthy
 round took 0.65 s and a faulty one 1.4 s. Two more runs, on a busier host, reached their limit of 100 s during that solve. None was checked.
 
+With active sets (3dd5cdc), one unchecked run on a machine with a load average of 20 to 50 took **40 s** for 24 rounds. Its healthy cold solve kept its leader
+through full rounds of 0.8 s, active ones of 0.25 s and a publication of 0.9 s. In the faulty solve, the first five rounds and twelve terms took 15 s. The other 25 s
+passed under an honest leader, at two to three times the healthy rounds. The `delay` relay, the fetching of withheld batches and the machine's rising load were not separated.
+
 ## One budget
 
-The timeout, the sum of slow blocks, a long solve's pace and postponed bids are now one account, and `docs/protocol.md` lists
+The timeout, the sum of slow blocks, a long solve's pace and postponed bids are now one account, and there are
 five causes instead of ten. Censorship stays a matter of proof: as a charge it would give each successor three blocks
 between solves. The four files **grew** from 389 to about 490 lines, since the detection of silence, the ranges of terms
 and the scaling went into them too.
