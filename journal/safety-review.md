@@ -1,6 +1,6 @@
 # Safety review
 
-Three reviews, each by a model that wrote none of the logic that it reviewed. They read consensus, recovery, sync,
+Four reviews, each by a model that wrote none of the logic that it reviewed. They read consensus, recovery, sync,
 epochs, the log and the market against the invariants. They found no fork, no loss of acknowledged data, and no way to
 flag an honest site. That is the result of reading, not a proof. The first two reviews made their own fixes.
 
@@ -120,6 +120,27 @@ grid connection and the energy centre for the first 4 rounds of closing, with th
 
 With forced closing the rule made single solves worse, at most from 1.3% to 4.9%, but the early closing itself costs
 far more. Real closing is forced only from round 60, or after 30 s.
+
+## Fourth review
+
+It covered what 0.2.0 changes: effects and workers, the leader monitor, upgrades, clocks, the columnar archive, active sets,
+feeder zones, credit and corrections. Reading found no fork, early vote, lost data or entry that makes execution raise.
+
+No test combined the market's new parts, so `tests/fuzz/test_changing_terms.py` now does, on two replicas of which one restarts
+from every checkpoint. 272 seeds raised nothing and agreed on every block; the last 72 had corrections. 30 more ran with every
+NumPy operation shadowed in floating point. They overflowed only where that is intended: in the low words of a wide vector, and
+in convexity products that are then computed again exactly.
+
+| Finding | Effect | Fix |
+| --- | --- | --- |
+| In a real shortage, the retry at the metered ranges publishes a row that an honest site signs and cannot follow: 377 and 673 kW below a hospital's need, as in 0.1.0. | Its log blamed the connection limit, and its status was clean. | Both name the trading range. The row stays: without the retry, any site with credit could fail every solve. |
+| A campaign postponed all events while a wiped validator recovered, but sites start their own attacks in the planned solve. | After a long halt the promise check took five solves of an attacker for honest, and reported 60 violations. | Only validator faults are postponed. |
+| The simulator's vote checker compared block times with the district clock, which is under test. | A district clock that runs ahead would have passed it. | It also checks the physical clocks, and a planted lead of 5 s is caught. |
+| The relay's tests compared sets once entries of different keys could overtake each other. | Nothing checked that one meter's readings stay in order. | A test does. |
+| Campaigns force 20 rounds by default, and forced rounds ask every site. | No default campaign runs an active round. | Large districts were also checked with `--min-rounds 0`. |
+
+After a halt of three hours, the backlog of readings opened 13 drift solves in a row at 24 sites. Each planned real drift, but a
+solve narrows the relays' windows, so the backlog drains more slowly than it could.
 
 ## Open
 
