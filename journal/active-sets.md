@@ -59,3 +59,27 @@ copied 520 MB at 40,000 sites. It is now a list of each round's own arrays, whic
 stored as int32 in a large district. A round's requests are kept only for the sites that are late, and its bids for 3 full rounds instead
 of 12. Price responses are summed by block, without an array of all sites.
 
+## Accuracy
+Closing no longer moves the standing sites, so a schedule ends nearer to the error's target. On paired solves the cost gap was 1.3 to 3 times
+that of full rounds. It was worst from a cold start: 0.068%, and 0.095% with binding feeders, against 0.021% and 0.042%. Counting the standing
+residual 1.5 times gave 0.039% and 0.087%, for a fifth more full rounds in every solve. A cold solve's first 20,000 bids now go to full rounds
+instead, which gives 0.038% with those feeders, and hardly affects a town. At 4,000 sites, four solves had at most 0.028%, and 0.067% of
+lost opportunity.
+
+With the energy centre 1 to 3 rounds late, closing wandered for up to 191 rounds, and two solves lost 0.25% and 0.33% of opportunity, against
+0.10% and 0.11% with full rounds. Without its largest site the set has few steps, so its prices swing. A closing round that is not a step is now
+followed by a full one: 13 such solves lost at most 0.07%, but still took 29 to 180 rounds.
+
+Overdue rounds were all full at first, so that every site could move before a failure. At 40,000 sites that turned every overdue solve into a timeout.
+
+## End to end
+`python -m benchmarks.resolve --solves 24 --seed 7`, with 400 sites and 31 validators on a quiet 32-core machine, three times each in turn, at 7f187fe:
+
+| Rounds | Median re-solve | Slowest re-solve | Median round |
+| --- | --- | --- | --- |
+| All full | 0.57 to 0.70 s | 1.39 to 1.75 s | 94 to 113 ms |
+| With active sets | 0.40 to 0.49 s | 0.73 to 0.87 s | 64 to 76 ms |
+
+I had expected a round's fixed cost to leave no gain at this size, and had set the threshold to 1,000 sites. It is now 200; sizes below 400 were not timed.
+At 4,000 sites (9e20afa, three runs of up to four solves, with no baseline), drift solves took 2.5 to 3.5 s and the first roll 9.7 to 10.6 s, in 30 rounds.
+A process that executed nine rounds of 40,000 synthetic sites peaked at 1.6 GB, of which 0.4 GB was the district before the solve.

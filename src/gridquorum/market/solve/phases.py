@@ -28,8 +28,8 @@ Each block that closes a round admits its bids, measures the error of the standi
    so its vector is first replaced by its held one if that helps.
 7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile.
 8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is early in
-   a cold start, has used half of its steps but not of its time, has an imbalance at the maximum price, or
-   must last a minimum number of rounds.
+   a cold start, is closing and awaits a step, has used half of its steps but not of its time, has an
+   imbalance at the maximum price, or must last a minimum number of rounds.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
 is heard, published prices agree with the marginal costs that those sites have signed.
@@ -169,6 +169,7 @@ def _uses_active_sets(solve: Solve, parameters: MarketParameters) -> bool:
 def _needs_full_round(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
     return (
         not _uses_active_sets(solve, parameters)
+        or (solve.is_closing and solve.progress.step_round < solve.round)
         or (solve.is_cold and solve.submission_count < COLD_FULL_BID_COUNT)
         or (2 * solve.progress.step_count >= MAX_STEP_COUNT and not solve.is_past_closing_deadline)
         or bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
