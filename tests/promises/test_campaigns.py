@@ -16,7 +16,8 @@ def run_and_judge(directory, size, *names):
     verdict = judge_history(read_history(directory / HISTORY_FILE_NAME))
     print(*verdict.describe(), sep="\n")
     assert (problems, verdict.violations) == ([], {})
-    assert {promise for promise in PROMISES if not verdict.counts[promise]} <= {"halt", "caught"}
+    # `test_corrections.py` requires cases of "corrected"; these districts stay within their limits.
+    assert {promise for promise in PROMISES if not verdict.counts[promise]} <= {"halt", "caught", "corrected"}
     return report, verdict
 
 
