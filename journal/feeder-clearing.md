@@ -23,8 +23,8 @@ district's during the search. Only the published prices are ordered.
 ## No overload, rather than a small one
 The balance has a tolerance, but a cable's rating has none. An exchange only converges to its target, so it aims 1/2000 below each limit,
 and publishes once no flow is above the limit itself. That costs 0.05% of the rent. 1/1000 would end sooner, but in the park a rent of
-half the day's cost is plausible, and would then use half of the 0.1% cost target. Below 200 kW the slack is under 100 W, which the
-rounding of the rows can exceed, so such a limit may be passed by up to 100 W.
+half the day's cost is plausible, and would then use half of the 0.1% cost target. Below 200 kW that share is under 100 W, which the
+rounding of the rows can exceed. The first version let such a limit be passed by up to 100 W; now the slack is at least 100 W.
 
 ## Results
 `python -m tests.oracle.feeders`, on generated districts of 25 to 200 sites, with a fifth of the feeders limited to a share of their free peak.
