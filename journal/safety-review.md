@@ -134,7 +134,7 @@ in convexity products that are then computed again exactly.
 | Finding | Effect | Fix |
 | --- | --- | --- |
 | In a real shortage, the retry at the metered ranges publishes a row that an honest site signs and cannot follow: 377 and 673 kW below a hospital's need, as in 0.1.0. | Its log blamed the connection limit, and its status was clean. | Both name the trading range. The row stays: without the retry, any site with credit could fail every solve. |
-| A campaign postponed all events while a wiped validator recovered, but sites start their own attacks in the planned solve. | After a long halt the promise check took five solves of an attacker for honest, and reported 60 violations. | Only validator faults are postponed. |
+| A campaign postponed all events while a wiped validator recovered, but sites start their own attacks in the planned solve. | After a long halt the promise check took five solves of an attacker for honest, and reported 60 violations. | Only validator faults are postponed. An attack now counts from the block that starts it, since the launcher once recorded one 121 ms after its first bid. |
 | The simulator's vote checker compared block times with the district clock, which is under test. | A district clock that runs ahead would have passed it. | It also checks the physical clocks, and a planted lead of 5 s is caught. |
 | The relay's tests compared sets once entries of different keys could overtake each other. | Nothing checked that one meter's readings stay in order. | A test does. |
 | Campaigns force 20 rounds by default, and forced rounds ask every site. | No default campaign runs an active round. | Large districts were also checked with `--min-rounds 0`. |

@@ -16,6 +16,7 @@ from tests.promises.checker import schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
 from tests.promises.checker.records import RECORD_TYPES, read_history
 from tests.promises.checker.signed_entries import SignedEntries
+from tests.promises.checker.timeline import Timeline
 from tests.promises.checker.verdict import judge_history
 from tests.promises.floods import FloodingListener
 
@@ -44,9 +45,11 @@ def find_violations(history, **options):
     return set(judge_history(history, **options).violations)
 
 
-def add_fault(history, mode, validators, start_ms, end_ms, sites=()):
+def add_fault(history, mode, validators, start_ms, end_ms, sites=(), trigger_height=0):
     event = len(history["FaultStart"])
-    history["FaultStart"].append(RECORD_TYPES["FaultStart"](start_ms, event, mode, validators, sites, False))
+    history["FaultStart"].append(
+        RECORD_TYPES["FaultStart"](start_ms, event, mode, validators, sites, False, trigger_height)
+    )
     # A record at an infinite time would extend the run, and make a solve that is open at its end late.
     if end_ms < math.inf:
         history["FaultEnd"].append(RECORD_TYPES["FaultEnd"](end_ms, event))
@@ -277,6 +280,13 @@ def test_flag_is_allowed_only_against_a_liar(history, flag, validators, sites):
     assert find_violations(history, create_ledger=add_flag(*flag)) == {"blameless"}
     add_fault(history, "equivocate", validators, 0, 1, sites)
     assert find_violations(history, create_ledger=add_flag(*flag)) == set()
+
+
+def test_attack_counts_from_its_trigger_block_although_the_launcher_records_it_later(history):
+    recorded_ms = history["HeaderAccepted"][-1].time_ms
+    add_fault(history, "replay", [], recorded_ms, math.inf, [3], trigger_height=10)
+    timeline = Timeline(wire.District(history["Start"][0].genesis), history, ())
+    assert [timeline.find_liars(height)[0] for height in (1, 11)] == [set(), {3}]
 
 
 def test_tampering_without_a_flag(history, monkeypatch):

@@ -37,6 +37,8 @@ class FaultStart(Observation, frozen=True):
     validators: list[int]
     sites: tuple[int, ...]
     is_deferred: bool
+    # The block on which the sites start the event themselves, perhaps before `time_ms`; 0 if they do not.
+    trigger_height: int
 
 
 class FaultEnd(Observation, frozen=True):

@@ -6,7 +6,7 @@ import msgspec
 
 _FIELDS = {
     "Start": "genesis",
-    "FaultStart": "event mode validators sites is_deferred",
+    "FaultStart": "event mode validators sites is_deferred trigger_height",
     "FaultEnd": "event",
     "BidSigned": "entry_digest site solve round height header_digest",
     "EntrySent": "entry_digest",

@@ -23,10 +23,12 @@ class Timeline:
         """`outages_ms` are the periods in which faults from outside the run left no quorum."""
         self._district = district
         end_times_ms = {record.event: record.time_ms for record in history["FaultEnd"]}
-        self.faults = [
-            Fault(time_ms, end_times_ms.get(event, math.inf), mode, set(validators), set(sites), is_deferred)
-            for time_ms, event, mode, validators, sites, is_deferred in history["FaultStart"]
-        ]
+        self.first_seen_ms = _find_first_sightings(history)
+        self.faults = []
+        for time_ms, event, mode, validators, sites, is_deferred, trigger_height in history["FaultStart"]:
+            start_ms = min(time_ms, self.first_seen_ms.get(trigger_height, time_ms))
+            end_ms = end_times_ms.get(event, math.inf)
+            self.faults.append(Fault(start_ms, end_ms, mode, set(validators), set(sites), is_deferred))
         # Without a quorum of any validators the ledger must halt; without one of honest validators it may.
         self.halts = sorted([*outages_ms, *self._find_periods(must_be_honest=False)])
         self.outages = sorted([*outages_ms, *self._find_periods(must_be_honest=True)])
@@ -36,7 +38,6 @@ class Timeline:
             for record in records
             if name != "BillRead" and not getattr(record, "is_final", False)
         )
-        self.first_seen_ms = _find_first_sightings(history)
 
     def is_honest(self, validator, start_ms, end_ms):
         faults = self.list_faults(start_ms - FAULT_DELAY_MS, end_ms)

@@ -174,7 +174,10 @@ class Injector:
             self._notify_sites(control.StartEvent(index), time_ms)
             self._meters.physics.start_event(event)
         history = self._history
-        history.add(FaultStart(history.get_time_ms(), index, mode, report.validators, sites, bool(phase)))
+        height = self._height if isinstance(event, SiteAttack) and event.at_minute is None else 0
+        history.add(
+            FaultStart(history.get_time_ms(), index, mode, report.validators, sites, bool(phase), height)
+        )
         self._await_step_reports(event, time_ms)
         if event.duration_minutes is not None:
             self._end_times_ms[index] = time_ms + round(event.duration_minutes * MINUTE_MS)
