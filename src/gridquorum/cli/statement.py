@@ -58,7 +58,8 @@ def run_statement(
     unit = members.genesis.parameters.account_unit
     summary = (
         f"Site {members.sites[site].site_id!r} at height {records.height}: {statement.interval_count:,} "
-        f"intervals, {unit.format_micros(statement.total_micros)} to pay"
+        f"intervals, {unit.format_micros(abs(statement.total_micros))} "
+        f"to {'receive' if statement.total_micros < 0 else 'pay'}"
     )
     if bill := statement.last_bill:
         held, deposit = map(unit.format_micros, (bill.held_micros, bill.deposit_micros))
