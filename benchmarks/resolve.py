@@ -111,6 +111,7 @@ def run_benchmark(
     ] = False,
     season: str = "winter",
     seed: int = 1,
+    has_feeder_limits: Annotated[bool, typer.Option("--feeder-limits", help="A fifth of them bind.")] = False,
     output_directory: Annotated[Path | None, typer.Option(help="Keep the run's files here.")] = None,
     is_checked: Annotated[
         bool, typer.Option("--check/--no-check", help="Without the check, run python -m tests.oracle later.")
@@ -127,7 +128,8 @@ def run_benchmark(
         scenario_directory = directory / "scenario"
         try:
             workers = simulate.create_worker_plan(listen_address, validator_host_count, site_host_count)
-            generate_scenario(scenario_directory, site_count, season, 1 + solve_count // HORIZON, seed)
+            arguments = site_count, season, 1 + solve_count // HORIZON, seed
+            generate_scenario(scenario_directory, *arguments, has_feeder_limits=has_feeder_limits)
             scenario = load_scenario(scenario_directory)
             events = create_load_steps(scenario, solve_count + 1)
             events += create_fault_events(scenario, solve_count + 1, validator_count, faults, is_repeated)
