@@ -34,8 +34,8 @@ def get_min_round_count(faults, is_repeated):
     return FAULT_ROUND if is_repeated or faults.startswith("kill-") else 0
 
 
-def create_fault_events(scenario, solve_count, validator_count, faults, is_repeated):
-    """`is_repeated` starts the faults in round FAULT_ROUND of every re-solve, and ends them with it."""
+def create_fault_events(scenario, solve_count, validator_count, faults, is_repeated, first_solve=2):
+    """With `is_repeated`, the faults last from round FAULT_ROUND of each solve from `first_solve` on."""
     if faults == "none":
         return []
     max_faulty = (validator_count - 1) // 3
@@ -45,7 +45,7 @@ def create_fault_events(scenario, solve_count, validator_count, faults, is_repea
     if get_min_round_count(faults, is_repeated):
         triggers = [
             {"at_solve": solve, "at_round": FAULT_ROUND, "duration_solves": 1}
-            for solve in range(2, solve_count + 1)
+            for solve in range(first_solve, solve_count + 1)
         ]
     if faults == "mix":
         groups = [(mode, 1) for mode in itertools.islice(itertools.cycle(MIXED_MODES), max_faulty)]

@@ -55,7 +55,7 @@ def run_benchmark(
             directory, validator_count, solve_count, min_round_count=min_round_count, awaits_recovery=True
         )
         report = simulate.run_or_exit(add_events(scenario_directory, events), options, PrintingListener())
-        problems, summary = check_schedules(scenario_directory, directory, solve_count)
+        problems, summary = check_schedules(scenario_directory, directory)
     print(summary)
     rounds_ms = defaultdict(list)
     for mode, solve in zip(modes, report.solves[1:], strict=True):

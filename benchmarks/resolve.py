@@ -78,7 +78,7 @@ def print_usage(report):
     print(f"Site hosts' CPU per round: {sum(host_ms):.0f} ms in all, {max(host_ms):.1f} ms on the busiest")
 
 
-def print_solves(report):
+def print_solves(report, healthy_count):
     cold, *re_solves = report.solves
     print(f"Cold solve: {cold.duration_seconds:.2f} s, {cold.round_count} rounds")
     print("Load step to schedule:", format_distribution(list_load_step_delays_s(report), " s", 1))
@@ -89,12 +89,15 @@ def print_solves(report):
     print("Rounds per solve:", format_distribution([solve.round_count for solve in solves], "", 0))
     round_ms = [1000 * solve.duration_seconds / max(solve.round_count, 1) for solve in solves]
     print("Round:", format_distribution(round_ms, " ms", 1))
-    print("Re-solve:", format_distribution([solve.duration_seconds for solve in re_solves], " s"))
+    durations_s = [solve.duration_seconds for solve in re_solves]
+    if healthy_count:
+        print("Before the faults:", format_distribution(durations_s[:healthy_count], " s"))
+    print("Re-solve:", format_distribution(durations_s[healthy_count:], " s"))
 
 
-def check_schedules(scenario_directory, output_directory, solve_count):
+def check_schedules(scenario_directory, output_directory):
     """Return the problems and a summary."""
-    check = check_run(scenario_directory, output_directory, min(count_cores(), solve_count))
+    check = check_run(scenario_directory, output_directory, count_cores())
     gap = max((abs(schedule.cost_gap) for schedule in check.schedules), default=0)
     summary = f"Checked {len(check.schedules)} schedules: {len(check.problems)} problems"
     return check.problems, f"{summary}, largest gap {gap:.4%}"
@@ -109,9 +112,17 @@ def run_benchmark(
     is_repeated: Annotated[
         bool, typer.Option("--every-solve", help="Fault the next leaders anew in every re-solve.")
     ] = False,
+    healthy_count: Annotated[
+        int,
+        typer.Option("--healthy-solves", min=0, help="With --every-solve: the re-solves before the faults."),
+    ] = 0,
     season: str = "winter",
     seed: int = 1,
-    has_feeder_limits: Annotated[bool, typer.Option("--feeder-limits", help="A fifth of them bind.")] = False,
+    is_flat: Annotated[bool, typer.Option("--flat", help="As for `scenario generate`.")] = False,
+    has_feeder_limits: Annotated[bool, typer.Option("--feeder-limits", help="Likewise.")] = False,
+    sample_spacing: Annotated[
+        int, typer.Option("--check-every", min=1, help="Write and check one of this many schedules.")
+    ] = 1,
     output_directory: Annotated[Path | None, typer.Option(help="Keep the run's files here.")] = None,
     is_checked: Annotated[
         bool, typer.Option("--check/--no-check", help="Without the check, run python -m tests.oracle later.")
@@ -128,11 +139,15 @@ def run_benchmark(
         scenario_directory = directory / "scenario"
         try:
             workers = simulate.create_worker_plan(listen_address, validator_host_count, site_host_count)
-            arguments = site_count, season, 1 + solve_count // HORIZON, seed
-            generate_scenario(scenario_directory, *arguments, has_feeder_limits=has_feeder_limits)
+            day_count = 1 + solve_count // HORIZON
+            generate_scenario(
+                scenario_directory, site_count, season, day_count, seed, is_flat, has_feeder_limits
+            )
             scenario = load_scenario(scenario_directory)
             events = create_load_steps(scenario, solve_count + 1)
-            events += create_fault_events(scenario, solve_count + 1, validator_count, faults, is_repeated)
+            events += create_fault_events(
+                scenario, solve_count + 1, validator_count, faults, is_repeated, 2 + healthy_count
+            )
             options = RunOptions(
                 directory,
                 validator_count,
@@ -140,19 +155,20 @@ def run_benchmark(
                 min_round_count=max(min_round_count, get_min_round_count(faults, is_repeated)),
                 workers=workers,
                 awaits_recovery=is_repeated,
+                sample_spacing=sample_spacing,
             )
             report = simulate.run_or_exit(add_events(scenario_directory, events), options, PrintingListener())
         except InputError as error:
             raise typer.BadParameter(str(error)) from error
         problems, summary = [], f"Not checked: run python -m tests.oracle {scenario_directory} {directory}"
         if is_checked:
-            problems, summary = check_schedules(scenario_directory, directory, len(report.solves))
+            problems, summary = check_schedules(scenario_directory, directory)
     problems += [f"solve {solve.solve} failed" for solve in report.solves if solve.failure]
     problems += [f"solve {solve.solve} lacks rows" for solve in report.solves if solve.missing_row_count]
     print(f"\n{site_count} sites, {validator_count} validators, faults: {faults}, {season}, seed {seed}")
     print_usage(report)
     print(f"Wall time: {report.wall_seconds:.0f} s. {summary}")
-    print_solves(report)
+    print_solves(report, healthy_count)
     if problems:
         simulate.exit_with_failure("\n".join(problems))
 

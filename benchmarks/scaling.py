@@ -91,8 +91,7 @@ def run_benchmark(
                 print(format_row(report), flush=True)
                 directories.append(directory)
         checks = [
-            pool.submit(check_schedules, directory / "scenario", directory, 1 + solve_count)
-            for directory in directories
+            pool.submit(check_schedules, directory / "scenario", directory) for directory in directories
         ]
         problems = (
             [f"{len(districts) - len(directories)} runs failed"] if len(directories) < len(districts) else []

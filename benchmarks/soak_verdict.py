@@ -2,11 +2,9 @@
 
 import bisect
 import json
-import multiprocessing
 import statistics
 import time
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 import numpy as np
@@ -16,7 +14,7 @@ from gridquorum.audit.ledger import Reference
 from gridquorum.client.relay_monitor import MAX_UNHEARD_ROUND_COUNT
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.run_audit import load_run
-from tests.oracle.checker import RunChecker
+from tests.oracle.checker import check_run
 from tests.oracle.run_files import get_state_path, read_json
 
 DAY_MINUTES = 1440
@@ -90,28 +88,17 @@ def add_usage_series(series, samples):
 
 
 def check_schedules(series, directory, scenario_directory, scenario, report, job_count):
-    """Check each sampled solve whose predecessor is sampled too."""
-    published = [solve for solve in report.solves if solve.outcome == "published"]
-    pairs = [
-        pair
-        for pair in pairwise(published)
-        if all(get_state_path(directory, item.solve).exists() and not item.is_interrupted for item in pair)
-    ]
-    document = read_json(directory / "report.json")
-    checker = RunChecker(scenario_directory, directory, document, None)
-    documents = {solve["solve"]: solve for solve in document["solves"]}
-    arguments = [documents[solve.solve] for _, solve in pairs], [previous.solve for previous, _ in pairs]
-    with ProcessPoolExecutor(job_count, multiprocessing.get_context("spawn")) as pool:
-        results = list(pool.map(checker.check_schedule, *arguments))
-    for (_, solve), result in zip(pairs, results, strict=True):
+    check = check_run(scenario_directory, directory, job_count)
+    results, solves = check.schedules, {solve.solve: solve for solve in report.solves}
+    for result in results:
+        solve = solves[result.solve]
         states = read_json(get_state_path(directory, solve.solve))["sites"]
         values = {"cost gap %": 100 * abs(result.cost_gap), **summarize_states(scenario, states)}
         for name, value in values.items():
             series[name].append((solve.start_minute, value))
     largest_gap = max((abs(result.cost_gap) for result in results), default=np.nan)
     print(f"Checked {len(results)} schedules against the central solve: largest gap {largest_gap:.4%}")
-    problems = [f"solve {result.solve}: {text}" for result in results for text in result.problems]
-    return problems if results else ["no schedule was sampled"]
+    return check.problems if results else ["no schedule was sampled"]
 
 
 def summarize_states(scenario, states):

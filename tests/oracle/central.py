@@ -66,15 +66,29 @@ def list_feeder_flows(scenario, inputs, models, feeder):
     ]
 
 
+def _add_site(program, site, forecast, inputs):
+    model = SiteModel(program, site, forecast, inputs)
+    for draw, limits in zip(model.draw_kw, (site.electricity, site.heat), strict=True):
+        program.require_between(draw, -limits.max_supply_kw, limits.max_draw_kw)
+    model.add_grid_margins(site, inputs)
+    return model
+
+
+def solve_best_response(site, forecast, inputs, prices):
+    """Return the draw that costs the site least if it pays `prices`, and its devices' cost terms."""
+    program = Program()
+    model = _add_site(program, site, forecast, inputs)
+    for draw, market_prices in zip(model.draw_kw, prices, strict=True):
+        program.add_cost(draw, DT * market_prices)
+    solution = program.solve(SOLVER_TOLERANCE)
+    return np.array([draw.evaluate(solution) for draw in model.draw_kw]), model.compute_cost_terms(solution)
+
+
 def build_district(scenario, inputs):
     """Return a program without the balance, its models by site id, and each market's excess draw."""
     program = Program()
     sites = [site for site in scenario.sites if site.id not in inputs.held_kw]
-    models = {site.id: SiteModel(program, site, scenario.forecast, inputs) for site in sites}
-    for site in sites:
-        for draw, limits in zip(models[site.id].draw_kw, (site.electricity, site.heat), strict=True):
-            program.require_between(draw, -limits.max_supply_kw, limits.max_draw_kw)
-        models[site.id].add_grid_margins(site, inputs)
+    models = {site.id: _add_site(program, site, scenario.forecast, inputs) for site in sites}
     excesses_kw = [
         sum_affines((model.draw_kw[market] for model in models.values()), INTERVAL_COUNT) - free_target_kw
         for market, free_target_kw in enumerate(inputs.target_kw - sum(inputs.held_kw.values()))

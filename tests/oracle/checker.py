@@ -3,19 +3,31 @@
 import functools
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from itertools import islice, pairwise
 
 import numpy as np
 
+from gridquorum.simulation.report import is_sampled
 from gridquorum.simulation.scenario import load_scenario
-from tests.oracle.central import compute_overloads, solve_central
-from tests.oracle.model import INTERVAL_COUNT, MARKETS, PlanInputs
+from tests.oracle.central import compute_overloads, solve_best_response, solve_central
+from tests.oracle.model import DT, INTERVAL_COUNT, MARKETS, PlanInputs
 from tests.oracle.program import InfeasibleError
-from tests.oracle.run_files import RunFileError, get_schedule_path, get_state_path, read_json, read_schedule
+from tests.oracle.run_files import (
+    RunFileError,
+    get_schedule_path,
+    get_state_path,
+    read_json,
+    read_prices,
+    read_schedule,
+)
 from tests.oracle.site_fit import MAX_DEVIATION_KW, STATE_TOLERANCES, fit_site, is_state_reachable
 
 MAX_COST_GAP = 0.001
 MAX_COST_GAP_WITH_MISSED_ROUNDS = 0.005
+# One program for more sites takes hours. Their cost is compared with the dual bound at the published prices,
+# which is below the optimum, and is a sum over sites.
+MAX_CENTRAL_SITE_COUNT = 4000
 ROUNDING_KW = 0.0005 + 1e-9
 EVENTS_THAT_MISS_ROUNDS = ("site_silent", "site_slow", "site_attack", "validator_fault")
 
@@ -28,6 +40,7 @@ class ScheduleResult:
     max_deviation_kw: float = np.nan
     cost: float = np.nan
     optimal_cost: float = np.nan
+    absolute_cost: float = np.nan
     cost_gap: float = np.nan
     """(cost - optimal_cost) over the optimum's absolute cost terms; imbalance can make it negative."""
     held_site_count: int = 0
@@ -46,22 +59,42 @@ class RunResult:
         return self.report_problems + located
 
 
-def check_run(scenario_directory, output_directory, job_count=1, max_cost_gap=None, on_result=None):
-    """Check each published schedule. `max_cost_gap` replaces the limits of 0.1% and 0.5%."""
+def check_run(
+    scenario_directory, output_directory, job_count=1, max_cost_gap=None, on_result=None, uses_dual_bound=None
+):
+    """Check each published schedule that has files. `max_cost_gap` replaces the limits of 0.1% and 0.5%."""
     report = read_json(output_directory / "report.json")
-    published = [solve for solve in report["solves"] if solve["outcome"] == "published"]
-    previous_solves = [None, *(solve["solve"] for solve in published)]
-    checker = RunChecker(scenario_directory, output_directory, report, max_cost_gap)
+    if uses_dual_bound is None:
+        uses_dual_bound = report["site_count"] > MAX_CENTRAL_SITE_COUNT
+    shard_count = job_count if uses_dual_bound else 1
+    checker = RunChecker(scenario_directory, output_directory, report, shard_count, uses_dual_bound)
+    pairs = _list_sampled_pairs(report)
+    tasks = [(*pair, shard) for pair in pairs for shard in range(shard_count)]
     results = []
     # A forked copy of a process with threads can deadlock.
     with ProcessPoolExecutor(job_count, mp_context=multiprocessing.get_context("spawn")) as pool:
-        for result in (pool.map if job_count > 1 else map)(
-            checker.check_schedule, published, previous_solves
-        ):
-            results.append(result)
+        parts = (pool.map if job_count > 1 else map)(checker.check_shard, tasks)
+        for solve, _ in pairs:
+            results.append(checker.judge_cost(solve, list(islice(parts, shard_count)), max_cost_gap))
             if on_result:
-                on_result(result)
+                on_result(results[-1])
     return RunResult(results, checker.check_report(report))
+
+
+def _list_sampled_pairs(report):
+    """Return each published solve with its predecessor's number, if both have files."""
+    published = [solve for solve in report["solves"] if solve["outcome"] == "published"]
+    return [
+        (solve, previous and previous["solve"])
+        for previous, solve in pairwise([None, *published])
+        if all(
+            _has_files(report, item) and not item.get("is_interrupted") for item in (previous, solve) if item
+        )
+    ]
+
+
+def _has_files(report, solve):
+    return solve["outcome"] == "published" and is_sampled(solve["solve"], report.get("sample_spacing", 1))
 
 
 @functools.lru_cache(maxsize=1)
@@ -72,14 +105,14 @@ def _load_scenario_once(directory, modification_times):
 class RunChecker:
     """Holds only paths and numbers, so that sending it to a worker process is cheap."""
 
-    def __init__(self, scenario_directory, output_directory, report, max_cost_gap):
+    def __init__(self, scenario_directory, output_directory, report, shard_count, uses_dual_bound):
         self._scenario_key = (
             scenario_directory,
             tuple(path.stat().st_mtime_ns for path in scenario_directory.glob("*")),
         )
         self._output_directory = output_directory
         self._validator_count = report["validator_count"]
-        self._max_cost_gap = max_cost_gap
+        self._shard_count, self._uses_dual_bound = shard_count, uses_dual_bound
 
     @property
     def _scenario(self):
@@ -96,27 +129,34 @@ class RunChecker:
         expected_paths = {
             get_schedule_path(self._output_directory, solve["solve"])
             for solve in report["solves"]
-            if solve["outcome"] == "published"
+            if _has_files(report, solve)
         }
         for path in sorted(set(self._output_directory.glob("schedules/solve-*.csv")) - expected_paths):
             problems.append(f"report.json: no published solve matches {path.name}")
         return problems
 
-    def check_schedule(self, solve, previous_solve):
-        result = ScheduleResult(solve["solve"])
+    def check_shard(self, task):
+        """Return the result for one share of the sites. The first has what concerns the whole district."""
+        solve, previous_solve, shard = task
+        result, sites = ScheduleResult(solve["solve"]), self._scenario.sites[shard :: self._shard_count]
         try:
             schedule, inputs = self._read_solve(solve["solve"])
             previous = self._read_solve(previous_solve) if previous_solve else None
             if previous:
                 inputs.previous_kw = align_rows(previous[0], schedule.first_interval)
             result.held_site_count = len(inputs.held_kw)
-            self._check_balance(schedule, solve, result)
-            self._check_feeders(schedule, result)
-            self._check_sites(schedule, inputs, result)
-            if not inputs.is_correction:
-                self._check_states(inputs, previous, result)
+            if shard == 0:
+                self._check_balance(schedule, solve, result)
+                self._check_feeders(schedule, result)
                 self._check_margins(inputs, result)
-                self._check_cost(inputs, solve, result)
+            self._check_sites(sites, schedule, inputs, result)
+            if not inputs.is_correction:
+                self._check_states(sites, inputs, previous, result)
+                result.optimal_cost, result.absolute_cost = (
+                    self._compute_dual_bound(sites, inputs, solve)
+                    if self._uses_dual_bound
+                    else self._compute_optimum(inputs)
+                )
         except (RunFileError, InfeasibleError) as error:
             result.problems.append(str(error))
         return result
@@ -162,9 +202,9 @@ class RunChecker:
             if overload_kw > ROUNDING_KW:
                 result.problems.append(f"feeder {feeder} is overloaded by {overload_kw:.3f} kW")
 
-    def _check_sites(self, schedule, inputs, result):
+    def _check_sites(self, sites, schedule, inputs, result):
         result.cost = result.max_deviation_kw = 0.0
-        for site in self._scenario.sites:
+        for site in sites:
             row_kw = schedule.rows_kw[site.id]
             for market, draw_kw, limits in zip(MARKETS, row_kw, (site.electricity, site.heat), strict=True):
                 excess_kw = max(draw_kw.max() - limits.max_draw_kw, -draw_kw.min() - limits.max_supply_kw)
@@ -193,23 +233,49 @@ class RunChecker:
         if has_margin and not (any(noise) or scenario.feeder_loss_fraction or scenario.events):
             result.problems.append("the plan keeps a margin without losses or errors")
 
-    def _check_cost(self, inputs, solve, result):
+    def _compute_optimum(self, inputs):
         try:
             optimum = solve_central(self._scenario, inputs)
         except InfeasibleError:
             # Held rows can leave a plan that balances only within the tolerance.
             optimum = solve_central(self._scenario, inputs, self._scenario.balance_tolerance_kw)
-        result.optimal_cost = optimum.cost
-        result.cost_gap = (result.cost - optimum.cost) / max(optimum.absolute_cost, 1e-9)
+        return optimum.cost, optimum.absolute_cost
+
+    def _compute_dual_bound(self, sites, inputs, solve):
+        """Return these sites' share of the bound, and of its absolute cost terms."""
+        prices = read_prices(self._output_directory, solve["solve"])
+        bound, absolute_cost = -DT * np.vdot(prices, inputs.target_kw) / self._shard_count, 0.0
+        for site in sites:
+            if site.id in inputs.held_kw:
+                draw_kw, terms = inputs.held_kw[site.id], np.zeros(0)
+            else:
+                draw_kw, terms = solve_best_response(site, self._scenario.forecast, inputs, prices)
+            bound += terms.sum() + DT * np.vdot(prices, draw_kw)
+            absolute_cost += np.abs(terms).sum()
+        return bound, absolute_cost
+
+    def judge_cost(self, solve, parts, max_cost_gap):
+        """Return the sum of the shards' results, with the cost gap."""
+        result = replace(
+            parts[0],
+            problems=list(dict.fromkeys(problem for part in parts for problem in part.problems)),
+            max_deviation_kw=max(part.max_deviation_kw for part in parts),
+            **{
+                name: sum(getattr(part, name) for part in parts)
+                for name in ("cost", "optimal_cost", "absolute_cost", "state_check_count")
+            },
+        )
+        result.cost_gap = (result.cost - result.optimal_cost) / max(result.absolute_cost, 1e-9)
         has_faults = any(event.type_name in EVENTS_THAT_MISS_ROUNDS for event in self._scenario.events)
         missed_count = solve["round_count"] * len(self._scenario.sites) - solve["submission_count"]
-        max_cost_gap = self._max_cost_gap or (
+        max_cost_gap = max_cost_gap or (
             MAX_COST_GAP_WITH_MISSED_ROUNDS if has_faults and missed_count > 0 else MAX_COST_GAP
         )
         if abs(result.cost_gap) > max_cost_gap:
             result.problems.append(f"the cost gap is {result.cost_gap:.4%}; the limit is {max_cost_gap:.2%}")
+        return result
 
-    def _check_states(self, inputs, previous, result):
+    def _check_states(self, sites, inputs, previous, result):
         scenario = self._scenario
         if previous is None:
             previous = (None, PlanInputs(scenario.start_interval))
@@ -225,7 +291,7 @@ class RunChecker:
             return
         disturbed_ids = {site_id for event in scenario.events for site_id in event.sites}
         disturbed_ids |= inputs.held_kw.keys() | previous_inputs.held_kw.keys()
-        for site in scenario.sites:
+        for site in sites:
             if site.id in disturbed_ids or site.id not in inputs.states:
                 continue
             states = inputs.states[site.id]

@@ -7,18 +7,28 @@ import numpy as np
 from tests.oracle.central import solve_central
 from tests.oracle.checker import align_rows
 from tests.oracle.model import PlanInputs
-from tests.oracle.run_files import Schedule, get_schedule_path, get_state_path, read_schedule, write_schedule
+from tests.oracle.run_files import (
+    Schedule,
+    get_price_path,
+    get_schedule_path,
+    get_state_path,
+    read_schedule,
+    write_schedule,
+)
 
 
 def write_optimal_run(scenario, output_directory, solve_count, shift_kw=0.0):
     """Roll `solve_count` plans. Each but the first shifts the electricity target of 8 intervals."""
-    (output_directory / "states").mkdir(parents=True)
+    for name in ("states", "prices"):
+        (output_directory / name).mkdir(parents=True)
     inputs = PlanInputs(scenario.start_interval)
     solves = []
     for solve in range(1, solve_count + 1):
         optimum = solve_central(scenario, inputs)
         schedule_path = get_schedule_path(output_directory, solve)
         write_schedule(schedule_path, Schedule(inputs.first_interval, optimum.draw_kw, inputs.target_kw))
+        price_table = np.vstack((np.arange(optimum.prices.shape[1]), np.nan_to_num(optimum.prices))).T
+        np.savetxt(get_price_path(output_directory, solve), price_table, delimiter=",", header="prices")
         if inputs.states:
             state = {"first_interval": inputs.first_interval, "held_sites": [], "sites": inputs.states}
             get_state_path(output_directory, solve).write_text(json.dumps(state))

@@ -34,6 +34,19 @@ def get_state_path(output_directory, solve):
     return output_directory / "states" / f"solve-{solve:04}.json"
 
 
+def get_price_path(output_directory, solve):
+    return output_directory / "prices" / f"solve-{solve:04}.csv"
+
+
+def read_prices(output_directory, solve):
+    """Return the shadow prices per kWh, shaped (market, interval)."""
+    path = get_price_path(output_directory, solve)
+    try:
+        return np.loadtxt(path, delimiter=",", skiprows=1, usecols=(1, 2), unpack=True)
+    except (OSError, ValueError) as error:
+        raise RunFileError(f"{path}: {error}") from error
+
+
 def read_json(path):
     try:
         return json.loads(path.read_bytes())

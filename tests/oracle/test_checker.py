@@ -61,6 +61,13 @@ def test_optimal_run_passes_in_parallel(optimal_run):
     assert [schedule.cost_gap for schedule in result.schedules] == pytest.approx([0, 0, 0], abs=1e-5)
 
 
+def test_dual_bound_at_optimal_prices_is_the_optimum(optimal_run):
+    result = check_run(optimal_run / "scenario", optimal_run / "output", job_count=2, uses_dual_bound=True)
+    assert result.problems == []
+    assert [schedule.state_check_count for schedule in result.schedules] == [0, 3, 3]
+    assert [schedule.cost_gap for schedule in result.schedules] == pytest.approx([0, 0, 0], abs=1e-5)
+
+
 def test_imbalance(run):
     change_schedule(run, {"grid": 10.01}, 50)
     assert "solve 3: electricity is out of balance by 10.010 kW in interval 50" in list_problems(run)
@@ -83,9 +90,10 @@ def test_held_row_is_checked_against_its_connection_only(run):
     assert list_problems(run) == ["solve 3: shop exceeds its electricity connection by 1.000 kW"]
 
 
-def test_feasible_but_costly_schedule(run):
+@pytest.mark.parametrize("uses_dual_bound", [False, True])
+def test_feasible_but_costly_schedule(run, uses_dual_bound):
     change_schedule(run, {"plant": 2, "grid": -2}, slice(None))
-    (problem,) = list_problems(run)
+    (problem,) = check_run(run / "scenario", run / "output", uses_dual_bound=uses_dual_bound).problems
     assert problem.startswith("solve 3: the cost gap is 0.")
 
 
