@@ -8,7 +8,7 @@ import typer
 
 from gridquorum.cli.scenario import print_warnings
 from gridquorum.cli.services import LogFormat, LogFormatOption, run_service
-from gridquorum.cli.simulate import ValidatorCount
+from gridquorum.cli.simulate import MinRoundCount, ValidatorCount
 from gridquorum.protocol.errors import InputError
 
 app = typer.Typer(help="Try a scenario as a real district, on the wall clock.", no_args_is_help=True)
@@ -28,6 +28,7 @@ def run_found(
     lead_s: Annotated[
         int, typer.Option("--lead-seconds", min=0, help="The least time until the scenario's minute 0.")
     ] = 60,
+    min_round_count: MinRoundCount = 0,
 ) -> None:
     """Move a scenario to the present, and create all its keys. Copy TRIAL to every machine."""
     from gridquorum.config.identifiers import is_host_valid
@@ -42,7 +43,9 @@ def run_found(
             raise InputError(f"--hosts: {host!r} is not a host name or an IP address, without a port")
     scenario, start_ms = load_scenario(scenario_directory), SystemClock().get_time_ms() + 1000 * lead_s
     print_warnings(scenario.warnings)
-    trial = found_trial(scenario, directory, host_names, validator_count, first_port, start_ms)
+    trial = found_trial(
+        scenario, directory, host_names, validator_count, first_port, start_ms, min_round_count
+    )
     if omitted_count := len(scenario.events) - len(trial.scenario.events):
         kept = "load steps and device outages with `at_minute`"
         print_warnings((f"{omitted_count} of the events are left out, since a trial has only {kept}",))
@@ -99,9 +102,10 @@ def run_report(
 
     from gridquorum.config.times import format_time
     from gridquorum.simulation.trial.founding import load_trial
-    from gridquorum.simulation.trial.timing import measure_trial
+    from gridquorum.simulation.trial.timing import describe_durations, measure_trial
 
-    report = measure_trial(load_trial(directory).scenario, log_directories)
+    scenario = load_trial(directory).scenario
+    report = measure_trial(scenario, log_directories)
     if is_json:
         typer.echo(msgspec.json.encode(report))
         return
@@ -110,13 +114,20 @@ def run_report(
         result = "no set-points"
         if solve.duration_seconds is not None:
             sites = f"{solve.site_count} sites, {solve.held_site_count} of them held"
-            result = f"{solve.duration_seconds:.3f} s until the set-points of {sites}"
+            duration = f"{solve.round_count} rounds, {solve.duration_seconds:.3f} s"
+            result = f"{duration} until the set-points of {sites}"
         typer.echo(f"{format_time(solve.start_ms)} solve {solve.solve} ({solve.trigger}): {result}")
     for step in report.load_steps:
         result = "no schedule yet"
         if step.duration_seconds is not None:
             result = f"{step.duration_seconds:.3f} s until the set-points of solve {step.solve}"
         typer.echo(f"{format_time(step.time_ms)} load step of {step.delta_kw:+,.0f} kW: {result}")
+    # A district has no schedule to replace before minute 0.
+    start_ms = scenario.convert_minute_to_ms(0)
+    resolves = [solve for solve in report.solves if solve.start_ms >= start_ms]
+    for name, timings in (("Re-solves", resolves), ("Load steps", report.load_steps)):
+        if durations_s := [item.duration_seconds for item in timings if item.duration_seconds is not None]:
+            typer.echo(f"{name} with set-points: {describe_durations(durations_s)}")
 
 
 def _parse_indexes(option: str, text: str | None, count: int) -> list[int]:

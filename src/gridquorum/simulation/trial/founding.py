@@ -36,6 +36,7 @@ class _StoredTrial(msgspec.Struct, frozen=True):
     columns: dict[str, list[float]]
     addresses: list[tuple[str, int]]
     secret_seed: bytes
+    min_round_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -67,6 +68,7 @@ def found_trial(
     validator_count: int,
     first_port: int,
     start_ms: int,
+    min_round_count: int = 0,
 ) -> Trial:
     """Minute 0 is the first interval boundary from `start_ms` on. Validator i runs on host i modulo n."""
     if (last_port := first_port + validator_count + len(scenario.sites)) > MAX_PORT:
@@ -78,6 +80,7 @@ def found_trial(
         {name: column.tolist() for name, column in scenario.forecast.columns.items()},
         [(hosts[index % len(hosts)], first_port + index) for index in range(validator_count)],
         secrets.token_bytes(),
+        min_round_count,
     )
     trial = _create_trial(stored)
     write_key_file(directory / KeyRole.AUDITOR.file_name, trial.district.keys.auditor, KeyRole.AUDITOR)
@@ -100,7 +103,8 @@ def _create_trial(stored: _StoredTrial) -> Trial:
         forecast=Forecast(file.start_interval, columns, ZoneInfo(file.timezone)),
         end_interval=min((file.start_interval + len(column) for column in columns.values()), default=None),
     )
-    return Trial(scenario, found_district(scenario, stored.addresses, MarketParameters(), stored.secret_seed))
+    parameters = MarketParameters(min_round_count=stored.min_round_count)
+    return Trial(scenario, found_district(scenario, stored.addresses, parameters, stored.secret_seed))
 
 
 def _move_scenario(scenario: Scenario, start_interval: int) -> ScenarioFile:

@@ -3,12 +3,14 @@
 import contextlib
 import datetime
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from gridquorum.config.times import convert_to_ms
+from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.errors import InputError
 from gridquorum.simulation.event_schedule import EventSchedule
 from gridquorum.simulation.events import LoadStep
@@ -23,6 +25,7 @@ class _LogRecord(msgspec.Struct, frozen=True):
     block_time_ms: int | None = None
     # Set when its set-points follow the solve's schedule.
     is_held: bool | None = None
+    round: int = 0
 
 
 class SolveTiming(msgspec.Struct, frozen=True):
@@ -33,6 +36,7 @@ class SolveTiming(msgspec.Struct, frozen=True):
     # The sites that have set-points from it, and those of them that it holds at an earlier vector.
     site_count: int
     held_site_count: int
+    round_count: int
     # Until the last of those sites had its set-points; None without any.
     duration_seconds: float | None
 
@@ -42,7 +46,8 @@ class StepTiming(msgspec.Struct, frozen=True):
 
     time_ms: int
     delta_kw: float
-    # The first published solve that opened after the step, and the time until all its sites' set-points.
+    # The first published solve that opened after the meters had measured the new power, and the time from
+    # the step until all its sites' set-points.
     solve: int | None
     duration_seconds: float | None
 
@@ -59,25 +64,34 @@ def measure_trial(scenario: Scenario, log_directories: Iterable[Path]) -> TrialR
     if not paths:
         raise InputError("found no site-*.log; pass the --log-directory of each share, or their parent")
     openings: dict[int, tuple[int, str]] = {}
-    # By solve and log, the first time of its set-points, and whether the site was held.
-    adoptions: defaultdict[int, dict[str, tuple[int, bool]]] = defaultdict(dict)
+    # By solve and log, the first record of its set-points.
+    adoptions: defaultdict[int, dict[str, _LogRecord]] = defaultdict(dict)
     last_time_ms = 0
     for path in paths:
         for record in _read_records(path):
-            last_time_ms = max(last_time_ms, time_ms := convert_to_ms(record.time))
+            last_time_ms = max(last_time_ms, convert_to_ms(record.time))
             if record.block_time_ms is not None and record.trigger is not None:
                 opening = record.block_time_ms, record.trigger
                 openings[record.solve] = min(opening, openings.get(record.solve, opening))
             elif record.is_held is not None:
-                adoptions[record.solve].setdefault(path.name, (time_ms, record.is_held))
+                adoptions[record.solve].setdefault(path.name, record)
     solves = []
     for solve, (start_ms, trigger) in sorted(openings.items()):
-        times_ms = [time_ms for time_ms, _ in adoptions[solve].values()]
-        held_count = sum(is_held for _, is_held in adoptions[solve].values())
-        duration_s = (max(times_ms) - start_ms) / 1000 if times_ms else None
-        solves.append(SolveTiming(solve, trigger, start_ms, len(times_ms), held_count, duration_s))
+        records = adoptions[solve].values()
+        held_count = sum(bool(record.is_held) for record in records)
+        round_count = max((record.round for record in records), default=0)
+        end_ms = max((convert_to_ms(record.time) for record in records), default=None)
+        duration_s = None if end_ms is None else (end_ms - start_ms) / 1000
+        solves.append(
+            SolveTiming(solve, trigger, start_ms, len(records), held_count, round_count, duration_s)
+        )
     steps = [_time_step(*step, solves) for step in _list_steps(scenario, last_time_ms)]
     return TrialReport(len(scenario.sites), len(paths), solves, steps)
+
+
+def describe_durations(durations_s: Sequence[float]) -> str:
+    p50_s, p99_s, max_s = np.percentile(durations_s, (50, 99, 100), method="inverted_cdf")
+    return f"{len(durations_s)}, p50 {p50_s:.3f} s, p99 {p99_s:.3f} s, maximum {max_s:.3f} s"
 
 
 def _read_records(path: Path) -> Iterator[_LogRecord]:
@@ -97,7 +111,7 @@ def _list_steps(scenario: Scenario, end_ms: int) -> Iterator[tuple[int, float]]:
 
 def _time_step(time_ms: int, delta_kw: float, solves: list[SolveTiming]) -> StepTiming:
     for solve in solves:
-        if solve.start_ms > time_ms and solve.duration_seconds is not None:
+        if solve.start_ms > time_ms + POWER_SPAN_MS and solve.duration_seconds is not None:
             duration_s = round((solve.start_ms - time_ms) / 1000 + solve.duration_seconds, 3)
             return StepTiming(time_ms, delta_kw, solve.solve, duration_s)
     return StepTiming(time_ms, delta_kw, None, None)

@@ -219,5 +219,10 @@ def _log_adoption(verified: VerifiedRow) -> None:
             schedule.solve,
             format_time(schedule.binding_interval * INTERVAL_MS),
             "; it holds this site, which was not heard" if is_held else "",
-            extra={"height": schedule.height, "solve": schedule.solve, "is_held": is_held},
+            extra={
+                "height": schedule.height,
+                "solve": schedule.solve,
+                "round": verified.row.round,
+                "is_held": is_held,
+            },
         )
