@@ -4,6 +4,7 @@ import difflib
 import re
 import unicodedata
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
@@ -12,6 +13,7 @@ import msgspec.inspect
 from gridquorum.config.text_files import quote_cell
 from gridquorum.protocol.errors import InputError
 
+TypeT = TypeVar("TypeT", bound=msgspec.inspect.Type)
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 MAX_SUGGESTED_NAME_LENGTH = 256
@@ -37,7 +39,11 @@ def convert_document(source: str, document: Any, struct_type: type[StructT]) -> 
     try:
         return msgspec.convert(document, struct_type)
     except msgspec.ValidationError as error:
-        raise InputError(f"{source}{_describe_error(str(error), document, struct_type)}") from error
+        description = f": {quote_cell(str(error))}"
+        # An unknown key can imitate the path in the message, which then leads nowhere.
+        with suppress(LookupError, TypeError, AttributeError):
+            description = _describe_error(str(error), document, struct_type)
+        raise InputError(f"{source}{description}") from error
 
 
 def suggest_name(name: str, valid_names: Iterable[str]) -> str:
@@ -67,13 +73,13 @@ def _describe_error(message: str, document: Any, struct_type: type[msgspec.Struc
     outer_keys: set[str] = set()
     for key, index in _PATH_STEP.findall(path):
         if key == "type":
-            tags = [str(struct.tag) for struct in _list_structs(value_type)]
+            tags = [str(struct.tag) for struct in _list_members(value_type, msgspec.inspect.StructType)]
             return f"{location}: unknown type {value[key]!r}; expected one of {', '.join(tags)}"
         field_types = _get_field_types(value_type, value)
         outer_keys.update(field_types)
         value_type, value = field_types[key], value[key]
-        if index and isinstance(value_type, msgspec.inspect.VarTupleType):
-            value_type, value = value_type.item_type, value[int(index)]
+        if index and (sequences := _list_members(value_type, msgspec.inspect.CollectionType)):
+            value_type, value = sequences[0].item_type, value[int(index)]
         if index and key in _ITEM_NAMES and isinstance(value, dict):
             location += ", " + _describe_item(_ITEM_NAMES[key], int(index), value)
         else:
@@ -109,15 +115,16 @@ def _describe_item(item_name: str, index: int, table: dict[str, Any]) -> str:
     return f"{item_name} {index + 1}" + (f" ({table['type']})" if "type" in table else "")
 
 
-def _list_structs(value_type: msgspec.inspect.Type) -> list[msgspec.inspect.StructType]:
+def _list_members(value_type: msgspec.inspect.Type, kind: type[TypeT]) -> list[TypeT]:
+    """Return the type, or the members of a union, that are of `kind`."""
     members = value_type.types if isinstance(value_type, msgspec.inspect.UnionType) else (value_type,)
-    return [member for member in members if isinstance(member, msgspec.inspect.StructType)]
+    return [member for member in members if isinstance(member, kind)]
 
 
 def _get_field_types(value_type: msgspec.inspect.Type, table: Any) -> dict[str, msgspec.inspect.Type]:
     return {
         field.encode_name: field.type
-        for struct in _list_structs(value_type)
+        for struct in _list_members(value_type, msgspec.inspect.StructType)
         if struct.tag is None or struct.tag == table.get("type")
         for field in struct.fields
     }
