@@ -42,6 +42,12 @@ class OffsetService(Service):
         (staged := self._offset_path.with_suffix(".new")).write_text(str(self.offset_ms))
         staged.replace(self._offset_path)
 
+    def get_status(self):
+        result = CliRunner().invoke(app, [self.config.stem, "status", str(self.config), "--json"])
+        status = json.loads(result.stdout) if result.stdout else {"problems": {"down": ""}}
+        assert result.exit_code == bool(status["problems"])
+        return status
+
     def has_logged(self, code):
         return f'"problem": "{code}"' in self._log_path.read_text()
 
@@ -49,12 +55,6 @@ class OffsetService(Service):
 class Validator(OffsetService):
     def __init__(self, directory):
         super().__init__(directory, "validator")
-
-    def get_status(self):
-        result = CliRunner().invoke(app, ["validator", "status", str(self.config), "--json"])
-        status = json.loads(result.stdout) if result.stdout else {"problems": {"down": ""}}
-        assert result.exit_code == bool(status["problems"])
-        return status
 
 
 class HttpService(OffsetService):
@@ -68,9 +68,6 @@ class HttpService(OffsetService):
         status, body = send_request(self.port, self._token_path.read_text().strip(), path, data)
         assert status < 300, body
         return body
-
-    def get_status(self):
-        return self.send_request("status")
 
 
 class District:
@@ -97,7 +94,7 @@ class District:
         self.send_forecast(0.5)
         for validator in self.validators:
             validator.start()
-        wait_until(lambda: self.store.get_status()["solve"])
+        wait_until(lambda: self.store.get_status().get("solve"))
 
     def step_clocks(self, step_ms):
         for service in self.services:
@@ -122,6 +119,10 @@ class District:
         """Return the validator's message, once every kind of service reports the problem."""
         for service in (self.validators[0], self.store, self.meter):
             wait_for_problem(service, code)
+        for service in (self.store, self.meter):
+            assert code in service.send_request("status")["problems"]
+            text = CliRunner().invoke(app, [service.config.stem, "status", str(service.config)]).stdout
+            assert "unhealthy" in text and f"\n{code}: " in text
         wait_until(lambda: (code, None) in self.list_exported_problems() and self.gateway.has_logged(code))
         return self.validators[0].get_status()["problems"][code]
 
@@ -226,7 +227,7 @@ def test_halt_failed_solve_and_stale_schedule_are_reported(district):
         devices = founders.GRID_DEVICES.replace("max_import_kw = 2000", f"max_import_kw = {max_import_kw}")
         devices_path.write_text(devices)
         district.grid.start()
-        wait_until(lambda: district.grid.get_status()["is_connected"])
+        wait_until(lambda: district.grid.get_status().get("is_connected"))
         district.step_clocks(INTERVAL_MS)
         if max_import_kw == 1:
             assert "a shortage of" in district.wait_for_district_problem("solve_failed")

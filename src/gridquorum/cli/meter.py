@@ -1,10 +1,12 @@
 """`gridquorum meter`: what a meter's gateway runs."""
 
+from collections.abc import Iterator
 from typing import Annotated
 
 import typer
 
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
+from gridquorum.cli.status import JsonOption, WaitOption, describe_health, report_status
 from gridquorum.cli.submission import submit_entry
 from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 
@@ -24,6 +26,26 @@ def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEX
     from gridquorum.meter.gateway import run_meter
 
     run_service(run_meter(config_path, BootClock()), log_format)
+
+
+@app.command("status")
+def run_status(config_path: ConfigPath, wait_s: WaitOption = 0, is_json: JsonOption = False) -> None:
+    """Ask the service on this machine. Exit 0 if it is healthy, or 1 with each problem and its remedy."""
+    from gridquorum.config.toml_files import read_toml
+    from gridquorum.health.status_socket import query_status
+    from gridquorum.meter.config import MeterConfig
+    from gridquorum.meter.service import MeterStatus
+
+    def describe_status(status: MeterStatus) -> Iterator[str]:
+        yield (
+            f"The meter is {describe_health(status)}: last sample {status.last_sample_time or 'none'}, "
+            f"{status.queued_reading_count:,} readings queued"
+        )
+        if status.rejection:
+            yield f"Latest rejection: {status.rejection}"
+
+    directory = read_toml(config_path, MeterConfig).get_chain_base_path(config_path).parent
+    report_status(lambda: query_status(directory, MeterStatus, "meter"), describe_status, wait_s, is_json)
 
 
 @app.command("sign")

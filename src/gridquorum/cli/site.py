@@ -1,5 +1,6 @@
 """`gridquorum site`: run a real site's agent."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -7,6 +8,7 @@ import typer
 
 from gridquorum.cli.district import load_credentials, read_members
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
+from gridquorum.cli.status import JsonOption, WaitOption, describe_health, report_status
 from gridquorum.protocol.errors import InputError, ServiceError
 
 if TYPE_CHECKING:
@@ -49,6 +51,25 @@ def run_run(config_path: ConfigPath, log_format: LogFormatOption = LogFormat.TEX
         await run_site(await asyncio.to_thread(_load_setup, config_path), BootClock())
 
     run_service(load_and_run(), log_format)
+
+
+@app.command("status")
+def run_status(config_path: ConfigPath, wait_s: WaitOption = 0, is_json: JsonOption = False) -> None:
+    """Ask the agent on this machine. Exit 0 if it is healthy, or 1 with each problem and its remedy."""
+    from gridquorum.config.client_config import resolve_path
+    from gridquorum.config.toml_files import read_toml
+    from gridquorum.health.status_socket import query_status
+    from gridquorum.site.live.config import SiteConfig
+    from gridquorum.site.live.messages import Status
+
+    def describe_status(status: Status) -> Iterator[str]:
+        schedule = f"of solve {status.solve}, until {status.schedule_expires}" if status.solve else "none"
+        yield f"{status.site}: {describe_health(status)}, height {status.height:,}, schedule {schedule}"
+        yield from (f"Refused {kind}: {error}" for kind, error in status.input_errors.items())
+        yield from (f"Warning: {warning}" for warning in status.warnings)
+
+    directory = resolve_path(config_path, read_toml(config_path, SiteConfig).state_directory)
+    report_status(lambda: query_status(directory, Status, "site"), describe_status, wait_s, is_json)
 
 
 @app.command("savings")

@@ -1,17 +1,18 @@
 """`gridquorum validator`: initialize, run and query one validator."""
 
-import time
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from gridquorum.cli import validator_disk
 from gridquorum.cli.district import load_credentials, read_members
-from gridquorum.cli.services import FAILURE_EXIT_CODE, ConfigPath, LogFormat, LogFormatOption, run_service
-from gridquorum.protocol.errors import ServiceError
+from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
+from gridquorum.cli.status import JsonOption, WaitOption, describe_health, report_status
 
-STATUS_POLL_S = 0.2
+if TYPE_CHECKING:
+    from gridquorum.validator.hosting.health import Health
 
 app = typer.Typer(help="Run one validator of a district.", no_args_is_help=True)
 app.add_typer(validator_disk.app)
@@ -78,38 +79,20 @@ def run_upgrade(
 
 
 @app.command("status")
-def run_status(
-    config_path: ConfigPath,
-    wait_s: Annotated[float, typer.Option("--wait", help="Seconds to wait for it to be healthy.")] = 0,
-    is_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
-) -> None:
+def run_status(config_path: ConfigPath, wait_s: WaitOption = 0, is_json: JsonOption = False) -> None:
     """Ask the validator on this machine. Exit 0 if it is healthy, or 1 with each problem and its remedy."""
-    import msgspec
-
     from gridquorum.validator.hosting.config import load_validator_setup
     from gridquorum.validator.hosting.service import query_health
 
-    directory, deadline_s = load_validator_setup(config_path).data_directory, time.monotonic() + wait_s
-    while True:
-        is_last_attempt = time.monotonic() >= deadline_s
-        try:
-            health = query_health(directory)
-            if not health.problems or is_last_attempt:
-                break
-        except ServiceError:
-            if is_last_attempt:
-                raise
-        time.sleep(STATUS_POLL_S)
-    if is_json:
-        typer.echo(msgspec.json.encode(health))
-    else:
-        typer.echo(
-            f"{health.name}: {'unhealthy' if health.problems else 'healthy'}, height {health.height:,}, "
-            f"leader {health.leader}, schedule of solve {health.schedule_solve or 'none'}\n"
-            f"Unreachable validators: {', '.join(health.unreachable_validators) or 'none'}"
-        )
-        if health.duplicated_validators:
-            typer.echo(f"Validators that run twice: {', '.join(health.duplicated_validators)}")
-        for code, problem in health.problems.items():
-            typer.echo(f"{code}: {problem}")
-    raise typer.Exit(FAILURE_EXIT_CODE if health.problems else 0)
+    directory = load_validator_setup(config_path).data_directory
+    report_status(lambda: query_health(directory), _describe_status, wait_s, is_json)
+
+
+def _describe_status(health: "Health") -> Iterator[str]:
+    yield (
+        f"{health.name}: {describe_health(health)}, height {health.height:,}, "
+        f"leader {health.leader}, schedule of solve {health.schedule_solve or 'none'}"
+    )
+    yield f"Unreachable validators: {', '.join(health.unreachable_validators) or 'none'}"
+    if health.duplicated_validators:
+        yield f"Validators that run twice: {', '.join(health.duplicated_validators)}"

@@ -18,6 +18,7 @@ from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.health.clock import CLOCK_FILE_NAME
 from gridquorum.health.problems import format_problems
+from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.http import TOKEN_FILE_NAME, create_local_application, serve_application
 from gridquorum.local_io.messages import decode_message
@@ -71,6 +72,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
                 partial(_get_status, service, monitor),
             )
             tasks = [monitor.run(), gate.run(), service.submit_readings(verifier)]
+            tasks.append(serve_status(directory, get_status))
             if config.mqtt:
                 # A message that a broker had queued would get the wrong time of arrival.
                 inputs = {INPUT_NAME: MqttInput(accept)}

@@ -7,6 +7,7 @@ from gridquorum.config.durable_files import lock_directory, sync_directory
 from gridquorum.config.roster_file import write_roster_file
 from gridquorum.config.secret_files import ensure_token
 from gridquorum.health.clock import CLOCK_FILE_NAME
+from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.http import TOKEN_FILE_NAME
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
@@ -61,6 +62,7 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
     mqtt = config.mqtt and MqttGateway(site, config.mqtt)
     tasks = [
         monitor.run(),
+        serve_status(site.setup.state_directory, site.get_status),
         site.keep_time(),
         site.submit_readings(),
         site.deviations.run(monitor.verifier, monitor),

@@ -10,8 +10,6 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
-import msgspec
-
 from gridquorum.config.assembly import check_genesis
 from gridquorum.config.client_config import resolve_path
 from gridquorum.config.durable_files import PRIVATE_MODE, create_file
@@ -19,6 +17,7 @@ from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.roster_file import write_roster_file
 from gridquorum.health.clock import CLOCK_FILE_NAME, BootClock, GuardedClock
 from gridquorum.health.problems import Problem, ProblemLog
+from gridquorum.health.status_socket import query_status, serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 from gridquorum.protocol.units import INTERVAL_MS
@@ -34,9 +33,7 @@ from gridquorum.validator.hosting.upgrade_watcher import (
 )
 from gridquorum.validator.upgrades.preparation import open_earlier_release
 
-STATUS_SOCKET_NAME: Final = "status.sock"
 SAFETY_STOP_NAME: Final = "safety-stop"
-STATUS_TIMEOUT_S: Final = 5.0
 HEALTH_POLL_S: Final = 1.0
 
 _FULL_DISK_REMEDY: Final = (
@@ -113,17 +110,15 @@ class ValidatorService:
         _logger.info(
             "%s of district %s starts at height %d", card.name, district, self.process.node.chain.height
         )
-        server = await asyncio.start_unix_server(self._send_health, sock=_bind_socket(setup.data_directory))
         try:
             async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(serve_status(setup.data_directory, self.assess_health))
                 tasks.create_task(self._monitor_health())
                 tasks.create_task(self.process.upgrades.probe_peers())
                 tasks.create_task(self.process.upgrades.await_switch())
                 await self._run_process()
         except ExceptionGroup as group:
             raise group.exceptions[0] from group.exceptions[0].__cause__
-        finally:
-            server.close()
 
     async def _run_process(self) -> None:
         try:
@@ -137,10 +132,6 @@ class ValidatorService:
                 raise
             host, port = self.setup.config.listen_host or "*", self.setup.card.port
             raise ServiceError(f"cannot listen on {host} port {port}: {remedy}") from error
-
-    def _send_health(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        writer.write(msgspec.json.encode(self.assess_health()))
-        writer.close()
 
     async def _monitor_health(self) -> None:
         process, log = self.process, ProblemLog(_logger)
@@ -200,36 +191,9 @@ def _describe_safety_stop(stop_path: Path) -> str:
 
 def query_health(data_directory: Path) -> Health:
     try:
-        with socket.socket(socket.AF_UNIX) as connection, _open_socket_path(data_directory) as path:
-            connection.settimeout(STATUS_TIMEOUT_S)
-            connection.connect(path)
-            return msgspec.json.decode(connection.makefile("rb").read(), type=Health)
-    except (FileNotFoundError, ConnectionError, msgspec.DecodeError) as error:
-        if (stop_path := data_directory / SAFETY_STOP_NAME).exists():
+        return query_status(data_directory, Health, "validator")
+    except ServiceError as error:
+        stop_path = data_directory / SAFETY_STOP_NAME
+        if os.path.exists(stop_path):
             raise ServiceError(_describe_safety_stop(stop_path)) from error
-        raise ServiceError(
-            f"no validator runs on {data_directory}; start `gridquorum validator run`"
-        ) from error
-    except PermissionError as error:
-        raise ServiceError(f"{data_directory}: {error.strerror}; {_REMEDY_BY_ERRNO[errno.EACCES]}") from error
-    except TimeoutError as error:
-        raise ServiceError(f"the validator on {data_directory} does not answer; check its log") from error
-
-
-def _bind_socket(data_directory: Path) -> socket.socket:
-    """The caller holds the directory's lock."""
-    listener = socket.socket(socket.AF_UNIX)
-    with _open_socket_path(data_directory) as path:
-        Path(path).unlink(missing_ok=True)
-        listener.bind(path)
-    return listener
-
-
-@contextlib.contextmanager
-def _open_socket_path(data_directory: Path) -> Iterator[str]:
-    """Yield a path within the 108-byte limit. After a `chdir`, a user of `runuser` could not return."""
-    descriptor = os.open(data_directory, os.O_RDONLY)
-    try:
-        yield f"/proc/self/fd/{descriptor}/{STATUS_SOCKET_NAME}"
-    finally:
-        os.close(descriptor)
+        raise
