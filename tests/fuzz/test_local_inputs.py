@@ -111,7 +111,7 @@ def reading(root):
 @pytest.mark.parametrize(
     ("fields", "expected"),
     [
-        ({"sessions": [{"energy_kwh": -1}]}, "`sessions`, `energy_kwh`: expected `float` >= 0"),
+        ({"sessions": [{"energy_kwh": -1}]}, "session 1, `energy_kwh`: expected `float` >= 0"),
         ({"x` - at `$.device[3].y": 1}, "unknown field"),
     ],
 )
