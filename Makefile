@@ -30,7 +30,7 @@ replay-matrix:
 		for numpy in "--with numpy==2.1.0" "--with numpy"; do \
 			seed=$$((seed + 1)); \
 			PYTHONPATH=src PYTHONHASHSEED=$$seed $(UV) run --quiet --no-project --isolated --python $$python \
-				$$numpy --with msgspec --with pynacl --with zstandard python -m tests.golden.transition; \
+				$$numpy --with numba --with msgspec --with pynacl --with zstandard python -m tests.golden.transition; \
 		done; \
 	done
 
@@ -44,4 +44,5 @@ $(INSTALLED): requirements.lock pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/python -m pip install --quiet --no-compile --requirement requirements.lock
 	$(BIN)/python -m pip install --quiet --no-deps --no-build-isolation --editable .
+	$(BIN)/python -c 'import gridquorum.validator.hosting.process as process; process.load_kernels()'
 	touch $@

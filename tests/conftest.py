@@ -1,12 +1,18 @@
-"""Applies the markers `district` and `many_cores`."""
+"""Applies the markers `district` and `many_cores`, and loads the kernels."""
 
 import os
 
 import pytest
 
 from gridquorum.config.process_settings import count_cores
+from gridquorum.validator.hosting import process
 
 MANY_CORES_COUNT = 24
+
+
+def pytest_sessionstart():
+    """Compile before any test's timeout starts."""
+    process.load_kernels()
 
 
 def pytest_collection_modifyitems(items):

@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
-from gridquorum.market.exchange import convexity, weights
 from gridquorum.market.exchange import update as exchange
+from gridquorum.market.exchange import weights
 from gridquorum.market.exchange.accuracy import is_infeasibility_proven, measure_accuracy
 from gridquorum.market.exchange.convexity import (
     HISTORY_LENGTH,
-    AnswerHistory,
     Answers,
     derive_answers,
     find_non_convex,
 )
+from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import compute_step_bits, expand_steps
@@ -154,9 +154,7 @@ def test_convexity_check_matches_python_integers(bits):
     assert history.find_violations(sites, answers, is_checked, width_w).tolist() == expected
 
 
-@pytest.mark.parametrize("max_wide_site_count", [0, 20])
-def test_history_keeps_each_sites_last_accepted_answers(monkeypatch, max_wide_site_count):
-    monkeypatch.setattr(convexity, "_MAX_WIDE_SITE_COUNT", max_wide_site_count)
+def test_history_keeps_each_sites_last_accepted_answers():
     random = np.random.default_rng(3)
     history, accepted_rounds = AnswerHistory(np.zeros(20, np.int64)), [[] for _ in range(20)]
     for round_number in range(1, 30):
@@ -198,7 +196,7 @@ def test_with_unchanged_steps_the_price_update_is_admms():
 )
 def test_warm_start_aligns_the_intervals_and_keeps_the_last_one_last(elapsed_count, expected):
     values = np.broadcast_to(np.arange(HORIZON), (1, *VECTOR_SHAPE))
-    warm_start = exchange.WarmStart(10, values[0], values, values)
+    warm_start = exchange.WarmStart(10, values[0], values, values.astype(np.int16))
     width_w = np.array([[[100], [0]]])
     requests = start_exchange(MarketParameters(), width_w, warm_start, 10 + elapsed_count).requests
     assert requests.prices.tolist() == [expected, expected]

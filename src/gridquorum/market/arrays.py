@@ -1,28 +1,30 @@
 """Array types, and conversions between a site's vector and arrays of all sites."""
 
 from collections.abc import Sequence
-from typing import Any, Final
+from typing import Annotated, Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from gridquorum.kernels import Indexes, Input, Output, Sum
 from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector, encode_power_vector
 from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.steps import StepBits
+from gridquorum.protocol.units import MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 Mask = NDArray[np.bool_]
 
-# An array of this many sites takes 150 KB, so that a formula's temporaries fit a core's own cache.
-BLOCK_SITE_COUNT: Final = 100
-
-
-def split_sites(site_count: int) -> list[slice]:
-    """Return the blocks of sites over which to evaluate a formula.
-
-    On whole arrays every operation would be a pass over main memory, which is the limit for a large
-    district, and for validators that share a machine.
-    """
-    return [slice(start, start + BLOCK_SITE_COUNT) for start in range(0, site_count, BLOCK_SITE_COUNT)]
+# The parameters of kernels, which have a row for each site of an exchange.
+Rows = Annotated[Int64Array, Input(np.int64, "row", *VECTOR_SHAPE)]
+NewRows = Annotated[Int64Array, Output(np.int64, "row", *VECTOR_SHAPE)]
+StepRows = Annotated[StepBits, Input(np.uint8, "row", *VECTOR_SHAPE)]
+NewStepRows = Annotated[StepBits, Output(np.uint8, "row", *VECTOR_SHAPE)]
+RowWidths = Annotated[Int64Array, Input(np.int64, "row", MARKET_COUNT, 1)]
+RowMask = Annotated[Mask, Input(np.bool_, "row")]
+NewRowValues = Annotated[Int64Array, Output(np.int64, "row")]
+RowZones = Annotated[Int64Array, Indexes("row", "zone")]
+ZoneValues = Annotated[Int64Array, Input(np.int64, "zone", *VECTOR_SHAPE)]
+ZoneSums = Annotated[Int64Array, Sum(np.int64, "zone", *VECTOR_SHAPE)]
 
 
 def stack_vectors(vectors: Sequence[bytes]) -> Int64Array:
@@ -60,21 +62,6 @@ def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, I
     return limits_w[:, :, :1], limits_w[:, :, 1:]
 
 
-def reduce_by_site(operation: np.ufunc, values: Int64Array) -> Int64Array:
-    return _reduce_groups(operation, values, MARKET_COUNT * HORIZON)
-
-
-def _reduce_groups(operation: np.ufunc, values: NDArray[Any], group_size: int) -> NDArray[Any]:
-    """Up to four times faster than `reduce` along so short an axis."""
-    return operation.reduceat(values.ravel(), np.arange(0, values.size, group_size))
-
-
-def find_extremes(power_w: Int64Array) -> Int64Array:
-    """Return each market's minimum and maximum, which meet any limit exactly if the whole vector does."""
-    extremes_w = [_reduce_groups(operation, power_w, HORIZON) for operation in (np.minimum, np.maximum)]
-    return np.stack(extremes_w, -1).reshape(len(power_w), -1, 2)
-
-
 def find_out_of_bounds(power_w: Int64Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:
     return np.asarray(((power_w < lower_w) | (power_w > upper_w)).any((1, 2)))
 
@@ -86,12 +73,5 @@ def clip_values(values: Int64Array, limit: int) -> Int64Array:
     return values
 
 
-def divide_magnitudes(dividend: Int64Array, divisor: Int64Array) -> Int64Array:
-    """Divide non-negative values. Unsigned division is up to three times faster than signed."""
-    return (dividend.view(np.uint64) // divisor.view(np.uint64)).view(np.int64)
-
-
-def sum_products(first: Int64Array, second: Int64Array) -> Int64Array:
-    """Return each site's inner product."""
-    products: Int64Array = np.einsum("smi,smi->s", first, second)
-    return products
+def clamp(value: int, limit: int) -> int:
+    return max(min(value, limit), -limit)

@@ -21,9 +21,8 @@ def compute_step_bits(step_w: Int64Array) -> StepBits:
 
 
 def expand_steps(step_bits: StepBits) -> Int64Array:
-    step_w = step_bits.astype(np.int64)
-    np.left_shift(1, step_w, out=step_w)
-    step_w >>= 1
+    """Kernels call this for single values."""
+    step_w: Int64Array = 1 << np.int64(step_bits) >> 1  # type: ignore[assignment]
     return step_w
 
 

@@ -18,7 +18,8 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from gridquorum.market.arrays import Mask, clip_values, reduce_by_site
+from gridquorum.kernels import kernel
+from gridquorum.market.arrays import Mask, Rows, RowZones, ZoneSums, clip_values
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import (
     MAX_PRICE,
@@ -26,8 +27,7 @@ from gridquorum.market.exchange.update import (
     Observation,
     average_costs,
     divide_by_steps,
-    iterate_price_responses,
-    sum_steps,
+    sum_responses,
 )
 from gridquorum.market.exchange.weights import (
     MIN_PERSISTENT_IMBALANCE_W,
@@ -37,7 +37,7 @@ from gridquorum.market.exchange.weights import (
 )
 from gridquorum.market.exchange.zones import Congestion, multiply_by_total_steps
 from gridquorum.protocol.steps import StepBits
-from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 TARGET_ERROR_PERCENT: Final = 100
 # A price's uncertainty may be its magnitude plus a floor, divided by this.
@@ -100,6 +100,8 @@ class Accuracy(Struct, frozen=True):
     sums: AnswerSums
     # By asked site: the sum of its price responses' magnitudes.
     site_residuals_w: Int64Array
+    # By asked site: the steps of the adapted weights, at which `sums` were taken.
+    step_bits: StepBits
 
 
 class PriceMean(Struct, frozen=True):
@@ -134,15 +136,13 @@ def measure_accuracy(
     zones, congestion, answers = exchange.zones, observation.congestion, observation.answers
     prices, step_scale = exchange.requests.zone_prices, exchange.step_scale
     step_bits = compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
-    step_w, response_w = sum_steps(step_bits, zones, is_counted), np.zeros(zones.shape, np.int64)
-    for sites, block_w in iterate_price_responses(exchange, answers, prices, step_bits, is_counted):
-        zones.add_rows(response_w, sites, block_w)
-    total_step_w = step_w
+    responses = sum_responses(exchange, answers, prices, step_bits, is_counted)
+    response_w, total_step_w = responses.response_w, responses.step_w
     if standing is not None:
         at_request = standing.extrapolate(step_scale, prices)
-        response_w, total_step_w = response_w + at_request.response_w, step_w + at_request.step_w
+        response_w, total_step_w = response_w + at_request.response_w, total_step_w + at_request.step_w
     mean_prices = average_costs(congestion, prices, response_w, total_step_w, observation.is_exhausted)
-    sums, site_residuals_w = sum_answers(exchange, answers, mean_prices, step_bits, step_w, is_counted)
+    sums, site_residuals_w = sum_answers(exchange, answers, mean_prices, step_bits, is_counted)
     if standing is not None:
         sums = sums.combine(standing.extrapolate(step_scale, mean_prices), 1)
     imbalance_w, prices = observation.accepted_imbalance_w, congestion.share_pool(prices)
@@ -153,28 +153,35 @@ def measure_accuracy(
     is_small = IMBALANCE_VALUE_DIVISOR * imbalance_value <= _compute_traded_value(prices, sums)
     is_negligible = is_small and not is_static.any()
     return Accuracy(
-        congestion, mean_prices, uncertainties, error_percent, is_negligible, sums, site_residuals_w
+        congestion,
+        mean_prices,
+        uncertainties,
+        error_percent,
+        is_negligible,
+        sums,
+        site_residuals_w,
+        step_bits,
     )
 
 
 def sum_answers(
-    exchange: Exchange,
-    answers: Answers,
-    prices: Int64Array,
-    step_bits: StepBits,
-    step_w: Int64Array,
-    is_counted: Mask,
+    exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
 ) -> tuple[AnswerSums, Int64Array]:
-    """`step_w` is the counted sites' sum. Also returns each site's sum of its price responses' magnitudes."""
-    zones, site_residuals_w = exchange.zones, np.empty(len(step_bits), np.int64)
-    response_w, residual_w, volume_w = np.zeros((3, *zones.shape), np.int64)
-    for sites, block_w in iterate_price_responses(exchange, answers, prices, step_bits, is_counted):
-        zones.add_rows(response_w, sites, block_w)
-        zones.add_rows(residual_w, sites, np.abs(block_w, out=block_w))
-        site_residuals_w[sites] = reduce_by_site(np.add, block_w)
-        zones.add_rows(volume_w, sites, np.abs(answers.power_w[sites], out=block_w))
-    sums = AnswerSums(len(step_bits), exchange.step_scale, prices, step_w, response_w, residual_w, volume_w)
-    return sums, site_residuals_w
+    """Also returns each site's sum of its price responses' magnitudes."""
+    responses = sum_responses(exchange, answers, prices, step_bits, is_counted)
+    volume_w = np.zeros(exchange.zones.shape, np.int64)
+    _sum_magnitudes(0, len(step_bits), exchange.zones.site_zones, answers.power_w, volume_w)
+    sums = responses.step_w, responses.response_w, responses.residual_w, volume_w
+    return AnswerSums(len(step_bits), exchange.step_scale, prices, *sums), responses.site_residuals_w
+
+
+@kernel
+def _sum_magnitudes(start: int, stop: int, zones: RowZones, power_w: Rows, volume_w: ZoneSums) -> None:
+    for row in range(start, stop):
+        zone = zones[row]
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                volume_w[zone, market, interval] += abs(power_w[row, market, interval])
 
 
 def compute_error(

@@ -3,19 +3,19 @@
 The rows form an exchange of their own, whose target and feeder limits are less what the others draw.
 """
 
-from typing import Final
+from typing import Annotated, Any, Final
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask, reduce_by_site, split_sites
+from gridquorum.kernels import Input, kernel
+from gridquorum.market.arrays import Mask, NewRowValues, StepRows
 from gridquorum.market.exchange.accuracy import Accuracy, AnswerSums, compute_error, sum_answers
 from gridquorum.market.exchange.convexity import Answers
-from gridquorum.market.exchange.update import Exchange, Requests, sum_steps
-from gridquorum.market.exchange.weights import compute_steps
+from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.protocol.steps import StepBits, compute_step_bits
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
 _WHOLE_SHARE: Final = 1 << 30
 
@@ -58,7 +58,7 @@ class StandingSites(Struct, frozen=True):
 def split_exchange(
     exchange: Exchange,
     answers: Answers,
-    sums: AnswerSums,
+    accuracy: Accuracy,
     is_counted: Mask,
     sites: Int64Array,
     full_round: int,
@@ -66,7 +66,7 @@ def split_exchange(
     """Return the exchange and the answers of `sites`. The other arguments are of all sites."""
     zones, requests, rows = exchange.zones, exchange.requests.select(sites), answers.select(sites)
     row_zones = replace(zones, site_zones=zones.site_zones[sites])
-    flow_w = zones.split_total(answers.total_w, answers.power_w[zones.limited_sites])
+    flow_w = zones.split_total(answers.total_w, answers.power_w)
     standing_w = flow_w - row_zones.sum_rows(rows.power_w)
     active = replace(
         exchange,
@@ -74,11 +74,10 @@ def split_exchange(
         zones=zones.select(sites, standing_w),
         width_w=exchange.width_w[sites],
         weights=exchange.weights[sites],
-        total_step_w=sum_steps(requests.step_bits, row_zones),
+        total_step_w=row_zones.sum_steps(requests.step_bits),
     )
-    step_bits, is_counted = _compute_adapted_steps(active), is_counted[sites]
-    step_w = sum_steps(step_bits, row_zones, is_counted)
-    row_sums, _ = sum_answers(active, rows, sums.prices, step_bits, step_w, is_counted)
+    sums = accuracy.sums
+    row_sums, _ = sum_answers(active, rows, sums.prices, accuracy.step_bits[sites], is_counted[sites])
     # The standing sites have answered their references, so their answers can serve as those.
     exchange = replace(exchange, requests=replace(exchange.requests, reference_w=answers.power_w))
     total_step_w = exchange.total_step_w - active.total_step_w
@@ -90,16 +89,26 @@ def split_exchange(
     )
 
 
-def compute_step_shares(exchange: Exchange, sums: AnswerSums) -> Int64Array:
+def compute_step_shares(accuracy: Accuracy) -> Int64Array:
     """Return each site's share of all steps, to a power of two, summed over the markets and intervals."""
-    step_bits = _compute_adapted_steps(exchange)
-    total_bits = compute_step_bits(sums.step_w.sum(0)).astype(np.int64)
-    shares = np.empty(len(step_bits), np.int64)
-    for sites in split_sites(len(shares)):
-        shares[sites] = reduce_by_site(np.add, _WHOLE_SHARE >> np.maximum(total_bits - step_bits[sites], 0))
+    shares = np.empty(len(accuracy.step_bits), np.int64)
+    total_bits = compute_step_bits(accuracy.sums.step_w.sum(0, keepdims=True))
+    _sum_step_shares(0, len(shares), accuracy.step_bits, total_bits, shares)
     return shares
 
 
-def _compute_adapted_steps(exchange: Exchange) -> StepBits:
-    prices = exchange.requests.zone_prices
-    return compute_steps(exchange.width_w, exchange.weights, exchange.step_scale, prices, exchange.zones)
+@kernel
+def _sum_step_shares(
+    start: int,
+    stop: int,
+    step_bits: StepRows,
+    total_bits: Annotated[StepBits, Input(np.uint8, 1, MARKET_COUNT, HORIZON)],
+    shares: NewRowValues,
+) -> None:
+    for row in range(start, stop):
+        share = 0
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                bits: Any = np.int64(total_bits[0, market, interval]) - step_bits[row, market, interval]
+                share += _WHOLE_SHARE >> max(bits, 0)
+        shares[row] = share

@@ -28,14 +28,27 @@ A cold solve starts from z = 0, w = 1 and starting_prices. A warm one starts fro
 prices and weights, never from a failed solve.
 """
 
-from collections.abc import Iterator
 from typing import Annotated, Final
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gridquorum.market.arrays import Mask, clip_values, split_sites
+from gridquorum.kernels import kernel
+from gridquorum.market.arrays import (
+    Mask,
+    NewRows,
+    NewRowValues,
+    RowMask,
+    Rows,
+    RowWidths,
+    RowZones,
+    StepRows,
+    ZoneSums,
+    ZoneValues,
+    clamp,
+    clip_values,
+)
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange import weights as weight_rules
 from gridquorum.market.exchange.convexity import Answers
@@ -51,7 +64,15 @@ from gridquorum.market.exchange.zones import (
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.steps import StepBits, expand_steps
-from gridquorum.protocol.units import HORIZON, MAX_POWER_W, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import (
+    HORIZON,
+    MARKET_COUNT,
+    MAX_POWER_W,
+    PRICE_BITS,
+    PRICE_SCALE,
+    VECTOR_SHAPE,
+    Int64Array,
+)
 
 MAX_PRICE: Final = 1 << 34
 MAX_PRICE_DIFFERENCE: Final = 1 << 30
@@ -101,6 +122,16 @@ class Exchange(Struct, frozen=True):
     accepted_imbalance_w: Int64Array
 
 
+class Responses(Struct, frozen=True):
+    """How much less some sites would draw at given prices than they have answered. Sums are by zone."""
+
+    step_w: Int64Array
+    response_w: Int64Array
+    # The sums of the responses' magnitudes, by zone and by site.
+    residual_w: Int64Array
+    site_residuals_w: Int64Array
+
+
 class Observation(Struct, frozen=True):
     """What a round has shown. A site that is neither accepted nor held is assumed to follow its request."""
 
@@ -108,9 +139,8 @@ class Observation(Struct, frozen=True):
     answers: Answers
     is_accepted: Mask
     is_held: Mask
-    assumed_w: Int64Array
     target_w: Int64Array
-    # The rest is by zone, market and interval. This is the sum of `assumed_w`, and that of `answers`.
+    # The rest is by zone, market and interval. This is the sum of the assumed vectors, and that of `answers`.
     flow_w: Int64Array
     accepted_flow_w: Int64Array
     congestion: Congestion
@@ -169,7 +199,7 @@ def start_exchange(
         step_scale,
         step_scale,
         parameters.infeasible_price,
-        sum_steps(step_bits, zones),
+        zones.sum_steps(step_bits),
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
         np.zeros(zones.shape, np.int64),
     )
@@ -186,18 +216,18 @@ def observe_round(
     adapts_weights: bool,
 ) -> Observation:
     """`previous` has the accepted answers before `answers`, of the sites in `has_previous`."""
-    requests, zones, assumed_w = exchange.requests, exchange.zones, answers.power_w
-    limited = zones.limited_sites
-    flow_w = accepted_flow_w = zones.split_total(answers.total_w, assumed_w[limited])
-    if (is_missing := ~(is_accepted | is_held)).any():
-        assumed_w = assumed_w.copy()
-        assumed_w[is_missing] = requests.reference_w[is_missing]
-        flow_w = zones.sum_rows(assumed_w)
-    zone_step_w = exchange.total_step_w - sum_steps(requests.step_bits, zones, is_held)
+    requests, zones = exchange.requests, exchange.zones
+    flow_w = accepted_flow_w = zones.split_total(answers.total_w, answers.power_w)
+
+    def sum_offsets(is_selected: Mask) -> Int64Array:
+        return zones.sum_rows(requests.reference_w, is_selected) - zones.sum_rows(
+            answers.power_w, is_selected
+        )
+
+    flow_w = flow_w + sum_offsets(~(is_accepted | is_held))
+    zone_step_w = exchange.total_step_w - zones.sum_steps(requests.step_bits, is_held)
     # An answer to this round's request is its price response away from the reference.
-    response_w = (
-        zones.sum_rows((requests.reference_w - assumed_w) * ~is_held[:, None, None]) if zones.feeders else 0
-    )
+    response_w = sum_offsets(is_accepted & ~is_held) if zones.feeders else 0
     prices = requests.zone_prices
     congestion = find_congestion(zones, flow_w - response_w, zone_step_w, prices, target_w)
     free_step_w = congestion.sum_pool(zone_step_w)
@@ -211,18 +241,22 @@ def observe_round(
         exchange.min_weights, accepted_imbalance_w, exchange.accepted_imbalance_w, prices, imbalance_price
     )
     if adapts_weights:
-        weights, movement_w = weight_rules.compute_weight_changes(
-            requests.step_bits, prices, imbalance_price, answers, previous, has_previous, zones
+        weights, movement_w = weight_rules.adapt_weights(
+            weights,
+            min_weights,
+            requests.step_bits,
+            prices,
+            imbalance_price,
+            answers,
+            previous,
+            is_accepted,
+            has_previous,
+            zones,
         )
-        weights += exchange.weights
-        np.maximum(weights, zones.spread(min_weights), out=weights)
-        np.minimum(weights, np.full_like(min_weights[0], weight_rules.MAX_WEIGHT), out=weights)
-        weights[~is_accepted] = exchange.weights[~is_accepted]
     return Observation(
         answers,
         is_accepted,
         is_held,
-        assumed_w,
         target_w,
         flow_w,
         accepted_flow_w,
@@ -257,14 +291,10 @@ def update_exchange(
     zones, prices, target_w = exchange.zones, exchange.requests.zone_prices, observation.target_w
     is_moving = observation.is_accepted & ~observation.is_held
     step_bits = weight_rules.compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
-    response_w, zone_response_w = np.empty(step_bits.shape, np.int64), np.zeros(zones.shape, np.int64)
-    for sites, block_w in iterate_price_responses(
-        exchange, observation.answers, prices, step_bits, is_moving
-    ):
-        response_w[sites] = block_w
-        zones.add_rows(zone_response_w, sites, block_w)
-    total_step_w = sum_steps(step_bits, zones)
-    zone_step_w = total_step_w - sum_steps(step_bits, zones, observation.is_held)
+    responses = sum_responses(exchange, observation.answers, prices, step_bits, is_moving)
+    zone_response_w = responses.response_w
+    zone_step_w = responses.step_w + zones.sum_steps(step_bits, ~(is_moving | observation.is_held))
+    total_step_w = zone_step_w + zones.sum_steps(step_bits, observation.is_held)
     congestion = find_congestion(zones, observation.flow_w - zone_response_w, zone_step_w, prices, target_w)
     free_step_w = congestion.sum_pool(zone_step_w)
     accepted_imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, target_w)
@@ -275,7 +305,11 @@ def update_exchange(
     correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices)) * 5 // 4
     if is_relaxed:
         correction += clip_values(next_prices - prices, MAX_PRICE_DIFFERENCE) >> 1
-    reference_w = _compute_references(observation, step_bits, correction, response_w, is_relaxed)
+    answers, reference_w = observation.answers, np.empty(step_bits.shape, np.int64)
+    masks = observation.is_accepted, observation.is_held
+    rows = exchange.width_w, answers.power_w, answers.gradient, exchange.requests.reference_w, step_bits
+    arguments = zones.site_zones, *masks, *rows, prices, correction, is_relaxed, reference_w
+    _compute_references(0, len(step_bits), *arguments)
     return replace(
         exchange,
         requests=Requests(clip_values(next_prices, exchange.max_price), reference_w, step_bits),
@@ -298,51 +332,82 @@ def average_costs(
     return pool_prices + change * ~is_exhausted
 
 
-def iterate_price_responses(
+def sum_responses(
     exchange: Exchange, answers: Answers, prices: Int64Array, step_bits: StepBits, is_counted: Mask
-) -> Iterator[tuple[slice, Int64Array]]:
-    """Yield by block of sites how much less each counted one would draw at its zone's `prices`."""
-    max_response_w = np.minimum(MAX_RESPONSE_PER_WIDTH * exchange.width_w, MAX_POWER_W)
-    max_response_w[~is_counted] = 0
-    min_response_w = -max_response_w
-    for sites in split_sites(len(step_bits)):
-        difference = answers.gradient[sites] + exchange.zones.spread(prices, sites)
-        shifts = step_bits[sites].astype(np.int64)
-        block_w = _multiply_by_steps(clip_values(difference, MAX_PRICE_DIFFERENCE), shifts)
-        np.minimum(block_w, max_response_w[sites], out=block_w)
-        yield sites, np.maximum(block_w, min_response_w[sites], out=block_w)
+) -> Responses:
+    """Sum the counted sites' responses to their zones' `prices`."""
+    step_w, response_w, residual_w = np.zeros((3, *exchange.zones.shape), np.int64)
+    sums = step_w, response_w, residual_w, np.zeros(len(step_bits), np.int64)
+    rows = exchange.zones.site_zones, is_counted, exchange.width_w, answers.gradient, step_bits
+    _sum_responses(0, len(step_bits), *rows, prices, *sums)
+    return Responses(*sums)
 
 
+@kernel
+def _sum_responses(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    is_counted: RowMask,
+    width_w: RowWidths,
+    gradient: Rows,
+    step_bits: StepRows,
+    prices: ZoneValues,
+    total_step_w: ZoneSums,
+    total_response_w: ZoneSums,
+    total_residual_w: ZoneSums,
+    site_residuals_w: NewRowValues,
+) -> None:
+    for row in range(start, stop):
+        if not is_counted[row]:
+            continue
+        zone, site_residual_w = zones[row], 0
+        for market in range(MARKET_COUNT):
+            site_width_w = width_w[row, market, 0]
+            for interval in range(HORIZON):
+                index, zone_index = (row, market, interval), (zone, market, interval)
+                bits = step_bits[index]
+                response_w = _compute_response(gradient[index] + prices[zone_index], bits, site_width_w)
+                total_step_w[zone_index] += expand_steps(bits)
+                total_response_w[zone_index] += response_w
+                total_residual_w[zone_index] += abs(response_w)
+                site_residual_w += abs(response_w)
+        site_residuals_w[row] = site_residual_w
+
+
+@kernel
 def _compute_references(
-    observation: Observation,
-    step_bits: StepBits,
-    correction: Int64Array,
-    response_w: Int64Array,
-    is_relaxed: bool,
-) -> Int64Array:
-    """The result overwrites `response_w`."""
-    reference_w = response_w
-    for sites in split_sites(len(reference_w)):
-        share_w = _multiply_by_steps(
-            observation.congestion.zones.spread(correction, sites), step_bits[sites].astype(np.int64)
-        )
-        if is_relaxed:
-            share_w += response_w[sites] >> 1
-        np.subtract(observation.assumed_w[sites], share_w, out=share_w)
-        reference_w[sites] = clip_values(share_w, MAX_POWER_W)
-    is_fixed = observation.is_held[:, None] | (step_bits[:, :, 0] == 0)
-    reference_w[is_fixed] = observation.assumed_w[is_fixed]
-    return reference_w
-
-
-def sum_steps(step_bits: StepBits, zones: Zones, is_selected: Mask | None = None) -> Int64Array:
-    """Return each zone's sum, of all sites by default."""
-    if is_selected is not None:
-        step_bits, zones = step_bits[is_selected], replace(zones, site_zones=zones.site_zones[is_selected])
-    step_w = np.zeros(zones.shape, np.int64)
-    for sites in split_sites(len(step_bits)):
-        zones.add_rows(step_w, sites, expand_steps(step_bits[sites]))
-    return step_w
+    start: int,
+    stop: int,
+    zones: RowZones,
+    is_accepted: RowMask,
+    is_held: RowMask,
+    width_w: RowWidths,
+    power_w: Rows,
+    gradient: Rows,
+    reference_w: Rows,
+    step_bits: StepRows,
+    prices: ZoneValues,
+    correction: ZoneValues,
+    is_relaxed: int,
+    next_reference_w: NewRows,
+) -> None:
+    for row in range(start, stop):
+        zone = zones[row]
+        assumed_w = power_w if is_accepted[row] or is_held[row] else reference_w
+        for market in range(MARKET_COUNT):
+            if is_held[row] or step_bits[row, market, 0] == 0:
+                for interval in range(HORIZON):
+                    next_reference_w[row, market, interval] = assumed_w[row, market, interval]
+                continue
+            # A width of 0 leaves no response.
+            site_width_w = width_w[row, market, 0] * is_relaxed * is_accepted[row]
+            for interval in range(HORIZON):
+                index, zone_index = (row, market, interval), (zone, market, interval)
+                bits = step_bits[index]
+                response_w = _compute_response(gradient[index] + prices[zone_index], bits, site_width_w)
+                share_w = _multiply_by_step(correction[zone_index], bits) + (response_w >> 1)
+                next_reference_w[index] = clamp(assumed_w[index] - share_w, MAX_POWER_W)
 
 
 def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:
@@ -352,15 +417,14 @@ def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64
     return np.where(total_step_w > 0, np.maximum(np.minimum(change, limit), -limit), 0)
 
 
-def _multiply_by_steps(prices: Int64Array, shifts: Int64Array) -> Int64Array:
+def _compute_response(price_difference: int, bits: int, width_w: int) -> int:
+    response_w = _multiply_by_step(clamp(price_difference, MAX_PRICE_DIFFERENCE), bits)
+    return clamp(response_w, min(MAX_RESPONSE_PER_WIDTH * width_w, MAX_POWER_W))
+
+
+def _multiply_by_step(price: int, bits: int) -> int:
     """Return the power in W, rounded to nearest so that a sum over sites has no bias.
 
     It saturates at 4 * MAX_POWER_W, beyond the limits that the callers apply to their results.
     """
-    if shifts.max() > weight_rules.MAX_UNSATURATED_SHIFT:
-        limit = (1 << 62) >> shifts
-        prices = prices.clip(-limit, limit)
-    power_w = prices << shifts
-    power_w += PRICE_SCALE
-    power_w >>= PRICE_BITS + 1
-    return power_w
+    return ((clamp(price, 1 << 62 >> bits) << bits) + PRICE_SCALE) >> (PRICE_BITS + 1)

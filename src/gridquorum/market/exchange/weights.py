@@ -5,18 +5,39 @@ update.py gives the formulas, and journal/exchange-algorithm.md the evidence for
 """
 
 from math import isqrt
-from typing import Final
+from typing import Annotated, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import Mask, divide_magnitudes, split_sites
+from gridquorum.kernels import Input, Output, kernel
+from gridquorum.market.arrays import (
+    Mask,
+    NewStepRows,
+    RowMask,
+    Rows,
+    RowWidths,
+    RowZones,
+    StepRows,
+    ZoneSums,
+    ZoneValues,
+)
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits
-from gridquorum.protocol.units import MAX_POWER_W, PRICE_BITS, PRICE_SCALE, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import (
+    HORIZON,
+    MARKET_COUNT,
+    MAX_POWER_W,
+    PRICE_BITS,
+    PRICE_SCALE,
+    VECTOR_SHAPE,
+    Int64Array,
+)
 
 Logarithms = NDArray[np.int16]
+_WeightRows = Annotated[Logarithms, Input(np.int16, "row", *VECTOR_SHAPE)]
+_ZoneLogarithms = Annotated[Logarithms, Input(np.int16, "zone", *VECTOR_SHAPE)]
 
 _OCTAVE_BITS: Final = 4
 OCTAVE: Final = 1 << _OCTAVE_BITS
@@ -37,9 +58,10 @@ WEIGHT_DAMPING_W: Final = 8
 SCARCITY_PRICE: Final = PRICE_SCALE
 # A round changes a weight by at most this much, which is a factor of 4.
 _MAX_WEIGHT_CHANGE: Final = 2 * OCTAVE
+_CHANGE_BITS: Final = (2 * _MAX_WEIGHT_CHANGE).bit_length() - 1
 _MAX_COST_CHANGE: Final = 1 << 29
-# Products of prices and longer steps, which only connections of several GW have, saturate within int64.
-MAX_UNSATURATED_SHIFT: Final = 32
+# Products of prices and steps saturate here, which only connections of several GW reach.
+_MAX_PRODUCT: Final = 1 << 61
 # Of a site's width to the sum of all other sites' in its market.
 _MAX_WIDTH_RATIO: Final = 4
 _MAX_WIDTH_W: Final = MAX_POWER_W + 1
@@ -68,12 +90,31 @@ def compute_steps(
     scarcity = compute_logarithms(np.maximum(np.abs(prices), SCARCITY_PRICE))
     # Half an octave rounds, and a whole one turns an exponent into a bit length.
     offset = compute_logarithms(step_scale * SCARCITY_PRICE >> STEP_SCALE_BITS) + 3 * OCTAVE // 2
-    logarithms = weights + zones.spread(offset - scarcity)
-    logarithms += compute_logarithms(width_w)
-    logarithms >>= _OCTAVE_BITS
-    step_bits = logarithms.clip(np.int16(1), np.int16(MAX_STEP_BITS)).astype(np.uint8)
-    step_bits[width_w[:, :, 0] == 0] = 0
+    step_bits, logarithms = np.empty(weights.shape, np.uint8), compute_logarithms(width_w)
+    _compute_steps(
+        0, len(weights), zones.site_zones, width_w, logarithms, weights, offset - scarcity, step_bits
+    )
     return step_bits
+
+
+@kernel
+def _compute_steps(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    width_w: RowWidths,
+    width_logarithms: Annotated[Logarithms, Input(np.int16, "row", MARKET_COUNT, 1)],
+    weights: _WeightRows,
+    offsets: _ZoneLogarithms,
+    step_bits: NewStepRows,
+) -> None:
+    for row in range(start, stop):
+        zone = zones[row]
+        for market in range(MARKET_COUNT):
+            width, max_bits = width_logarithms[row, market, 0], MAX_STEP_BITS * (width_w[row, market, 0] != 0)
+            for interval in range(HORIZON):
+                logarithm = width + weights[row, market, interval] + offsets[zone, market, interval]
+                step_bits[row, market, interval] = min(max(logarithm >> _OCTAVE_BITS, 1), max_bits)
 
 
 def adapt_min_weights(
@@ -98,53 +139,77 @@ def adapt_min_weights(
     return (min_weights + change).clip(LOWEST_MIN_WEIGHT, MIN_WEIGHT).astype(np.int16)
 
 
-def compute_weight_changes(
+def adapt_weights(
+    weights: Logarithms,
+    min_weights: Logarithms,
     step_bits: StepBits,
     prices: Int64Array,
     imbalance_price: Int64Array,
     answers: Answers,
     previous: Answers,
+    is_accepted: Mask,
     has_previous: Mask,
     zones: Zones,
 ) -> tuple[Logarithms, Int64Array]:
     """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case.
 
     Also returns each zone's sum of absolute changes in power.
-    Movement and resistance are in W / (2 * PRICE_SCALE), the unit of a price shifted by `step_bits`.
     """
-    changes, total_change_w = np.empty(step_bits.shape, np.int16), np.zeros(VECTOR_SHAPE, np.int64)
-    balancing_prices, price_changes = prices + imbalance_price, np.abs(imbalance_price)
-    damping, is_first = WEIGHT_DAMPING_W << (PRICE_BITS + 1), ~has_previous
-    for sites in split_sites(len(changes)):
-        shifts, gradient = step_bits[sites].astype(np.int64), answers.gradient[sites]
-        power_change = answers.power_w[sites] - previous.power_w[sites]
-        resistance = gradient - previous.gradient[sites]
-        if is_first[sites].any():
-            power_change[is_first[sites]] = resistance[is_first[sites]] = 0
-        total_change_w += np.abs(power_change, out=power_change).sum(0)
-        power_change <<= PRICE_BITS + 1
-        movement = gradient + zones.spread(balancing_prices, sites)
-        _scale_by_steps(np.abs(movement, out=movement), shifts)
-        movement += power_change
-        movement += damping
-        np.abs(resistance, out=resistance)
-        resistance += zones.spread(price_changes, sites)
-        _scale_by_steps(resistance, shifts)
-        resistance += damping
-        resistance += movement
-        resistance >>= (2 * _MAX_WEIGHT_CHANGE).bit_length() - 1
-        changes[sites] = divide_magnitudes(movement, resistance)
-    changes -= _MAX_WEIGHT_CHANGE
-    limited = zones.limited_sites
-    limited_w = (
-        np.abs(answers.power_w[limited] - previous.power_w[limited]) * has_previous[limited, None, None]
-    )
-    return changes, zones.split_total(total_change_w, limited_w)
+    adapted, total_change_w = np.empty(weights.shape, np.int16), np.zeros(zones.shape, np.int64)
+    by_zone = min_weights, prices + imbalance_price, np.abs(imbalance_price)
+    rows = answers.power_w, answers.gradient, previous.power_w, previous.gradient, step_bits, weights
+    arguments = zones.site_zones, is_accepted, has_previous, *by_zone, *rows, adapted, total_change_w
+    _adapt_weights(0, len(weights), *arguments)
+    return adapted, total_change_w
 
 
-def _scale_by_steps(magnitudes: Int64Array, shifts: Int64Array) -> None:
-    if magnitudes.max() > _MAX_COST_CHANGE:
-        np.minimum(magnitudes, _MAX_COST_CHANGE, out=magnitudes)
-    if shifts.max() > MAX_UNSATURATED_SHIFT:
-        np.minimum(magnitudes, _MAX_COST_CHANGE << MAX_UNSATURATED_SHIFT >> shifts, out=magnitudes)
-    magnitudes <<= shifts
+@kernel
+def _adapt_weights(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    is_accepted: RowMask,
+    has_previous: RowMask,
+    min_weights: _ZoneLogarithms,
+    balancing_prices: ZoneValues,
+    price_changes: ZoneValues,
+    power_w: Rows,
+    gradient: Rows,
+    previous_power_w: Rows,
+    previous_gradient: Rows,
+    step_bits: StepRows,
+    weights: _WeightRows,
+    adapted: Annotated[Logarithms, Output(np.int16, "row", *VECTOR_SHAPE)],
+    total_change_w: ZoneSums,
+) -> None:
+    """Movement and resistance are in W / (2 * PRICE_SCALE), the unit of a price shifted by `step_bits`."""
+    for row in range(start, stop):
+        zone, is_adapted, is_compared = zones[row], is_accepted[row], has_previous[row]
+        for market in range(MARKET_COUNT):
+            for interval in range(HORIZON):
+                index, zone_index = (row, market, interval), (zone, market, interval)
+                bits = np.int64(step_bits[index])
+                power_change_w = abs(power_w[index] - previous_power_w[index]) * is_compared
+                cost_change = abs(gradient[index] - previous_gradient[index]) * is_compared
+                total_change_w[zone_index] += power_change_w
+                movement = _scale_by_step(abs(gradient[index] + balancing_prices[zone_index]), bits)
+                movement += power_change_w << (PRICE_BITS + 1)
+                resistance = _scale_by_step(cost_change + price_changes[zone_index], bits)
+                change = _compute_share(movement, movement + resistance) - _MAX_WEIGHT_CHANGE
+                weight = min(max(weights[index] + change, min_weights[zone_index]), MAX_WEIGHT)
+                adapted[index] = weight if is_adapted else weights[index]
+
+
+def _scale_by_step(magnitude: int, bits: np.int64) -> int:
+    product: int = min(magnitude, _MAX_COST_CHANGE, _MAX_PRODUCT >> bits) << bits  # type: ignore
+    return product + (WEIGHT_DAMPING_W << (PRICE_BITS + 1))
+
+
+def _compute_share(part: int, total: int) -> int:
+    """Return `part // (total >> _CHANGE_BITS)` by long division, which is vectorized, unlike a division."""
+    divisor, share = total >> _CHANGE_BITS, 0
+    for bit in range(_CHANGE_BITS, -1, -1):
+        is_set = part >= divisor << bit
+        part -= (divisor << bit) * is_set
+        share += (1 << bit) * is_set
+    return share

@@ -6,16 +6,17 @@ price, and that limit as its target. All other zones form one *pool*, with the r
 Arrays by zone begin with the zone, and a pool's value stands in each of its zones.
 """
 
-from collections.abc import Mapping
-from functools import cached_property
+from collections.abc import Callable, Mapping
 from typing import Any, Final, TypeVar, cast
 
 import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from gridquorum.market.arrays import Mask
-from gridquorum.protocol.units import PRICE_BITS, VECTOR_SHAPE, Int64Array
+from gridquorum.kernels import kernel
+from gridquorum.market.arrays import Mask, RowMask, Rows, RowZones, StepRows, ZoneSums
+from gridquorum.protocol.steps import StepBits, expand_steps
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_BITS, VECTOR_SHAPE, Int64Array
 
 UNLIMITED_W: Final = 1 << 60
 # A solve aims this share of a limit below it, so that it can end without an overload.
@@ -30,7 +31,7 @@ ArrayT = TypeVar("ArrayT", bound=NDArray[Any])
 Premiums = tuple[tuple[int, Int64Array], ...]
 
 
-class Zones(Struct, frozen=True, dict=True):
+class Zones(Struct, frozen=True):
     # Of zone 1 and the later ones.
     feeders: tuple[int, ...]
     site_zones: Int64Array
@@ -59,16 +60,6 @@ class Zones(Struct, frozen=True, dict=True):
     def shape(self) -> tuple[int, ...]:
         return self.lower_w.shape
 
-    @cached_property
-    def limited_sites(self) -> Int64Array:
-        """In the order of their zones."""
-        sites = np.flatnonzero(self.site_zones)
-        return sites[np.argsort(self.site_zones[sites], kind="stable")]
-
-    @cached_property
-    def _row_offsets(self) -> Int64Array:
-        return np.searchsorted(self.site_zones[self.limited_sites], np.arange(1, len(self.feeders) + 2))
-
     def select(self, sites: Mask | Int64Array, standing_w: Int64Array) -> "Zones":
         """Return the zones of `sites` alone, while the others draw `standing_w`, which is by zone."""
         lower_w, upper_w = self.lower_w - standing_w, self.upper_w - standing_w
@@ -82,25 +73,30 @@ class Zones(Struct, frozen=True, dict=True):
         """Give each site its feeder's sign or, where that is 0, the district's."""
         return self.spread(np.where(signs, signs, signs[0]))
 
-    def split_total(self, total: Int64Array, limited_rows: Int64Array) -> Int64Array:
-        """Return the sums by zone, given that of all sites and the rows of `limited_sites`."""
+    def sum_rows(self, rows: Int64Array, is_selected: Mask | None = None) -> Int64Array:
+        """Return each zone's sum, of all sites by default."""
+        return self._sum_selected(_sum_rows, rows, is_selected)
+
+    def sum_steps(self, step_bits: StepBits, is_selected: Mask | None = None) -> Int64Array:
+        return self._sum_selected(_sum_steps, step_bits, is_selected)
+
+    def split_total(self, total: Int64Array, rows: Int64Array) -> Int64Array:
+        """Like `sum_rows`, but reads only the limited feeders' rows, given the `total` of all."""
         if not self.feeders:
             return total[None]
-        running = np.zeros((len(limited_rows) + 1, *total.shape), np.int64)
-        np.cumsum(limited_rows, 0, out=running[1:])
-        return np.concatenate(((total - running[-1])[None], np.diff(running[self._row_offsets], axis=0)))
+        sums = self.sum_rows(rows, self.site_zones > 0)
+        sums[0] = total - sums.sum(0)
+        return sums
 
-    def sum_rows(self, rows: Int64Array) -> Int64Array:
-        return self.split_total(rows.sum(0), rows[self.limited_sites])
-
-    def add_rows(self, sums: Int64Array, sites: slice, rows: Int64Array) -> None:
-        """Add the `rows` of `sites` to `sums`, which is by zone."""
-        if not self.feeders:
-            sums[0] += rows.sum(0)
-            return
-        order = np.argsort(self.site_zones[sites])
-        zones, offsets = np.unique(self.site_zones[sites][order], return_index=True)
-        sums[zones] += np.add.reduceat(rows[order], offsets)
+    def _sum_selected(
+        self, add: Callable[..., None], rows: NDArray[Any], is_selected: Mask | None
+    ) -> Int64Array:
+        sums = np.zeros(self.shape, np.int64)
+        if is_selected is None:
+            is_selected = np.ones(len(rows), np.bool_)
+        if is_selected.any():
+            add(0, len(rows), self.site_zones, is_selected, rows, sums)
+        return sums
 
     def find_overloads(self, flow_w: Int64Array) -> Int64Array:
         """Return how far each flow is above its range, or below it if negative; 0 within the tolerance."""
@@ -117,6 +113,30 @@ class Zones(Struct, frozen=True, dict=True):
     def list_premiums(self, zone_prices: Int64Array) -> Premiums:
         premiums = zip(self.feeders, zone_prices[1:] - zone_prices[0], strict=True)
         return tuple((feeder, premium) for feeder, premium in premiums if premium.any())
+
+
+@kernel
+def _sum_rows(
+    start: int, stop: int, zones: RowZones, is_selected: RowMask, rows: Rows, sums: ZoneSums
+) -> None:
+    for row in range(start, stop):
+        if is_selected[row]:
+            zone = zones[row]
+            for market in range(MARKET_COUNT):
+                for interval in range(HORIZON):
+                    sums[zone, market, interval] += rows[row, market, interval]
+
+
+@kernel
+def _sum_steps(
+    start: int, stop: int, zones: RowZones, is_selected: RowMask, step_bits: StepRows, sums_w: ZoneSums
+) -> None:
+    for row in range(start, stop):
+        if is_selected[row]:
+            zone = zones[row]
+            for market in range(MARKET_COUNT):
+                for interval in range(HORIZON):
+                    sums_w[zone, market, interval] += expand_steps(step_bits[row, market, interval])
 
 
 class Congestion(Struct, frozen=True):

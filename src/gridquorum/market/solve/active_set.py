@@ -64,7 +64,7 @@ def _start_active_rounds(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> 
     if not 0 < 2 * len(sites) <= solve.site_count:
         return solve
     exchange, answers, standing = split_exchange(
-        solve.exchange, solve.bids.answers, accuracy.sums, is_counted, sites, solve.round
+        solve.exchange, solve.bids.answers, accuracy, is_counted, sites, solve.round
     )
     return replace(solve, exchange=exchange, bids=solve.bids.replace_rows(sites, answers), standing=standing)
 
@@ -73,7 +73,7 @@ def _select_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Int64Ar
     exchange, bids = solve.exchange, solve.bids
     is_congested = np.asarray(accuracy.congestion.sides.any((1, 2)))[exchange.zones.site_zones]
     is_selected = ((bids.answered_rounds < solve.round) | is_congested) & ~bids.is_contained
-    for scores in (compute_step_shares(exchange, accuracy.sums), accuracy.site_residuals_w):
+    for scores in (compute_step_shares(accuracy), accuracy.site_residuals_w):
         candidates = np.flatnonzero(is_counted & ~is_selected)
         ranking = candidates[np.argsort(-scores[candidates], kind="stable")]
         is_selected[ranking[: 1 + solve.site_count // SELECTION_DIVISOR]] = True

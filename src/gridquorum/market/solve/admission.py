@@ -10,10 +10,12 @@ from typing import Final
 import numpy as np
 from msgspec import Struct, structs
 
-from gridquorum.market.arrays import Mask, find_extremes, find_out_of_bounds, stack_vectors
+from gridquorum.market.arrays import Mask, find_out_of_bounds, stack_vectors
 from gridquorum.market.block import Findings
 from gridquorum.market.credit.ranges import BidRanges
-from gridquorum.market.exchange.convexity import AnswerHistory, Answers, derive_answers
+from gridquorum.market.exchange.bids import read_answers
+from gridquorum.market.exchange.convexity import Answers
+from gridquorum.market.exchange.history import AnswerHistory
 from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT, Participation
@@ -21,7 +23,7 @@ from gridquorum.protocol.encoding import Digest, encode_power_vector
 from gridquorum.protocol.entries import Entry, SignatureChecker, parse_entry
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
-from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 MAX_VIOLATION_COUNT: Final = 3
 # For this many full rounds, a second bid for a round is compared with the first. Later it is only rejected.
@@ -231,8 +233,8 @@ class Admission:
         power_w = stack_vectors([bid.power_w for bid in row_bids])
         rounds = np.array([bid.round for bid in row_bids], np.int64)
         has_notice = np.array([bid.has_notice for bid in row_bids], np.bool_)
-        answers = self._derive_answers(power_w, rounds, zones)
-        is_candidate, extremes_w = rounds > 0, find_extremes(power_w)
+        answers, extremes_w = self._read_answers(power_w, rounds, zones)
+        is_candidate = rounds > 0
         lower_w, upper_w = bids.lower_w[sites], bids.upper_w[sites]
         is_out_of_bounds = find_out_of_bounds(extremes_w, lower_w, upper_w)
         is_beyond_limit, is_unannounced = bids.limits.find_violations(sites, extremes_w, has_notice)
@@ -260,20 +262,23 @@ class Admission:
             else:
                 self._reject(candidate, Reason.CLOSING)
 
-    def _derive_answers(self, power_w: Int64Array, rounds: Int64Array, zones: Zones) -> Answers:
-        """Return new arrays. A late vector is read against the requests of the round that it answers."""
-        requests = self._rounds[self._round].requests
-        answers = derive_answers(
-            power_w, requests.reference_w, requests.step_bits.copy(), zones.spread(requests.zone_prices)
+    def _read_answers(
+        self, power_w: Int64Array, rounds: Int64Array, zones: Zones
+    ) -> tuple[Answers, Int64Array]:
+        """Return new arrays, which are undefined where `rounds` is 0, and the vectors' extremes.
+
+        A late vector is read against the requests of the round that it answers.
+        """
+        shape, row_count = power_w.shape, len(power_w)
+        answers = Answers(
+            power_w, np.empty(shape, np.int64), np.empty(shape, np.uint8), np.empty(row_count, np.int64)
         )
-        for number in set(rounds.tolist()) - {0, self._round}:
-            rows, record = rounds == number, self._rounds[number]
-            requests = record.requests.select(np.searchsorted(record.sites, self._table.sites[rows]))
-            prices = zones.spread(requests.zone_prices, rows)
-            answers.assign(
-                rows, derive_answers(power_w[rows], requests.reference_w, requests.step_bits, prices)
-            )
-        return answers
+        extremes_w = np.zeros((row_count, MARKET_COUNT, 2), np.int64)
+        for number, record in self._rounds.items():
+            if len(rows := np.flatnonzero(rounds == number)):
+                request_rows = np.searchsorted(record.sites, self._table.sites[rows])
+                read_answers(answers, rows, record.requests, request_rows, zones, extremes_w)
+        return answers, extremes_w
 
     def _count_violation(self, submission: Submission, reason: Reason, count: int, *evidence: Entry) -> None:
         site = submission.bid.site

@@ -49,7 +49,7 @@ from gridquorum.market.exchange.accuracy import (
     is_infeasibility_proven,
     measure_accuracy,
 )
-from gridquorum.market.exchange.update import Observation, observe_round, sum_steps, update_exchange
+from gridquorum.market.exchange.update import Observation, observe_round, update_exchange
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
@@ -281,7 +281,7 @@ def _is_step(solve: Solve, observation: Observation) -> bool:
     is_behind = ~observation.is_held & (
         solve.bids.answered_rounds[solve.bids.sites] <= solve.progress.step_round
     )
-    behind_step_w = sum_steps(solve.exchange.requests.step_bits, solve.exchange.zones, is_behind)
+    behind_step_w = solve.exchange.zones.sum_steps(solve.exchange.requests.step_bits, is_behind)
     return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(
         observation.congestion.count_pool_once(observation.free_step_w).sum()
     )

@@ -146,9 +146,7 @@ class Solve(Struct, frozen=True, dict=True):
     def find_excesses(self, tolerance_w: int) -> Int64Array:
         """Return what rules out publishing: in zone 0 the imbalance, and in the others their overloads."""
         zones, answers = self.exchange.zones, self.bids.answers
-        excess_w = zones.find_overloads(
-            zones.split_total(answers.total_w, answers.power_w[zones.limited_sites])
-        )
+        excess_w = zones.find_overloads(zones.split_total(answers.total_w, answers.power_w))
         excess_w[0] = self.imbalance_w * (np.abs(self.imbalance_w) > tolerance_w)
         return excess_w
 

@@ -7,6 +7,7 @@ from typing import TypeVar
 from msgspec import structs
 
 from gridquorum import market
+from gridquorum.kernels import load_kernels
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import ServerMessage, Update
 from gridquorum.protocol.keys import SigningKey
@@ -22,6 +23,8 @@ T = TypeVar("T")
 
 
 def run_process(launcher: Address, start: control.StartValidator, directory: Path, listen_host: str) -> None:
+    # From a cache that all validators of the machine share.
+    load_kernels()
     if start.disk == control.Disk.INITIALIZED:
         initialize_data_directory(start.genesis, directory)
     ValidatorHost(start, directory, listen_host).run(launcher)

@@ -10,6 +10,7 @@ from typing import Final, cast
 
 from gridquorum import network
 from gridquorum.health.problems import Problem
+from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.network import Clock, Connection
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, StatusReport, StatusRequest
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
@@ -52,6 +53,7 @@ def initialize_data_directory(genesis: Genesis, data_directory: Path) -> None:
     disk = FileDisk(data_directory)
     Store.create(disk, genesis.fingerprint)
     disk.close()
+    load_kernels(data_directory)
 
 
 class ValidatorProcess:
@@ -74,6 +76,8 @@ class ValidatorProcess:
         store = Store.open(self._disk, genesis.fingerprint, compute_store_limits(len(genesis.sites)))
         nonce = os.urandom(DIGEST_SIZE)
         worker_count = choose_worker_count(len((members or genesis).sites), committee, index)
+        load_kernels(data_directory)
+        set_thread_count(1 + worker_count)
         self.workers = workers = Workers(worker_count) if worker_count else None
         checker = workers.signature_pool.check_signatures if workers else None
         self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, checker)

@@ -11,6 +11,7 @@ import msgspec
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.installation import Installation, inspect_earlier_installation, inspect_installation
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.kernels import load_kernels
 from gridquorum.protocol.blocks import Block
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.genesis import Genesis
@@ -62,6 +63,7 @@ def prepare_upgrade(data_directory: Path, genesis: Genesis, earlier_directory: P
         raise InputError(f"{data_directory}: run this as the user that owns the data directory")
     height = _rehearse_migration(data_directory, genesis, earlier)
     if height is not None:
+        load_kernels(data_directory)
         write_prepared_upgrade(
             data_directory, PreparedUpgrade(earlier, inspect_installation(Path(sys.prefix)))
         )

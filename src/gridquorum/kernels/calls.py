@@ -1,0 +1,84 @@
+"""Calls a kernel's machine code, on several threads if its range is long."""
+
+import ctypes
+import functools
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+from typing import Any, Final, TypeVar, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from gridquorum.kernels.arguments import Input, Sum, check_arguments, list_declarations
+from gridquorum.kernels.loading import get_entry_point, register_kernel
+
+FunctionT = TypeVar("FunctionT", bound=Callable[..., None])
+
+# Handing a range to a thread takes about as long as a kernel needs for 200 sites.
+MIN_ROW_COUNT_PER_THREAD: Final = 1000
+
+_thread_count = 1
+_threads: ThreadPoolExecutor | None = None
+
+
+def set_thread_count(thread_count: int) -> None:
+    """Let each call use this many threads, including its own. No result depends on the number."""
+    global _thread_count, _threads
+    _threads = ThreadPoolExecutor(thread_count - 1, "kernel") if thread_count > 1 else None
+    _thread_count = thread_count
+
+
+def kernel(function: FunctionT) -> FunctionT:
+    register_kernel(function)
+    declarations = list_declarations(function)
+
+    @functools.wraps(function)
+    def call_kernel(start: int, stop: int, *arguments: Any) -> None:
+        checked = check_arguments(declarations, start, stop, arguments)
+        entry_point = get_entry_point(function)
+        range_count = min(_thread_count, (stop - start) // MIN_ROW_COUNT_PER_THREAD)
+        if _threads is None or range_count < 2:
+            _run_range(entry_point, start, stop, checked)
+        else:
+            limits = [start + (stop - start) * index // range_count for index in range(range_count + 1)]
+            _run_ranges(_threads, entry_point, list(pairwise(limits)), declarations, checked)
+
+    return cast(FunctionT, call_kernel)
+
+
+def get_address(array: NDArray[Any]) -> int:
+    """For `call_function`."""
+    return array.ctypes.data
+
+
+def call_function(address: int, *arguments: int) -> int:
+    """In a kernel: call a C function whose parameters are addresses or integers, and which returns an int."""
+    return int(ctypes.CFUNCTYPE(ctypes.c_int, *[ctypes.c_int64] * len(arguments))(address)(*arguments))
+
+
+def _run_range(entry_point: Callable[[bytes], None], start: int, stop: int, arguments: Sequence[Any]) -> None:
+    """The entry point takes one int64 array, in which an array argument is its address and its length."""
+    words = [start, stop]
+    for value in arguments:
+        words += (value.ctypes.data, len(value)) if isinstance(value, np.ndarray) else (value,)
+    entry_point(np.array(words, np.int64).tobytes())
+
+
+def _run_ranges(
+    threads: ThreadPoolExecutor,
+    entry_point: Callable[[bytes], None],
+    ranges: Sequence[tuple[int, int]],
+    declarations: Sequence[Input | None],
+    arguments: Sequence[Any],
+) -> None:
+    sum_indexes = [index for index, declaration in enumerate(declarations) if isinstance(declaration, Sum)]
+    calls = []
+    for start, stop in ranges[1:]:
+        own = [np.zeros_like(value) if i in sum_indexes else value for i, value in enumerate(arguments)]
+        calls.append((threads.submit(_run_range, entry_point, start, stop, own), own))
+    _run_range(entry_point, *ranges[0], arguments)
+    for future, own in calls:
+        future.result()
+        for index in sum_indexes:
+            np.add(arguments[index], own[index], out=arguments[index])
