@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+import sys
+from contextlib import suppress
 from typing import Final
 
 # Covers the kernel's first SYN retransmission, after 1 s. Its later ones back off more than a redial does.
@@ -10,6 +12,11 @@ CONNECT_TIMEOUT_S: Final = 1.3
 ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 4000
 # Only the dialer can reconnect, so only it needs to notice a dead peer quickly.
 LISTENER_KEEPALIVE_S: Final = 30
+# A round's messages are single segments, so only the retransmission timer repairs a loss. Its default floor
+# is 200 ms, the time of several rounds. The kernel shortens its delay of acknowledgements to match.
+MIN_RETRANSMISSION_TIMEOUT_US: Final = 20_000
+# From linux/tcp.h. The socket module lacks it.
+_TCP_RTO_MIN_US: Final = 45
 
 
 async def open_transport(host: str, port: int) -> asyncio.Transport:
@@ -41,3 +48,6 @@ def configure_socket(tcp_socket: socket.socket, keepalive_s: int) -> None:
     for name, value in options.items():
         if hasattr(socket, name):  # Only Linux has all of them.
             tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    if sys.platform == "linux":
+        with suppress(OSError):  # Linux before 6.15 has only the setting net.ipv4.tcp_rto_min_us.
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
