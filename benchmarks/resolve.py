@@ -16,6 +16,7 @@ from benchmarks.faults import FAULT_HELP, Faults, create_fault_events, get_min_r
 from gridquorum.cli import simulate
 from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.launcher.options import RunOptions
@@ -26,6 +27,8 @@ from tests.oracle.checker import check_run
 
 INTERVAL_MINUTES = 15
 LOAD_STEP_MINUTES = 4
+# The rounds that a repeated fault forces must not turn such a district's active sets off.
+ACTIVE_SET_SITE_COUNT = MarketParameters().active_set_min_site_count
 
 
 def create_load_steps(scenario, solve_count):
@@ -155,6 +158,9 @@ def run_benchmark(
                 min_round_count=max(min_round_count, get_min_round_count(faults, is_repeated)),
                 workers=workers,
                 awaits_recovery=is_repeated,
+                forces_active_sets=is_repeated
+                and not min_round_count
+                and site_count >= ACTIVE_SET_SITE_COUNT,
                 sample_spacing=sample_spacing,
             )
             report = simulate.run_or_exit(add_events(scenario_directory, events), options, PrintingListener())

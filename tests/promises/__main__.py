@@ -29,6 +29,7 @@ def parse_arguments():
     run.add_argument("--validators", type=int, default=31)
     run.add_argument("--solves", type=int, default=0, help="run at least this many solves")
     run.add_argument("--min-rounds", type=int, default=campaigns.DEFAULT_MIN_ROUND_COUNT)
+    run.add_argument("--full-rounds", action="store_true", help="ask every site in every round")
     run.add_argument("--listen", metavar="HOST:PORT", help="wait for workers, as `gridquorum simulate` does")
     run.add_argument("--validator-hosts", type=int)
     run.add_argument("--site-hosts", type=int)
@@ -56,6 +57,7 @@ def run_campaigns(arguments):
             arguments.validators,
             arguments.solves,
             min_round_count=arguments.min_rounds,
+            forces_active_sets=not arguments.full_rounds,
             workers=create_worker_plan(arguments.listen, arguments.validator_hosts, arguments.site_hosts),
         )
     except (SimulationError, SafetyError) as error:

@@ -166,7 +166,8 @@ def run_campaigns(names, directory, site_count, validator_count, solve_count=0, 
         else:
             plan.add_step(*name.split("+"))
     scenario = add_events(directory / "scenario", plan.events)
-    options = {"min_round_count": DEFAULT_MIN_ROUND_COUNT, "awaits_recovery": bool(plan.events)} | options
+    defaults = {"min_round_count": DEFAULT_MIN_ROUND_COUNT, "forces_active_sets": True}
+    options = defaults | {"awaits_recovery": bool(plan.events)} | options
     solve_count = max(solve_count, plan.solve_count + 1)
     run_options = RunOptions(directory, validator_count, solve_count, records_history=True, **options)
     with closing(FloodingListener(plan.flood_kinds_by_solve, plan.flooding_validators)) as listener:

@@ -88,6 +88,7 @@ class MarketParameters(Record, frozen=True):
     # Labels prices and amounts, such as "EUR". No rule reads it.
     currency: Currency = ""
     # A district with fewer sites asks all of them in every round, since a round's fixed cost dominates.
+    # So does one with a `min_round_count`, unless this is 0.
     active_set_min_site_count: Counter = 200
 
     @property

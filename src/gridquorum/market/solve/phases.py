@@ -163,7 +163,8 @@ def close_round(
 
 
 def _uses_active_sets(solve: Solve, parameters: MarketParameters) -> bool:
-    return solve.site_count >= parameters.active_set_min_site_count and parameters.min_round_count == 0
+    min_site_count = parameters.active_set_min_site_count
+    return min_site_count == 0 or (solve.site_count >= min_site_count and parameters.min_round_count == 0)
 
 
 def _needs_full_round(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
@@ -212,7 +213,8 @@ def _advance_progress(
         step_count = progress.step_count + (not solve.is_waiting)
         progress = replace(progress, step_count=step_count, step_round=solve.round)
     # The minimum counts full rounds, so a late bid that skipped one is made up for.
-    min_submission_count = parameters.min_round_count * int(solve.find_responsive_sites().sum())
+    site_count = 0 if _uses_active_sets(solve, parameters) else int(solve.find_responsive_sites().sum())
+    min_submission_count = parameters.min_round_count * site_count
     if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return replace(progress, step_count=0)
     max_error_percent = TARGET_ERROR_PERCENT if phase == Phase.SEARCHING else REOPENING_ERROR_PERCENT

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable
 from typing import Final
 
+from msgspec import structs
+
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.parameters import MarketParameters
@@ -77,6 +79,8 @@ class Fleet:
                 raise SimulationError(f"the validator worker on {hello.host} disconnected during start-up")
             addresses |= {index: (hello.host, port) for index, port in zip(indexes, ports.ports, strict=True)}
         parameters = MarketParameters(min_round_count=self._options.min_round_count)
+        if self._options.forces_active_sets:
+            parameters = structs.replace(parameters, active_set_min_site_count=0)
         district = found_district(scenario, [addresses[i] for i in range(count)], parameters, secret_seed)
         if checkpoint and checkpoint.district != district.genesis.fingerprint:
             raise InputError("the run to resume has another scenario, other options or other workers")
