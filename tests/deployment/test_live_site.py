@@ -374,16 +374,14 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     problem, electricity = planner.create_problem(START + 1), np.array([[1] * 96, [0] * 96])
     plan = problem.solve_step(50_000 * electricity, 8000 * electricity, PRICE_SCALE // 4 * electricity)
     assert np.array_equal(plan.power_w, 48_000 * electricity)
-    planner.adopt_plan(START + 1, plan)
+    planner.follow_row(START + 1, plan.power_w, plan)
     assert optimizer.adopted == (START + 1, 48)
     assert optimizer.upper_kw == [900, 0]
-    # In a correction, it signs its row in force and is not asked.
+    # Without `start_correction`, it signs its row in force and is not asked.
     remainder = Remainder(0.5, np.array([70_000, 0]))
     correction = planner.create_problem(START, scheduled_w=plan.power_w, remainder=remainder)
     plan = correction.solve_step(0 * electricity, 8000 * electricity, PRICE_SCALE * electricity)
     assert plan.power_w[0, :2].tolist() == [70_000, 48_000]
-    planner.adopt_plan(START, plan)
-    assert optimizer.adopted == (START + 1, 48)
     problem = planner.create_problem(START + 1, trading_limits_w=np.array([[0, 60_000], [0, 5000]]))
     assert optimizer.upper_kw == [60, 0]
     with pytest.raises(ServiceError, match=r"61 kW of electricity in column 0, outside .* 0 to 60 kW"):

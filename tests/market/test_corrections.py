@@ -1,11 +1,12 @@
 """Corrections, with real agents and meters. The flexible site has a store beside the depot."""
 
+import copy
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gridquorum import market
-from gridquorum.market.corrections import MAX_CORRECTION_COUNT
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Trigger
@@ -36,10 +37,10 @@ def create_step(delta_kw, at_minute=20, end_minute=30):
     return LoadStep(sites=("plant",), market="electricity", delta_kw=delta_kw, **timing)
 
 
-def run_until(district, minute):
-    """Commit the readings every 3 s."""
+def run_until(district, minute, spacing_s=3):
+    """Commit the readings every `spacing_s`."""
     start_ms = district.district.genesis.first_interval * INTERVAL_MS
-    for time_s in range(max(district.time_ms - start_ms, 0) // 1000 + 1, round(60 * minute) + 1, 3):
+    for time_s in range(max(district.time_ms - start_ms, 0) // 1000 + 1, round(60 * minute) + 1, spacing_s):
         district.run_until(time_s / 60)
     return district
 
@@ -127,7 +128,7 @@ def test_a_correction_that_is_confirmed_after_a_halt_binds_only_later_intervals(
     events = (create_step(300),)
     district = start_district("grid", (DEPOT, BATTERY), events=events, on_block=halt_after_publishing)
     before_w = run_until(district, 19.9).physics.compute_power_w()[FLEXIBLE_SITE, 0]
-    while not district.state.schedule.reference.is_correction:
+    while not district.state.schedule.reference.corrected_interval:
         district.run_until((district.time_ms / 60_000) % 60 + 0.02)
     published = district.state.schedule
     district._commit([])
@@ -146,7 +147,7 @@ def test_a_snapshot_after_a_correction_gives_the_same_roots():
     data, genesis = market.encode_state(district.state), district.district.genesis
     state = market.state.decode_snapshot(genesis, data, market.State)
     state = replace(state, root=district.state.root)
-    assert state.schedule.reference.is_correction
+    assert state.schedule.reference.corrected_interval
     blocks.clear()
     run_until(district, 31)
     for block, transition in blocks:
@@ -167,7 +168,7 @@ def test_a_limit_s_lying_meter_moves_no_more_than_the_meters_tolerance(kind, met
     district = run_until(start_district(kind, (DEPOT, BATTERY)), 16)
     district.physics.meters[meter].adversaries.append(ScaledMeter(1.8))
     run_until(district, 31)
-    assert len(list_corrections(district)) <= MAX_CORRECTION_COUNT
+    assert len(list_corrections(district)) <= 12
     drawn_kw = sum(4 * bill.metered_wh[0] for bill in district.bills[1][1][:GRID]) / 1000
     assert 0.96 * LIMIT_KW < drawn_kw <= LIMIT_KW
 
@@ -199,3 +200,83 @@ def test_a_restriction_of_the_current_interval_takes_effect_at_once():
     genesis, keys = district.district.genesis, district.district.keys
     district.submit(sign_entry(restriction, keys.feeders[0].owner, genesis.fingerprint))
     assert 892 < list_imports_kw(run_until(district, 31))[1] <= 900
+
+
+def get_excess_kw(district):
+    return district.physics.compute_power_w()[:GRID, 0].sum() / 1000 - LIMIT_KW
+
+
+@pytest.mark.parametrize("delay_s", [3, 4.5, 6, 8])
+def test_a_step_around_a_correction_gets_its_own(delay_s):
+    events = (create_step(200), create_step(200, 20 + delay_s / 60))
+    district = start_district("grid", (DEPOT, BATTERY), events=events)
+    district.run_until(19.9)
+    run_until(district, 20 + (delay_s + 15) / 60, spacing_s=1)
+    assert get_excess_kw(district) < 5
+    # The plant's next periodic reading must not be needed to find its step.
+    correction_count = len(list_corrections(district))
+    run_until(district, 24)
+    assert len(list_corrections(district)) <= correction_count + 1
+
+
+def test_a_step_that_cancels_a_correction_at_the_limit_s_meter_is_corrected():
+    def cancel_relief(_, transition):
+        relief_kw = 200 - get_excess_kw(district)
+        if (
+            transition.outcome.schedule
+            and transition.outcome.schedule.corrected_interval
+            and not steps
+            and relief_kw > 100
+        ):
+            steps.append(create_step(relief_kw))
+            district.physics.start_event(steps[0])
+
+    steps = []
+    district = start_district("grid", (DEPOT, BATTERY), events=(create_step(200),), on_block=cancel_relief)
+    district.run_until(19.9)
+    run_until(district, 20.15)
+    assert get_excess_kw(district) == pytest.approx(200)
+    district.run_until(20.4)
+    assert get_excess_kw(district) < 5
+
+
+def test_every_step_of_a_long_series_is_corrected():
+    events = tuple(create_step(25, 16 + index / 3) for index in range(28))
+    district = run_until(start_district("feeder", (DEPOT, BATTERY), events=events), 25.3)
+    assert len(list_corrections(district)) >= 28
+    assert get_excess_kw(district) < 5
+
+
+def test_a_step_in_the_last_half_minute_is_corrected():
+    district = start_district("grid", (DEPOT, BATTERY), events=(create_step(400, 29.6),))
+    district.run_until(29.5)
+    assert list_imports_kw(run_until(district, 31))[1] <= LIMIT_KW
+    assert [end.failure for end in list_corrections(district)] == [None]
+
+
+def start_infeasible_district(kind, interval, **keys):
+    """From minute 16 on, the plant's forecast for `interval` is beyond every limit."""
+    scenario = create_limited_scenario(kind, (DEPOT, BATTERY), **keys)
+    plant = scenario.sites[PLANT]
+    plant = replace(plant, devices=(replace(plant.devices[0], profile="load"),))
+    scenario.forecast.columns["load"] = np.ones(288)
+    district = InProcessDistrict(replace(scenario, sites=(plant, *scenario.sites[1:])))
+    district.run_until(16)
+    scenario.forecast.columns["load"][interval] = 3.2
+    for agent in district.agents:
+        agent.controller.set_forecast(copy.copy(scenario.forecast), is_material=False)
+    return district
+
+
+@pytest.mark.parametrize("kind", LIMIT_KINDS)
+def test_an_infeasible_later_interval_does_not_stop_a_correction(kind):
+    district = start_infeasible_district(kind, 60, events=(create_step(300),))
+    old = district.state.schedule.plan
+    run_until(district, 20.5)
+    assert [end.is_retried for end in list_corrections(district)] == [True, False]
+    new = district.state.schedule.plan
+    assert new.correction.is_single_interval
+    assert np.array_equal(new.power_w[..., 1:], old.power_w[..., :-1])
+    assert np.array_equal(new.prices[..., 1:], old.prices[..., :-1])
+    assert LIMIT_KW - 8 < list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW
+    assert not district.flags

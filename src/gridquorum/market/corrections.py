@@ -1,13 +1,17 @@
 """When a solve re-dispatches the rest of the current interval, and what it asks for.
 
-1. A limit is *threatened* if the meters project this interval's mean past it. Its own meter must show the
-   power after the last correction, and the sites' meters must agree (see `metering/limit_flows.py`).
+1. A limit is *threatened* if its own meter projects this interval's mean past it, and the sites' meters
+   agree (see `metering/limit_flows.py`). Until that meter shows a correction, it is taken to have had effect.
+   If the meter has signed no step by READING_TIMEOUT_MS, a load step may have cancelled it.
 2. The solve plans from the current interval. A site's first value is its *expected* mean, plus what it
    changes in the rest of the interval. Behind a threatened limit the meter gives the expected mean, so the
    deviation becomes part of the trade. Elsewhere it is the row in force, and the deviation stays drift.
 3. The first interval's margin is what a limit's meter shows beyond the sites' expected means.
-4. If that is infeasible, a retry corrects only the share that the failure has shown to be in reach. The limit
-   is then given up for this interval, so that it cannot block the correction of another.
+4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
+   reach. The limit is then given up for a while, so that it cannot block the correction of another. If it
+   has fallen below the rows in force, the new rows may still pass it, but by less.
+5. If a later interval is infeasible, a *single-interval* correction balances only the first. The sites bid 0
+   in the others, and the result amends the schedule in force.
 """
 
 from typing import Final, NamedTuple
@@ -24,24 +28,29 @@ from gridquorum.market.limits import list_current_limits
 from gridquorum.market.margins import Margins
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import limit_flows
-from gridquorum.market.metering.drift import get_rest_power_w
 from gridquorum.market.metering.limit_flows import GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.metering.projection import project_limit_meters, project_site_deviations
 from gridquorum.market.schedule import Correction
-from gridquorum.market.solve.solve import CorrectionTask, Solve
-from gridquorum.market.state import CorrectionCounts, State
+from gridquorum.market.solve.solve import CorrectionTask
+from gridquorum.market.state import State
 from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 # From the block that opens the solve until the set-points are assumed to change.
 LEAD_MS: Final = 3_000
 # Later in the interval, a small excess would need a very large power.
-MIN_REMAINING_MS: Final = 30_000
-# Per limit and interval.
-MAX_CORRECTION_COUNT: Final = 12
+MIN_REMAINING_MS: Final = 10_000
+# By then a meter has signed the step that a correction has caused, and the ledger has the readings.
+READING_TIMEOUT_MS: Final = 10_000
+# A limit may be corrected this many times at once, and then once per period.
+ALLOWANCE_BURST_COUNT: Final = 24
+ALLOWANCE_PERIOD_MS: Final = 15_000
+GIVE_UP_MS: Final = 300_000
 MAX_RETRY_COUNT: Final = 3
-# A correction aims this fraction of the limit below it.
+MIN_SHARE_PPM: Final = 10_000
+# A correction aims this fraction of the limit below it, and less in the interval's last FULL_GUARD_MS.
 GUARD_DIVISOR: Final = 400
+FULL_GUARD_MS: Final = 45_000
 
 
 class _Projection(NamedTuple):
@@ -57,28 +66,50 @@ class _Projection(NamedTuple):
 def find_due_correction(state: State, time_ms: int) -> CorrectionTask | None:
     """Apply rule 1."""
     topology, metering, interval = state.roster.topology, state.accounts.metering, time_ms // INTERVAL_MS
-    position = state.accounts.positions.get(interval)
-    if position is None or _is_too_late(interval, time_ms) or state.rolled_interval <= interval:
+    if (
+        interval not in state.accounts.positions
+        or _is_too_late(interval, time_ms)
+        or state.rolled_interval <= interval
+    ):
         return None
     limits_w = list_current_limits(state, interval)
-    limits_w[_list_exhausted_limits(state, interval)] = UNLIMITED_W
+    limits_w[_list_waiting_limits(state, time_ms)] = UNLIMITED_W
     if (limits_w == UNLIMITED_W).all():
         return None
-    # The rows balance only within the tolerance, and the connection's site may have devices of its own.
-    scheduled_w = split_directions(sum_by_limit(topology, position.power_w.astype(np.int64)))
-    limits_w[GRID_LIMIT] = np.maximum(limits_w[GRID_LIMIT], scheduled_w[GRID_LIMIT])
     own = project_limit_meters(topology, metering, interval)
     limits_w += own.resolution_w[:, None, None]
-    is_threatened = own.is_known[:, None, None] & (split_directions(own.flows_w) > limits_w)
+    if _is_reading_overdue(state, time_ms):
+        is_threatened = own.is_known[:, None, None] & (own.unchanged_w > limits_w)
+    else:
+        # A mixed power understates the excess, and each partial correction would mix the next one.
+        is_threatened = (own.is_known & ~own.is_mixed)[:, None, None] & (own.flows_w > limits_w)
     if is_threatened.any():
         is_threatened &= _project_interval(state, interval, time_ms).flows_w > limits_w
     return CorrectionTask(is_threatened) if is_threatened.any() else None
 
 
-def count_correction(state: State, task: CorrectionTask, interval: int) -> State:
-    counts = _get_counts(state, interval)
-    counts |= {limit: counts.get(limit, 0) + 1 for limit in _list_threatened_limits(task)}
-    return replace(state, correction_counts=CorrectionCounts(interval, counts))
+def list_check_times_ms(state: State) -> list[int]:
+    """Return the future times at which rule 1 can begin to apply without a new entry."""
+    timeout_ms = state.accounts.metering.drift.corrected_rows.time_ms + READING_TIMEOUT_MS
+    times_ms = (
+        timeout_ms,
+        state.failure_time_ms + 1,
+        *state.correction_times_ms.values(),
+        *state.lost_limits_ms.values(),
+    )
+    return [item for item in times_ms if item > state.time_ms]
+
+
+def open_correction(state: State, task: CorrectionTask, time_ms: int) -> tuple[State, CorrectionTask]:
+    """Spend the limits' allowances. If rolls have failed, a whole day's plan would fail too."""
+    times_ms, full_ms = (
+        dict(state.correction_times_ms),
+        time_ms - (ALLOWANCE_BURST_COUNT - 1) * ALLOWANCE_PERIOD_MS,
+    )
+    for limit in _list_threatened_limits(task):
+        times_ms[limit] = max(times_ms.get(limit, 0), full_ms) + ALLOWANCE_PERIOD_MS
+    is_outdated = state.schedule is not None and state.schedule.plan.first_interval < time_ms // INTERVAL_MS
+    return replace(state, correction_times_ms=times_ms), replace(task, is_single_interval=is_outdated)
 
 
 def plan_correction(
@@ -90,7 +121,7 @@ def plan_correction(
     row_w, is_threatened = position.power_w.astype(np.int64), np.asarray(task.is_threatened.any(2))
     site_limits = 1 + topology.meter_feeders[: topology.site_count]
     # A feeder that is given up could not carry its sites' deviations.
-    is_exhausted = np.isin(site_limits, _list_exhausted_limits(state, interval))
+    is_exhausted = np.isin(site_limits, _list_waiting_limits(state, time_ms))
     is_traded = is_threatened[site_limits] | (is_threatened[GRID_LIMIT] & ~is_exhausted[:, None])
     limits_w = list_current_limits(state, interval)
     shares_ppm = (
@@ -98,45 +129,61 @@ def plan_correction(
     )
     expected_w = row_w + projection.deviations_w * shares_ppm // PPM
     expected_w = clip_to_range(expected_w[..., None], range_w)[..., 0]
-    power_w = get_rest_power_w(state.accounts.metering.drift, interval, row_w)
+    power_w = state.accounts.metering.drift.corrected_rows.get_rest_power_w(interval, row_w)
     power_w = power_w + projection.power_deviations_w * shares_ppm // PPM
 
     finite_w = limits_w * (limits_w < UNLIMITED_W)
     scheduled_w, sums_w = (split_directions(sum_by_limit(topology, item)) for item in (row_w, expected_w))
-    excess_w = projection.flows_w + finite_w // GUARD_DIVISOR - scheduled_w
+    start_ms = time_ms + LEAD_MS
+    guard_ms = min((interval + 1) * INTERVAL_MS - start_ms, FULL_GUARD_MS)
+    excess_w = projection.flows_w + finite_w // GUARD_DIVISOR * guard_ms // FULL_GUARD_MS - scheduled_w
+    # Of a limit that has fallen below the rows in force, what is out of reach stays exceeded.
+    overloads_w = (scheduled_w - limits_w).clip(0) * (PPM - task.share_ppm * task.is_threatened) // PPM
     margins_w = np.where(
         task.is_threatened,
-        scheduled_w + excess_w * task.share_ppm // PPM - sums_w,
+        scheduled_w + excess_w * task.share_ppm // PPM - sums_w - overloads_w,
         np.minimum(projection.flows_w, limits_w) - sums_w,
     )
     margins_w[GRID_LIMIT] += split_directions(np.array(position.shift_w, np.int64))
-    margins = margins.replace_first_interval(limits_w, margins_w.clip(0, finite_w))
-    return Correction(time_ms + LEAD_MS, deadline_ms, expected_w, power_w), margins
+    margins = margins.replace_first_interval(limits_w, margins_w.clip(-overloads_w, finite_w))
+    correction = Correction(start_ms, deadline_ms, expected_w, power_w, task.is_single_interval)
+    return correction, margins.remove_later_limits() if task.is_single_interval else margins
 
 
 def relax_correction(
-    state: State, solve: Solve, task: CorrectionTask, failure: SolveFailure, time_ms: int
+    state: State, task: CorrectionTask, interval: int, failure: SolveFailure, time_ms: int
 ) -> tuple[State, CorrectionTask | None]:
-    """Apply rule 4 to an infeasible solve. Return the task of the retry, if there is to be one."""
-    interval, share_ppm = solve.task.first_interval, task.share_ppm
-    limit = GRID_LIMIT if failure.feeder is None else 1 + failure.feeder
-    direction, lost_limits = int(failure.imbalance_w > 0), []
-    if failure.interval == interval and task.is_threatened[limit, failure.market, direction]:
+    """Apply rules 4 and 5 to an infeasible solve. Return the task of the retry, if there is to be one."""
+    retry, lost_limits = replace(task, retry_count=task.retry_count + 1), []
+    limit, direction = (
+        GRID_LIMIT if failure.feeder is None else 1 + failure.feeder,
+        int(failure.imbalance_w > 0),
+    )
+    if failure.interval > interval and not task.is_single_interval:
+        retry = replace(retry, is_single_interval=True)
+    elif failure.interval == interval and task.is_threatened[limit, failure.market, direction]:
         row_w = state.accounts.positions[interval].power_w.astype(np.int64)
         scheduled_w = split_directions(sum_by_limit(state.roster.topology, row_w))
-        excess_w = _project_interval(state, interval, time_ms).flows_w - scheduled_w
-        # The surplus keeps the retry from being feasible only at the maximum price.
-        missing_w = abs(failure.imbalance_w) * 9 // 8
-        share_ppm -= missing_w * PPM // max(int(excess_w[limit, failure.market, direction]), 1)
-        lost_limits = [limit]
-    elif not solve.margins.published:
-        share_ppm //= 2
-    is_retried = share_ppm > 0 and task.retry_count < MAX_RETRY_COUNT and not _is_too_late(interval, time_ms)
+        limits_w = list_current_limits(state, interval)
+        excess_w = _project_interval(state, interval, time_ms).flows_w - np.minimum(scheduled_w, limits_w)
+        missing_ppm = (
+            abs(failure.imbalance_w) * PPM // max(int(excess_w[limit, failure.market, direction]), 1)
+        )
+        # The reserve keeps the retry from being feasible only at the maximum price.
+        retry, lost_limits = replace(retry, share_ppm=(task.share_ppm - missing_ppm) * 15 // 16), [limit]
+    else:
+        retry = replace(retry, share_ppm=task.share_ppm // 2)
+    end_ms = (interval + 1) * INTERVAL_MS
+    is_retried = (
+        retry.share_ppm >= MIN_SHARE_PPM
+        and task.retry_count < MAX_RETRY_COUNT
+        and not _is_too_late(interval, time_ms)
+    )
     if not is_retried:
-        lost_limits = lost_limits or _list_threatened_limits(task)
-    counts = _get_counts(state, interval) | dict.fromkeys(lost_limits, MAX_CORRECTION_COUNT)
-    retry = replace(task, share_ppm=share_ppm, retry_count=task.retry_count + 1)
-    return replace(state, correction_counts=CorrectionCounts(interval, counts)), retry if is_retried else None
+        # No flexibility was used, so a later attempt may find some.
+        lost_limits, end_ms = lost_limits or _list_threatened_limits(task), min(time_ms + GIVE_UP_MS, end_ms)
+    state = replace(state, lost_limits_ms=state.lost_limits_ms | dict.fromkeys(lost_limits, end_ms))
+    return state, retry if is_retried else None
 
 
 def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
@@ -148,6 +195,12 @@ def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
     own = project_limit_meters(topology, accounts.metering, interval)
     site_w = position.power_w + deviations_w
     flows_w = limit_flows.confirm_flows(topology, own.flows_w, ~own.is_known, site_w, is_unknown)
+    if _is_reading_overdue(state, time_ms):
+        # The reading may be merely late, so the meters' tolerances do not count towards the excess.
+        sums_w = split_directions(sum_by_limit(topology, site_w))
+        flows_w = np.maximum(
+            flows_w, np.minimum(own.unchanged_w, sums_w), where=own.is_known[:, None, None], out=flows_w
+        )
     return _Projection(deviations_w, power_deviations_w, flows_w)
 
 
@@ -168,16 +221,18 @@ def _find_confirmed_shares(
     return np.asarray((by_direction * (deviations_w > 0)).sum(2))
 
 
+def _is_reading_overdue(state: State, time_ms: int) -> bool:
+    return time_ms >= state.accounts.metering.drift.corrected_rows.time_ms + READING_TIMEOUT_MS
+
+
 def _is_too_late(interval: int, time_ms: int) -> bool:
     return (interval + 1) * INTERVAL_MS - time_ms < LEAD_MS + MIN_REMAINING_MS
 
 
-def _get_counts(state: State, interval: int) -> dict[int, int]:
-    return dict(state.correction_counts.by_limit) if state.correction_counts.interval == interval else {}
-
-
-def _list_exhausted_limits(state: State, interval: int) -> list[int]:
-    return [limit for limit, count in _get_counts(state, interval).items() if count >= MAX_CORRECTION_COUNT]
+def _list_waiting_limits(state: State, time_ms: int) -> list[int]:
+    """Return the limits that have no allowance, or are given up."""
+    items = (*state.correction_times_ms.items(), *state.lost_limits_ms.items())
+    return [limit for limit, end_ms in items if end_ms > time_ms]
 
 
 def _list_threatened_limits(task: CorrectionTask) -> list[int]:

@@ -5,7 +5,7 @@ import numpy as np
 from gridquorum.market.exchange.zones import UNLIMITED_W
 from gridquorum.market.feeder_limits import compute_limits
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT
+from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, split_directions, sum_by_limit
 from gridquorum.market.settlement.rent import GridTerms, get_terms
 from gridquorum.market.state import State
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, Int64Array
@@ -22,11 +22,24 @@ def list_limits(state: State, first_interval: int) -> dict[int, Int64Array]:
 
 
 def list_current_limits(state: State, interval: int) -> Int64Array:
-    """Return every limit in a planned interval. The latest tariff may begin later, so its trade's applies."""
-    topology = state.roster.topology
+    """Return every limit in the current interval, which a plan must have covered.
+
+    The rows may pass the grid contract, since they balance only within the tolerance, and the connection's
+    site may have devices of its own. The grid's limit includes that excess.
+    """
+    topology, position = state.roster.topology, state.accounts.positions[interval]
     limits_w = np.full((1 + len(topology.feeder_sites), MARKET_COUNT, 2), UNLIMITED_W, np.int64)
-    if rent := state.accounts.positions[interval].rents.get(max(topology.grid_sites, default=-1)):
-        limits_w[GRID_LIMIT, ELECTRICITY] = _stack_contract(topology, [rent.terms])[:, 0]
+    if rent := position.rents.get(grid := max(topology.grid_sites, default=-1)):
+        tariff, terms = state.accounts.tariffs[grid], rent.terms
+        if tariff.first_interval <= interval:
+            terms = get_terms(tariff, interval)
+        elif tariff.first_interval == interval + 1 and tariff.current_limits_w:
+            terms = GridTerms(0, 0, *tariff.current_limits_w)
+        traded_w, contract_w = _stack_contract(topology, [rent.terms, terms]).T
+        scheduled_w = split_directions(sum_by_limit(topology, position.power_w.astype(np.int64)))
+        limits_w[GRID_LIMIT, ELECTRICITY] = contract_w + (
+            scheduled_w[GRID_LIMIT, ELECTRICITY] - traded_w
+        ).clip(0)
     for limit, feeder_w in _list_feeder_limits(state, interval).items():
         limits_w[limit] = feeder_w[..., 0]
     return limits_w

@@ -16,7 +16,7 @@ from gridquorum.market.exchange.zones import LIMIT_SLACK_DIVISOR, UNLIMITED_W, Z
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT, estimate_errors, sum_by_limit
 from gridquorum.protocol.outcome import Margin
-from gridquorum.protocol.units import ELECTRICITY, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, Int64Array
 
 MAX_MARGIN_DIVISOR: Final = 10
 
@@ -58,6 +58,11 @@ class Margins(Struct, frozen=True):
         new_limits_w, new_margins_w = self.limits_w.copy(), self.margins_w.copy()
         new_limits_w[..., 0], new_margins_w[..., 0] = limits_w[self.limits], margins_w[self.limits]
         return structs.replace(self, limits_w=new_limits_w, margins_w=new_margins_w)
+
+    def remove_later_limits(self) -> "Margins":
+        is_first = np.arange(HORIZON) == 0
+        limits_w = np.where(is_first, self.limits_w, UNLIMITED_W)
+        return structs.replace(self, limits_w=limits_w, margins_w=self.margins_w * is_first)
 
     def remove(self) -> "Margins":
         return structs.replace(self, margins_w=np.zeros_like(self.margins_w), published=())

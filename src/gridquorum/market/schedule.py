@@ -31,7 +31,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64A
 
 
 class Correction(Record, frozen=True):
-    """What a plan that begins with the current interval assumes. Arrays are by site and market."""
+    """What a plan that changes the current interval assumes. Arrays are by site and market."""
 
     # When the set-points change.
     start_ms: int
@@ -40,6 +40,12 @@ class Correction(Record, frozen=True):
     # The interval's mean, and the power in the rest of it, if the site changes nothing.
     expected_w: Annotated[Int64Array, BY_SITE]
     power_w: Annotated[Int64Array, BY_SITE]
+    # Whether the plan's other intervals, and its horizon, are those of the plan before it.
+    is_single_interval: bool = False
+
+    @property
+    def interval(self) -> int:
+        return self.start_ms // INTERVAL_MS
 
 
 class Plan(Record, frozen=True):
@@ -55,6 +61,10 @@ class Plan(Record, frozen=True):
     premiums: Premiums = ()
     margins: tuple[Margin, ...] = ()
     correction: Correction | None = None
+
+    @property
+    def amended_interval(self) -> int | None:
+        return self.correction.interval if self.correction and self.correction.is_single_interval else None
 
 
 class Schedule(Record, frozen=True):
@@ -77,6 +87,31 @@ def compute_totals(power_w: Int64Array, rounds: Int64Array, grid_sites: Sequence
     return ScheduleTotals(encode_vector64(compute_draw_w(power_w, grid_sites)), int((rounds == 0).sum()))
 
 
+def amend_plan(old: Plan, new: Plan) -> Plan:
+    """Return `old` with the first interval of `new`. If `old` begins after that one, it loses its last."""
+    first_interval = min(old.first_interval, new.first_interval)
+
+    def merge_columns(old_values: Int64Array, new_values: Int64Array) -> Int64Array:
+        values = np.roll(old_values, old.first_interval - first_interval, -1)
+        values[..., new.first_interval - first_interval] = new_values[..., 0]
+        return values
+
+    zeros, old_premiums, new_premiums = np.zeros_like(old.prices), dict(old.premiums), dict(new.premiums)
+    premiums = (
+        (feeder, merge_columns(old_premiums.get(feeder, zeros), new_premiums.get(feeder, zeros)))
+        for feeder in sorted(old_premiums.keys() | new_premiums.keys())
+    )
+    return structs.replace(
+        new,
+        first_interval=first_interval,
+        prices=merge_columns(old.prices, new.prices),
+        shift_w=merge_columns(old.shift_w, new.shift_w),
+        power_w=merge_columns(old.power_w, new.power_w),
+        premiums=tuple(item for item in premiums if item[1].any()),
+        margins=old.margins,
+    )
+
+
 def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule, Document]:
     totals = compute_totals(plan.power_w, plan.rounds, topology.grid_sites)
     summary = ScheduleSummary(
@@ -87,6 +122,7 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         totals,
         tuple((feeder, encode_vector64(premium)) for feeder, premium in plan.premiums),
         plan.margins,
+        plan.amended_interval,
     )
     vectors = split_vectors(plan.power_w)
     premiums: dict[int | None, Vector64] = dict(summary.premiums)
@@ -97,7 +133,8 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         for site, round_number in enumerate(plan.rounds.tolist())
     )
     document = Document(map(encode, (summary, *rows)))
-    reference = ScheduleReference(plan.solve, height, document.root, None, plan.correction is not None)
+    corrected_interval = None if plan.correction is None else plan.correction.interval
+    reference = ScheduleReference(plan.solve, height, document.root, None, corrected_interval)
     return Schedule(plan, reference), document
 
 
@@ -105,7 +142,7 @@ def confirm_schedule(schedule: Schedule, time_ms: int) -> Schedule:
     """time_ms is that of the block after the publishing one, whose finality a halt may have delayed."""
     binding_interval = max(schedule.plan.first_interval, time_ms // INTERVAL_MS + 1)
     if (correction := schedule.plan.correction) and time_ms < correction.deadline_ms:
-        binding_interval = schedule.plan.first_interval
+        binding_interval = correction.interval
     return Schedule(schedule.plan, structs.replace(schedule.reference, binding_interval=binding_interval))
 
 

@@ -8,13 +8,13 @@ from msgspec import structs
 
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.block import BlockInput, Findings
-from gridquorum.market.corrections import count_correction, plan_correction, relax_correction
+from gridquorum.market.corrections import open_correction, plan_correction, relax_correction
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
-from gridquorum.market.schedule import Correction, compute_held_vectors, publish_plan
+from gridquorum.market.schedule import Correction, amend_plan, compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable, Submission
 from gridquorum.market.solve.failures import describe_failure, find_containable_excess
@@ -55,8 +55,8 @@ def start_correction(state: State, block: BlockInput, correction: CorrectionTask
     deadlines_ms = block.time_ms + timeout_ms // 2, block.time_ms + timeout_ms
     # Margins that the plan in force could not keep would only cost a retry.
     has_margins = state.schedule is not None and bool(state.schedule.plan.margins)
+    state, correction = open_correction(structs.replace(state, accounts=accounts), correction, block.time_ms)
     task = Task(Trigger.CORRECTION, interval, shift_w, *deadlines_ms, None, has_margins, correction)
-    state = count_correction(structs.replace(state, accounts=accounts), correction, interval)
     return _open_solve(state, block, task)
 
 
@@ -107,6 +107,9 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             state, task.correction, margins, limits.held_w, block.time_ms, task.deadline_ms
         )
         standing_w[..., 0] = correction.expected_w
+        if correction.is_single_interval:
+            standing_w[..., 1:] = 0
+            task = structs.replace(task, shift_w=task.shift_w * (np.arange(HORIZON) == 0))
         warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)
     bids = BidTable.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
     grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
@@ -142,6 +145,7 @@ def _include_current_interval(warm_start: WarmStart, interval: int, correction: 
     columns[-1] = HORIZON - 1
     reference_w = warm_start.reference_w.take(columns, -1).astype(np.int64)
     reference_w[..., 0] = correction.expected_w
+    reference_w[..., 1:] *= not correction.is_single_interval
     prices, weights = warm_start.prices.take(columns, -1), warm_start.weights.take(columns, -1)
     premiums = tuple((feeder, premium.take(columns, -1)) for feeder, premium in warm_start.premiums)
     return WarmStart(interval, prices, reference_w, weights, premiums)
@@ -161,10 +165,13 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
     if result := solve.get_result():
         plan, warm_start = result
+        if plan.amended_interval is not None and state.schedule and state.warm_start:
+            plan, warm_start = amend_plan(state.schedule.plan, plan), state.warm_start
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
     else:
+        state = structs.replace(state, failure_time_ms=block.time_ms)
         tolerance_w = state.roster.parameters.balance_tolerance_w
         failure = describe_failure(solve, _compute_standing_vectors(state, task), tolerance_w)
         if failure is not None and failure.feeder is not None:
@@ -189,9 +196,8 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
     """A retry has a new number, because a site freezes its inputs for a solve, and the same deadline."""
     task, tolerance_w = solve.task, state.roster.parameters.balance_tolerance_w
     if task.correction is not None:
-        state, retry = relax_correction(state, solve, task.correction, failure, block.time_ms)
-        task = structs.replace(task, has_margins=False, correction=retry)
-        return state if retry is None else _open_solve(state, block, task)
+        state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
+        return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
     if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
         return _open_solve(state, block, structs.replace(task, has_margins=False))
     is_narrowed = find_containable_excess(solve, tolerance_w)

@@ -21,7 +21,6 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
 
 
 def start_due_solve(state: State, block: BlockInput) -> State:
-    # Only readings, a new limit or the end of a solve make a correction due, and each has its block.
     if correction := find_due_correction(state, block.time_ms):
         return start_correction(state, block, correction)
     start_ms, trigger = get_next_solve(state, block.time_ms)

@@ -24,13 +24,6 @@ from gridquorum.protocol.units import MARKET_COUNT
 RecordT = TypeVar("RecordT", bound=Record)
 
 
-class CorrectionCounts(Record, frozen=True):
-    """How often each limit has been corrected in `interval`."""
-
-    interval: int = 0
-    by_limit: dict[int, int] = msgspec.field(default_factory=dict)
-
-
 class State(Record, frozen=True):
     roster: Roster
     root: Digest
@@ -54,7 +47,11 @@ class State(Record, frozen=True):
     rejoins: tuple[tuple[int, bytes], ...] = ()
     # Whether no block of today's rules has followed the migration yet.
     is_migrated: bool = False
-    correction_counts: CorrectionCounts = msgspec.field(default_factory=CorrectionCounts)
+    # By limit: from when it has the allowance for a correction, and until when it is given up.
+    correction_times_ms: dict[int, int] = msgspec.field(default_factory=dict)
+    lost_limits_ms: dict[int, int] = msgspec.field(default_factory=dict)
+    # When the last solve failed. A limit may have become threatened while it ran.
+    failure_time_ms: int = 0
     restrictions: Restrictions = ({},) * MARKET_COUNT
 
 

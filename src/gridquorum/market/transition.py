@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.market.block import BlockInput, Findings, IndexedEntry
+from gridquorum.market.corrections import list_check_times_ms
 from gridquorum.market.credit.cases import Cases, list_changes
 from gridquorum.market.declarations import apply_declarations, is_declaration_pending
 from gridquorum.market.exchange.update import get_starting_prices
@@ -121,7 +122,7 @@ def get_due_time_ms(state: State) -> int:
     if state.is_migrated or (state.schedule is not None and not state.schedule.is_confirmed):
         return state.time_ms
     solve_ms, settlement_ms = get_next_solve(state, state.time_ms)[0], get_settlement_due_ms(state.accounts)
-    return min(solve_ms, settlement_ms, *list_change_times_ms(state))
+    return min(solve_ms, settlement_ms, *list_change_times_ms(state), *list_check_times_ms(state))
 
 
 def is_pending(state: State, entry: Entry) -> bool:
@@ -150,7 +151,7 @@ def _confirm_schedule(state: State, time_ms: int) -> State:
     schedule = confirm_schedule(state.schedule, time_ms)
     binding_interval = schedule.reference.binding_interval or schedule.plan.first_interval
     accounts = book_plan(state.roster.topology, state.accounts, schedule.plan, binding_interval)
-    if (correction := schedule.plan.correction) and binding_interval == schedule.plan.first_interval:
+    if (correction := schedule.plan.correction) and binding_interval == correction.interval:
         old_position = state.accounts.positions[binding_interval]
         accounts = book_correction(state.roster.topology, accounts, old_position, correction, time_ms)
     return structs.replace(state, schedule=schedule, accounts=accounts)

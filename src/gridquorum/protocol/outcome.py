@@ -166,8 +166,8 @@ class ScheduleReference(Record, frozen=True):
     root: Digest
     # The first interval that the schedule binds. None in the publishing block: the next one's time sets it.
     binding_interval: Counter | None = None
-    # Whether the rows' first values are means of an interval that had begun.
-    is_correction: bool = False
+    # Of a correction: the interval that had begun, and whose values are means.
+    corrected_interval: Counter | None = None
 
 
 class Outcome(Record, frozen=True):
@@ -210,6 +210,8 @@ class SiteCorrection(Record, frozen=True):
     start_ms: Counter
     # By market: the current interval's mean if the site keeps its set-points.
     expected_w: tuple[int, int]
+    # If so, the bid is 0 in the later intervals, and the site's row in force stays there.
+    is_single_interval: bool = False
 
 
 class Request(Record, frozen=True):
@@ -271,6 +273,8 @@ class ScheduleSummary(Record, frozen=True):
     # Each congested feeder, with what its prices add to `prices`.
     premiums: tuple[tuple[Index, Vector64], ...] = ()
     margins: tuple[Margin, ...] = ()
+    # If set, the solve planned only this interval. The other values repeat the schedule before this one.
+    amended_interval: Counter | None = None
 
     def compute_feeder_prices(self) -> dict[int, Vector64]:
         """Return the prices of each congested feeder."""

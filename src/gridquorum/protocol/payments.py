@@ -43,3 +43,5 @@ class Tariff(Record, frozen=True, tag=31):
     # Two rows: the import limit, then the export limit. The site's other devices may trade more, on which it
     # keeps the whole price.
     limits_w: PowerVector
+    # The same two in the interval before `first_interval`, which a correction can still change.
+    current_limits_w: tuple[Counter, Counter] | None = None

@@ -103,8 +103,8 @@ class SimulatedCore(AgentCore):
             for model, state, outage_length, _ in start[1]
         ]
 
-    def _create_problem(self, solve: OpenSolve, request: Request) -> LocalProblem:
-        problem = super()._create_problem(solve, request)
+    def _create_problem(self, solve: OpenSolve, request: Request, header: Header) -> LocalProblem:
+        problem = super()._create_problem(solve, request, header)
         self._plan_starts.put(solve.solve, (solve.first_interval, list(problem.devices)))
         return problem
 

@@ -17,7 +17,7 @@ from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
@@ -107,7 +107,7 @@ class AgentCore:
         if self._history is None or self._history.solve != solve.solve:
             limits = request.limits
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
-            self._history = SolveHistory(solve.solve, self._create_problem(solve, request))
+            self._history = SolveHistory(solve.solve, self._create_problem(solve, request, header))
             self.controller.freeze_inputs()
             self._is_change_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
@@ -156,11 +156,15 @@ class AgentCore:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
-            # Only the plan tells which set-points a correction's mean stands for. Without it, they stay.
-            first_known = row.first_interval + (schedule.is_correction and plan is None)
-            binding_interval = max(schedule.binding_interval, first_known)
-            commitment = schedule.height, schedule.solve, row.first_interval, binding_interval
-            self.controller.adopt_commitment(Commitment(*commitment, row.power_w), plan)
+            binding_interval, rest_power_w = schedule.binding_interval, None
+            if binding_interval == schedule.corrected_interval:
+                # Only the plan tells which set-points a correction's mean stands for. Without it, they stay.
+                if plan is None:
+                    binding_interval += 1
+                else:
+                    rest_power_w = tuple(plan.problem.compute_rest_power_w(plan.power_w).tolist())
+            commitment = schedule.height, schedule.solve, row.first_interval, binding_interval, row.power_w
+            self.controller.adopt_commitment(Commitment(*commitment, rest_power_w), plan)
         if outcome.open_solve is None:
             prices = decode_vector64(row.add_premiums(outcome.prices))
             self.planner.record_prices(row.first_interval, decode_power_vector(row.power_w), prices)
@@ -201,7 +205,9 @@ class AgentCore:
         if self._history is None or self._history.solve == self._tariff_solve:
             return None
         self._tariff_solve = self._history.solve
-        tariff = create_tariff(self.planner, self.site, self._history.problem.first_interval)
+        tariff = create_tariff(
+            self.planner, self.site, self._history.problem.first_interval, self.controller.interval
+        )
         if tariff is None or tariff == self._tariff:
             return None
         self._tariff = tariff
@@ -237,23 +243,23 @@ class AgentCore:
         self._held_request_times_ms, self._held_request_solve = [*times_ms, time_ms], solve
         return True
 
-    def _create_problem(self, solve: OpenSolve, request: Request) -> LocalProblem:
+    def _create_problem(self, solve: OpenSolve, request: Request, header: Header) -> LocalProblem:
         limits = request.limits
         limits_w = None if limits is None else np.concatenate(stack_bounds([limits.allowed]), -1)[0]
         margins_w = None if request.margins_w is None else decode_power_vector(request.margins_w)
-        remainder = None
+        shifted_mask = scheduled_w = remainder = None
+        if self.row is not None:
+            offset = solve.first_interval - self.row.first_interval
+            is_scheduled = np.arange(HORIZON) + offset < HORIZON
+            is_scheduled[0] &= request.correction is None  # In a correction, the grid follows the meters.
+            shifted_mask = (decode_power_vector(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
+            scheduled_w = rotate_profile(decode_power_vector(self.row.power_w), offset)
         if (correction := request.correction) is not None:
             rest_ms = (solve.first_interval + 1) * INTERVAL_MS - correction.start_ms
             remainder = Remainder(rest_ms / INTERVAL_MS, np.array(correction.expected_w, np.int64))
-        if self.row is None:
-            return self.planner.create_problem(
-                solve.first_interval, None, None, limits_w, margins_w, remainder
-            )
-        offset = solve.first_interval - self.row.first_interval
-        is_scheduled = np.arange(HORIZON) + offset < HORIZON
-        is_scheduled[0] &= remainder is None  # In a correction, the grid follows the meters.
-        shifted_mask = (decode_power_vector(solve.shift_w)[ELECTRICITY] != 0) & is_scheduled
-        scheduled_w = rotate_profile(decode_power_vector(self.row.power_w), offset)
+            if correction.is_single_interval:
+                row_w = np.zeros(VECTOR_SHAPE, np.int64) if scheduled_w is None else scheduled_w
+                remainder = remainder._replace(later_terms=(row_w, request.decode_prices(header.outcome)))
         return self.planner.create_problem(
             solve.first_interval, shifted_mask, scheduled_w, limits_w, margins_w, remainder
         )

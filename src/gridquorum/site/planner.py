@@ -10,14 +10,21 @@ from gridquorum.protocol.units import HORIZON, MARKET_COUNT, FloatArray, Int64Ar
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
 from gridquorum.site.forecast import Forecast, ForecastError
-from gridquorum.site.problem import W_PER_KW, DeviceInput, LocalPlan, LocalProblem, Remainder, Rescheduling
+from gridquorum.site.problem import (
+    FALLBACK_STEP_PER_WIDTH,
+    W_PER_KW,
+    DeviceInput,
+    LocalPlan,
+    LocalProblem,
+    Remainder,
+    Rescheduling,
+)
 from gridquorum.site.specification import Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
 __all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "rotate_profile"]
 
 HISTORY_INTERVAL_COUNT = HORIZON  # How long before the newest plan's start intervals stay accessible.
-FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
 
 
 class _PricedRow(NamedTuple):
@@ -114,6 +121,19 @@ class SitePlanner:
         plan = self._build_problem(first_interval).find_nearest_plan(power_w)
         self.adopt_plan(first_interval, plan)
         return plan
+
+    def follow_row(self, first_interval: int, power_w: Int64Array, plan: LocalPlan | None) -> None:
+        """`plan` is behind the site's bid. Where the row is another, the nearest plan to it applies."""
+        if plan is None or plan.problem.first_interval != first_interval:
+            self.adopt_row(first_interval, power_w)
+        elif (remainder := plan.problem.remainder) is not None:
+            self.adopt_plan(first_interval, plan)
+            if remainder.later_terms is not None:
+                self.adopt_row(first_interval + 1, rotate_profile(power_w, 1))
+        elif np.array_equal(plan.power_w, power_w):
+            self.adopt_plan(first_interval, plan)
+        else:
+            self.adopt_row(first_interval, power_w)
 
     def record_prices(self, first_interval: int, power_w: Int64Array, prices: Int64Array) -> None:
         """Base later fallbacks on a published row and its prices."""

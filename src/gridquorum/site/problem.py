@@ -31,6 +31,7 @@ W_PER_KW = 1000.0
 CONNECTION_PENALTY = 1e3  # A device's energy requirement gives way before the connection limit does.
 TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less than its rounding.
 SELF_SCHEDULE_STEP_PER_WIDTH = 1024.0  # Costs above 0.001 per kWh outweigh the smoothing.
+FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.
 _ALL_INTERVALS_MASK = np.ones(HORIZON, dtype=bool)
 
 
@@ -49,6 +50,8 @@ class Remainder(NamedTuple):
     fraction: float
     # By market: the interval's mean if the set-points in force stay.
     expected_w: Int64Array
+    # In a single-interval correction: the row in force and its prices, near which the later intervals stay.
+    later_terms: tuple[Int64Array, Int64Array] | None = None
 
 
 class Rescheduling(NamedTuple):
@@ -94,7 +97,9 @@ class LocalProblem:
         """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
         self.first_interval = context.first_interval
         self.first_fraction = context.first_fraction = 1.0 if remainder is None else remainder.fraction
-        self.devices = devices
+        self.devices, self.remainder = devices, remainder
+        # In a correction, by market: the part of the first mean that no set-point can still change.
+        self.uncontrolled_kw = np.zeros(MARKET_COUNT)
         self.warnings = context.warnings
         self.controls: list[Sequence[int | FloatArray]] = []
         self._site_id = specification.id
@@ -104,11 +109,11 @@ class LocalProblem:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
 
         lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
-        upper_kw[ELECTRICITY] = (upper_kw[ELECTRICITY] - context.grid_margins_kw[0]).clip(0)
-        lower_kw[ELECTRICITY] = (lower_kw[ELECTRICITY] + context.grid_margins_kw[1]).clip(max=0)
+        upper_kw[ELECTRICITY] = (upper_kw[ELECTRICITY] - context.grid_margins_kw[0].clip(0)).clip(0)
+        lower_kw[ELECTRICITY] = (lower_kw[ELECTRICITY] + context.grid_margins_kw[1].clip(0)).clip(max=0)
         fixed_kw, terms = self._add_devices(context, devices)
         if remainder is not None:
-            uncontrolled_kw = _compute_uncontrolled_kw(context, devices, remainder)
+            self.uncontrolled_kw = uncontrolled_kw = _compute_uncontrolled_kw(context, devices, remainder)
             fixed_kw[:, 0] += uncontrolled_kw
             if not self._grid_variables:  # The connection also limits the power in the rest of the interval.
                 reach_w = np.rint(uncontrolled_kw * W_PER_KW + remainder.fraction * connection_w.T)
@@ -158,7 +163,20 @@ class LocalProblem:
         The arrays have the shape (MARKET_COUNT, HORIZON). `step_w` is in W per unit/kWh, and is 0 only where
         the connection limits leave no choice. `prices` are in 1 / PRICE_SCALE units of account per kWh.
         """
-        return self._solve_proximal(reference_w, np.maximum(step_w, 1), prices)
+        if self.remainder is None or self.remainder.later_terms is None:
+            return self._solve_proximal(reference_w, np.maximum(step_w, 1), prices)
+        is_first, (row_w, row_prices) = np.arange(HORIZON) == 0, self.remainder.later_terms
+        plan = self._solve_proximal(
+            np.where(is_first, reference_w, row_w),
+            np.where(is_first, step_w, self.width_w * FALLBACK_STEP_PER_WIDTH).clip(1),
+            np.where(is_first, prices, row_prices),
+        )
+        return replace(plan, power_w=plan.power_w * is_first, prices=None)
+
+    def compute_rest_power_w(self, power_w: Int64Array) -> Int64Array:
+        """Return by market the set-points' draw in the first interval, if the site's vector is `power_w`."""
+        rest_w = (power_w[:, 0] - W_PER_KW * self.uncontrolled_kw) / self.first_fraction
+        return power_w[:, 0] if self._grid_variables else np.rint(rest_w).astype(np.int64)
 
     def find_nearest_plan(self, power_w: Int64Array) -> LocalPlan:
         """Return the feasible plan nearest to `power_w`, with the cheapest set-points that deliver it."""

@@ -67,7 +67,7 @@ def create_day_plan(
     ):
         return None
     # During a solve, a header has that solve's prices.
-    is_correction = outcome.schedule is not None and outcome.schedule.is_correction
+    is_correction = outcome.schedule is not None and outcome.schedule.corrected_interval is not None
     if outcome.open_solve is not None or is_correction or first_interval < planner.first_interval:
         return None
     states = [None if state is None else float(state) for state in planner.project_states(first_interval)]

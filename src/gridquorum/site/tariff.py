@@ -10,33 +10,32 @@ import numpy as np
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON, MAX_POWER_W
+from gridquorum.protocol.units import HORIZON, MAX_POWER_W, FloatArray, Int64Array
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.specification import Grid
 
 _MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 
 
-def create_tariff(planner: SitePlanner, site: int, first_interval: int) -> Tariff | None:
+def create_tariff(
+    planner: SitePlanner, site: int, first_interval: int, current_interval: int
+) -> Tariff | None:
     """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices."""
     grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
     if not grids:
         return None
-    values = np.array(
-        [
-            [
-                planner.forecast.get_series(item, first_interval, HORIZON)
-                for item in (grid.import_price, grid.export_price, grid.max_import_kw, grid.max_export_kw)
-            ]
-            for grid in grids
-        ]
-    )
+    values = _stack_terms(planner, grids, first_interval, HORIZON)
     prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
     micros = (
         np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
         * MICROS_PER_CURRENCY
         / planner.account_unit_value
     )
+    current_limits_w = None
+    if current_interval == first_interval - 1:
+        current_kw = _stack_terms(planner, grids, current_interval, 1)[:, 2:, 0].sum(0)
+        import_w, export_w = _convert_limits(current_kw).tolist()
+        current_limits_w = import_w, export_w
     return Tariff(
         site,
         0,
@@ -44,5 +43,18 @@ def create_tariff(planner: SitePlanner, site: int, first_interval: int) -> Tarif
         encode_vector32(
             np.rint(micros).clip(-_MAX_PRICE_MICROS_PER_KWH, _MAX_PRICE_MICROS_PER_KWH).astype(np.int64)
         ),
-        encode_power_vector(np.rint(1000 * limits_kw).clip(0, MAX_POWER_W).astype(np.int64)),
+        encode_power_vector(_convert_limits(limits_kw)),
+        current_limits_w,
     )
+
+
+def _stack_terms(planner: SitePlanner, grids: list[Grid], first_interval: int, count: int) -> FloatArray:
+    """Return by grid the import and the export price, and then the two limits, by interval."""
+    terms = ((grid.import_price, grid.export_price, grid.max_import_kw, grid.max_export_kw) for grid in grids)
+    return np.array(
+        [[planner.forecast.get_series(item, first_interval, count) for item in items] for items in terms]
+    )
+
+
+def _convert_limits(limits_kw: FloatArray) -> Int64Array:
+    return np.rint(1000 * limits_kw).clip(0, MAX_POWER_W).astype(np.int64)

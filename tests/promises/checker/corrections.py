@@ -1,11 +1,13 @@
 """A correction plans from its own interval, keeps the shifts, and holds a site between row and meter."""
 
 import numpy as np
+from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.ledger import isolate_column
 from tests.promises.checker.positions import list_traded_intervals
 
-MIN_REMAINING_MS = 30_000
+MIN_REMAINING_MS = 10_000
 # The registers' resolution over a span of 4 s.
 TOLERANCE_W = 2000
 
@@ -13,8 +15,10 @@ TOLERANCE_W = 2000
 def check_corrections(ledger, signed, timeline, verdict):
     shifts_w, rows_w = {}, {}
     for solve in ledger.solves.values():
-        leaves = ledger.get_schedule_leaves(solve.last_height) if solve.is_published else None
-        rows, shift_w = wire.decode_rows(leaves or []), wire.decode_vector(solve.shift)
+        rows = ledger.list_planned_rows(solve) if solve.is_published else []
+        shift_w = wire.decode_vector(solve.shift)
+        if solve.is_amendment:
+            _check_amendment(ledger, solve, verdict)
         if solve.is_correction:
             verdict.count("corrected")
             _check_terms(ledger, solve, shifts_w, verdict)
@@ -38,8 +42,41 @@ def _check_terms(ledger, solve, shifts_w, verdict):
     if not MIN_REMAINING_MS <= remaining_ms <= wire.INTERVAL_MS:
         verdict.fail("corrected", f"solve {solve.number} began {remaining_ms} ms before its interval's end")
     in_force_w = [shifts_w.get(solve.first_interval + column, (0, 0)) for column in range(wire.HORIZON)]
-    if not np.array_equal(wire.decode_vector(solve.shift).T, in_force_w):
+    # The target of a single-interval correction is 0 in the later intervals.
+    targets_w = [np.transpose(in_force_w)]
+    if solve.is_amendment or not solve.is_published:
+        targets_w.append(isolate_column(targets_w[0], 0))
+    if not any(np.array_equal(wire.decode_vector(solve.shift), item) for item in targets_w):
         verdict.fail("corrected", f"solve {solve.number} does not keep the shifts in force")
+
+
+def _check_amendment(ledger, solve, verdict):
+    """In its other intervals it repeats the schedule before it, and it ends no later."""
+    verdict.count("amended")
+    old, new = (
+        _tabulate_schedule(ledger.get_schedule_leaves(height))
+        for height in (solve.first_height, solve.last_height)
+    )
+    if not solve.is_correction or new.pop(solve.first_interval, None) is None:
+        verdict.fail("corrected", f"solve {solve.number} amends another interval than its own")
+    elif changed := [interval for interval, values in new.items() if old.get(interval) != values]:
+        verdict.fail("corrected", f"solve {solve.number} also changes the intervals {changed[:3]}")
+
+
+def _tabulate_schedule(leaves):
+    """Return by interval the prices, the shift, the rows and the premiums."""
+    _, first_interval, prices, shift, _, premiums, *_ = decode(leaves[0])
+    vectors = {row.site: row.power_w for row in wire.decode_rows(leaves)} | {
+        "shift": wire.decode_vector(shift)
+    }
+    for key, data in [("prices", prices), *((f"feeder {feeder}", data) for feeder, data in premiums)]:
+        vectors[key] = np.frombuffer(data, "<i8").reshape(2, wire.HORIZON)
+    return {
+        first_interval + column: {
+            key: item[:, column].tolist() for key, item in vectors.items() if item[:, column].any()
+        }
+        for column in range(wire.HORIZON)
+    }
 
 
 def _check_held_mean(solve, row, in_force_w, signed, verdict):

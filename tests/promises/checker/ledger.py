@@ -2,7 +2,15 @@
 
 from dataclasses import dataclass
 
+import numpy as np
+from msgspec.msgpack import decode
+
 from tests.promises.checker import wire
+
+
+def isolate_column(values, column):
+    """Return a vector that has this column of `values` first, and then zeros."""
+    return values[:, [column]] * (np.arange(wire.HORIZON) == 0)
 
 
 @dataclass
@@ -29,6 +37,8 @@ class Solve:
     last_height: int | None = None
     round_count: int = 0
     failure_cause: int | None = None
+    # Whether it planned only its first interval, and amended the schedule in force.
+    is_amendment: bool = False
 
     @property
     def is_published(self):
@@ -46,6 +56,9 @@ class Ledger:
                 self._add_read(district, read, verdict)
         for block in self.blocks.values():
             self._follow_solves(block.header)
+        for solve in self.solves.values():
+            if solve.is_published and (leaves := self.get_schedule_leaves(solve.last_height)):
+                solve.is_amendment = decode(leaves[0])[7] is not None
 
     def get_header(self, height):
         return self.blocks[height].header if height in self.blocks else None
@@ -54,6 +67,19 @@ class Ledger:
         """Of the schedule in force at `height`: none before the first, and None if it was not served."""
         reference = self.blocks[height].header.schedule
         return self.schedules.get(reference[2]) if reference else []
+
+    def list_planned_rows(self, solve):
+        """Return a published solve's rows. Those of an amendment have the form of its bids."""
+        rows = wire.decode_rows(self.get_schedule_leaves(solve.last_height) or [])
+        if not solve.is_amendment:
+            return rows
+        return [
+            row._replace(
+                first_interval=solve.first_interval,
+                power_w=isolate_column(row.power_w, solve.first_interval - row.first_interval),
+            )
+            for row in rows
+        ]
 
     def _add_read(self, district, read, verdict):
         result = wire.parse_reply(read.reply)

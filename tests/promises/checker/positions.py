@@ -23,7 +23,10 @@ def list_traded_intervals(ledger, solve):
         return range(0)
     is_in_time = successor.time_ms < ledger.get_header(solve.deadline_height).time_ms + SOLVE_LIMIT_MS
     first_open = successor.time_ms // wire.INTERVAL_MS + (not (solve.is_correction and is_in_time))
-    return range(max(solve.first_interval, first_open), solve.first_interval + wire.HORIZON)
+    return range(
+        max(solve.first_interval, first_open),
+        solve.first_interval + (1 if solve.is_amendment else wire.HORIZON),
+    )
 
 
 def compute_positions(district, ledger, documents):
@@ -40,9 +43,9 @@ def compute_positions(district, ledger, documents):
         feeder_prices = {feeder: _convert_prices(summary[2], premiums) for feeder, premiums in summary[5]}
         site_prices = np.array([feeder_prices.get(site.feeder, prices) for site in district.sites])
         power_w = np.array([row.power_w for row in wire.decode_rows(leaves)])
-        shift_w = wire.decode_vector(solve.shift)
+        shift_w = wire.decode_vector(summary[3])
         for column in range(wire.HORIZON):
-            if (interval := solve.first_interval + column) in intervals:
+            if (interval := summary[1] + column) in intervals:
                 old = positions.get(interval, Position(0, 0, None, None, None, None))
                 cap = caps.get(interval, district.price_cap_micros_per_kwh)
                 billed_prices = site_prices[..., column].clip(-cap, cap)

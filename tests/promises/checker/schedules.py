@@ -7,6 +7,7 @@ from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
 from tests.promises.checker.caps import compute_cap_w, compute_metered_range_w
+from tests.promises.checker.positions import list_traded_intervals
 
 # A bid counts for 12 rounds after its own, and its site is then treated as heard for 12 more.
 MAX_ROW_AGE_ROUNDS = 24
@@ -30,21 +31,23 @@ def check_schedule_in_force(ledger, verdict):
 
 
 def check_schedules(district, ledger, signed, bills, timeline, verdict):
-    previous_rows = None
+    previous_rows, in_force_w = None, {}
     for solve in ledger.solves.values():
         if not solve.is_published:
             continue
         verdict.count("balanced")
         leaves = ledger.get_schedule_leaves(solve.last_height) or []
-        rows = wire.decode_rows(leaves)
+        rows = ledger.list_planned_rows(solve)
         if [row[:2] for row in rows] != [(site, solve.first_interval) for site in range(len(district.sites))]:
             verdict.fail("balanced", f"solve {solve.number}'s schedule was not served with a row per site")
             continue
         verdict.count("schedules with a shift", any(solve.shift))
         imbalance_w = np.abs(sum(row.power_w for row in rows) - wire.decode_vector(solve.shift)).max()
-        if imbalance_w > district.tolerance_w or decode(leaves[0])[3] != solve.shift:
+        if imbalance_w > district.tolerance_w or not (
+            solve.is_amendment or decode(leaves[0])[3] == solve.shift
+        ):
             verdict.fail("balanced", f"solve {solve.number} misses its target by {imbalance_w} W")
-        _check_feeders(district, solve, rows, signed, verdict)
+        _check_feeders(district, solve, rows, in_force_w, signed, verdict)
         lying_sites, _ = timeline.find_liars(solve.first_height)
         for row in rows:
             previous_row = previous_rows and previous_rows[row.site]
@@ -55,14 +58,21 @@ def check_schedules(district, ledger, signed, bills, timeline, verdict):
                     caps_w.append(compute_metered_range_w(district, bills, previous_row, solve.first_height))
             _check_row(solve, row, previous_row, caps_w, signed, verdict)
         _check_inclusion(solve, rows, timeline, verdict)
-        previous_rows = rows
+        previous_rows, power_w = wire.decode_rows(leaves), np.array([row.power_w for row in rows])
+        for interval in list_traded_intervals(ledger, solve):
+            in_force_w[interval] = power_w[..., interval - solve.first_interval]
 
 
-def _check_feeders(district, solve, rows, signed, verdict):
+def _check_feeders(district, solve, rows, in_force_w, signed, verdict):
     for feeder, market in district.feeder_limits_w:
         verdict.count("limited feeders")
-        flow_w = sum(row.power_w[market] for row in rows if district.sites[row.site].feeder == feeder)
+        is_member = [site.feeder == feeder for site in district.sites]
+        flow_w = sum(row.power_w[market] for row in rows if is_member[row.site])
         max_draw_w, max_supply_w = signed.compute_feeder_limits_w(feeder, market, solve).clip(MIN_LIMIT_W)
+        if solve.is_correction:
+            # A limit that has fallen in the interval in progress may be out of reach.
+            old_flow_w = in_force_w[solve.first_interval][is_member, market].sum()
+            max_draw_w[0], max_supply_w[0] = max(max_draw_w[0], old_flow_w), max(max_supply_w[0], -old_flow_w)
         if (overload_w := np.maximum(flow_w - max_draw_w, -flow_w - max_supply_w).max()) > 0:
             verdict.fail("bounded", f"solve {solve.number} overloads feeder {feeder} by {overload_w} W")
 
@@ -80,6 +90,7 @@ def _check_row(solve, row, previous_row, caps_w, signed, verdict):
         expected_w = signed.compute_held_w(row, previous_row, solve.first_height).clip(lower_w, upper_w)
         if solve.is_correction:  # `check_corrections` checks that value.
             expected_w[:, 0] = row.power_w[:, 0]
+            expected_w[:, 1:] *= not solve.is_amendment
     if np.array_equal(row.power_w, expected_w):
         return
     if _is_capped(row.power_w, expected_w, caps_w):

@@ -144,7 +144,10 @@ class Collector:
                 break
             summary, row = result.value
             # The plan before a correction ends one interval later.
-            if summary.first_interval + HORIZON + reference.is_correction <= first_interval:
+            if (
+                summary.first_interval + HORIZON + (reference.corrected_interval is not None)
+                <= first_interval
+            ):
                 break
             # Without a binding interval, the plan has not been traded yet.
             if reference.binding_interval is not None:

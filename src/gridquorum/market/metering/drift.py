@@ -12,13 +12,12 @@ from collections.abc import Collection, Mapping
 from typing import Final, Protocol
 
 import numpy as np
-from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM, ZERO_PAIR, clip_magnitude, divide_evenly
-from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift_trigger
+from gridquorum.market.metering.corrected_rows import CorrectedRows, SetPointChange
 from gridquorum.market.metering.drift_trigger import DriftTrigger, SiteArray
 from gridquorum.market.metering.usage import END_MS, METER, START_MS, cut_spans, get_net_wh, sum_rows
 from gridquorum.market.schedule import Correction
@@ -39,8 +38,8 @@ REPAYMENT_INTERVAL_COUNT: Final = 8
 MAX_CARRY_INTERVAL_COUNT: Final = 32
 # Registers count whole Wh, so a shorter span does not show a power.
 MIN_POWER_SPAN_MS: Final = 1000
-# A span that ends sooner after a correction may still show the old set-points.
-RESPONSE_MS: Final = 4000
+# A meter whose latest reading precedes the interval by more than this has a backlog.
+MAX_READING_LAG_MS: Final = 60_000
 
 
 class ScheduledInterval(Protocol):
@@ -76,22 +75,20 @@ class Drift(Record, frozen=True):
     earlier_used_qwh: tuple[SiteArray, ...]
     used_qwh: SiteArray
     trigger: DriftTrigger
+    corrected_rows: CorrectedRows
     # As of the latest plan or settled interval. Two consecutive headers would otherwise reveal one reading.
     published_accounts: tuple[DriftAccount, ...] = (DriftAccount(),) * MARKET_COUNT
     # Whether the last solve began with a shift.
     is_shift_requested: tuple[bool, ...] = (False,) * MARKET_COUNT
     # What all site meters and the grid's summed to in the last settled interval: losses and meter errors.
     grid_residual_qwh: int = 0
-    # When the last correction took effect.
-    corrected_ms: int = 0
-    # By corrected interval: each row, which is a mean, less the power that is due from the correction on.
-    row_offsets_w: dict[int, SiteArray] = field(default_factory=dict)
 
 
 def create_drift(site_count: int) -> Drift:
     """The first block begins an interval, which sets the threshold."""
     zeros, accounts = np.zeros((site_count, MARKET_COUNT), np.int64), (DriftAccount(),) * MARKET_COUNT
-    return Drift(accounts, -1, zeros, zeros, zeros, (), zeros, drift_trigger.create_trigger(site_count))
+    trigger = drift_trigger.create_trigger(site_count)
+    return Drift(accounts, -1, zeros, zeros, zeros, (), zeros, trigger, CorrectedRows({}))
 
 
 def begin_interval(topology: Topology, drift: Drift, interval: int, positions: Positions) -> Drift:
@@ -108,6 +105,7 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
     share_ppm, min_qwh = topology.parameters.drift_threshold_ppm, _get_min_drift_qwh(topology)
     thresholds_qwh = tuple(max(power_w * share_ppm // PPM, min_qwh) for power_w in draw_w)
     zeros = np.zeros_like(used_qwh)
+    offsets_w = {key: item for key, item in drift.corrected_rows.offsets_w.items() if key in positions}
     return replace(
         drift,
         accounts=tuple(accounts),
@@ -118,7 +116,7 @@ def begin_interval(topology: Topology, drift: Drift, interval: int, positions: P
         earlier_used_qwh=earlier,
         used_qwh=np.sum(earlier, axis=0),
         trigger=drift_trigger.reset_trigger(drift.trigger, thresholds_qwh),
-        row_offsets_w={key: item for key, item in drift.row_offsets_w.items() if key in positions},
+        corrected_rows=CorrectedRows(offsets_w),
     )
 
 
@@ -142,27 +140,21 @@ def count_drift(
 
     lengths_ms = (last_spans[:, END_MS] - last_spans[:, START_MS]).clip(MIN_POWER_SPAN_MS)
     is_current = is_believed & (last_spans[:, END_MS] > start_ms)[:, None]
-    power_w = deviations_qwh[last_indexes] * INTERVAL_MS // lengths_ms[:, None] * is_current
-    power_w = np.where(shows_current_power(drift, last_spans)[:, None], power_w, drift.trigger.power_w[sites])
+    power_w = deviations_qwh[last_indexes] * INTERVAL_MS // lengths_ms[:, None]
+    power_w = is_current * drift.corrected_rows.estimate_deviations_w(
+        drift.interval, last_spans, power_w, drift.trigger.power_w[sites]
+    )
     projected_qwh = drift.projected_qwh.copy()
     remaining_ms = (end_ms - last_spans[:, END_MS]).clip(0, INTERVAL_MS)
     projected_qwh[sites] = power_w * remaining_ms[:, None] // INTERVAL_MS
     overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
-    is_new = spans[:, START_MS] >= drift.corrected_ms
+    is_new = spans[:, START_MS] >= drift.corrected_rows.time_ms
     durations_ms = sum_rows(overlaps_ms * is_new, rows, len(sites)) * is_believed[:, 0]
     new_qwh = sum_rows(deviations_qwh * is_new[:, None], rows, len(sites)) * is_believed
-    trigger = drift_trigger.record_drift(drift.trigger, sites, new_qwh, durations_ms, power_w, time_ms)
+    lagging_sites = sites[last_spans[:, END_MS] < start_ms - MAX_READING_LAG_MS]
+    trigger = drift_trigger.record_backlogs(drift.trigger, lagging_sites, time_ms)
+    trigger = drift_trigger.record_drift(trigger, sites, new_qwh, durations_ms, power_w, time_ms)
     return replace(drift, projected_qwh=projected_qwh, trigger=trigger)
-
-
-def shows_current_power(drift: Drift, spans: Int64Array) -> Mask:
-    """Return the spans that lie after the last correction's set-points."""
-    return (spans[:, START_MS] >= drift.corrected_ms) & (spans[:, END_MS] >= drift.corrected_ms + RESPONSE_MS)
-
-
-def get_rest_power_w(drift: Drift, interval: int, row_w: Int64Array) -> Int64Array:
-    """Return the power that is due in the rest of `interval`, whose rows are `row_w`."""
-    return row_w - drift.row_offsets_w.get(interval, 0)
 
 
 def sum_deviations_qwh(drift: Drift, spans: Int64Array, position: ScheduledInterval) -> Int64Array:
@@ -187,11 +179,11 @@ def record_correction(
     interval, position = drift.interval, positions[drift.interval]
     old_row_w, row_w = old_position.power_w.astype(np.int64), position.power_w.astype(np.int64)
     rest_ms = (interval + 1) * INTERVAL_MS - correction.start_ms
-    rest_power_w = correction.power_w + (row_w - correction.expected_w) * INTERVAL_MS // rest_ms
-    traded_power_w = correction.power_w - get_rest_power_w(drift, interval, old_row_w)
+    changes_w = (row_w - correction.expected_w) * INTERVAL_MS // rest_ms
+    traded_power_w = correction.power_w - drift.corrected_rows.get_rest_power_w(interval, old_row_w)
     old_qwh = sum_deviations_qwh(drift, spans, old_position)
-    offsets_w = drift.row_offsets_w | {interval: row_w - rest_power_w}
-    drift = replace(drift, corrected_ms=time_ms, row_offsets_w=offsets_w)
+    offsets_w, change = row_w - correction.power_w - changes_w, SetPointChange(time_ms, changes_w)
+    drift = replace(drift, corrected_rows=drift.corrected_rows.add_correction(interval, offsets_w, change))
     new_qwh, counted_qwh = sum_deviations_qwh(drift, spans, position), drift.counted_qwh
     is_traded = correction.expected_w != old_row_w
     # A part of the old deviation may have been written off.
@@ -340,11 +332,7 @@ def _compute_deviations_qwh(drift: Drift, spans: Int64Array, positions: Position
             )
             deviations_qwh += QWH_PER_WH * get_net_wh(cut_spans(spans, start_ms, start_ms + INTERVAL_MS))
             deviations_qwh -= power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
-            if interval in drift.row_offsets_w:
-                # The first span is due the whole offset, which the later ones make up for.
-                offsets_w = drift.row_offsets_w[interval][spans[:, METER]]
-                for sign, time_ms in ((-1, to_ms), (1, from_ms)):
-                    deviations_qwh += (
-                        sign * (time_ms > 0) * (offsets_w * (INTERVAL_MS - time_ms) // INTERVAL_MS)
-                    )
+            deviations_qwh -= drift.corrected_rows.compute_offsets_qwh(
+                interval, spans[:, METER], from_ms, to_ms
+            )
     return deviations_qwh

@@ -6,6 +6,7 @@ passes the threshold. An energy in quarter Wh is also the power in W that causes
 
 Each solve spends the allowance of the meters that caused it. A meter without allowance is left out of the sum
 until it has one again, which takes ALLOWANCE_PERIOD_MS at most. It therefore delays no other meter's solve.
+A meter with a backlog is left out in the same way, so that the backlog opens one solve and not one per block.
 """
 
 from typing import Annotated, Final
@@ -23,6 +24,8 @@ from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 ALLOWANCE_BURST_COUNT: Final = 24
 # Leaves 15 of the promised 60 s for the solve.
 ALLOWANCE_PERIOD_MS: Final = 45_000
+# A backlog counts at the second multiple of this after its last part, so that many count together.
+BACKLOG_PERIOD_MS: Final = 10_000
 
 SiteArray = Annotated[Int64Array, BY_SITE]
 
@@ -36,20 +39,32 @@ class DriftTrigger(Record, frozen=True):
     outlook_qwh: SiteArray
     # From this time on the site's meter has allowance for a solve.
     allowance_times_ms: SiteArray
+    # From this time on it is taken to have no backlog.
+    backlog_times_ms: SiteArray
     thresholds_qwh: tuple[int, ...] = ZERO_PAIR
     # The earliest time of a drift solve, which may have passed.
     due_ms: int | None = None
 
 
 def create_trigger(site_count: int) -> DriftTrigger:
-    zeros = np.zeros((site_count, MARKET_COUNT), np.int64)
-    return DriftTrigger(zeros, zeros, zeros, np.zeros(site_count, np.int64))
+    zeros, times_ms = np.zeros((site_count, MARKET_COUNT), np.int64), np.zeros(site_count, np.int64)
+    return DriftTrigger(zeros, zeros, zeros, times_ms, times_ms)
 
 
 def reset_trigger(trigger: DriftTrigger, thresholds_qwh: tuple[int, ...]) -> DriftTrigger:
     """Begin an interval. Its roll plans all earlier drift, and its schedule outdates the powers."""
     zeros = np.zeros_like(trigger.power_w)
-    return DriftTrigger(zeros, zeros, zeros, trigger.allowance_times_ms, thresholds_qwh)
+    return DriftTrigger(
+        zeros, zeros, zeros, trigger.allowance_times_ms, trigger.backlog_times_ms, thresholds_qwh
+    )
+
+
+def record_backlogs(trigger: DriftTrigger, sites: Int64Array, time_ms: int) -> DriftTrigger:
+    if not len(sites):
+        return trigger
+    times_ms = trigger.backlog_times_ms.copy()
+    times_ms[sites] = (time_ms // BACKLOG_PERIOD_MS + 2) * BACKLOG_PERIOD_MS
+    return replace(trigger, backlog_times_ms=times_ms)
 
 
 def record_drift(
@@ -89,19 +104,25 @@ def record_solve(trigger: DriftTrigger, time_ms: int) -> DriftTrigger:
 
 
 def record_trades(trigger: DriftTrigger, is_traded: Mask, power_w: Int64Array, time_ms: int) -> DriftTrigger:
-    """A correction has made `power_w` of the sites' deviations part of their rows."""
+    """A correction has made `power_w` of the sites' deviations part of their rows.
+
+    What remains, such as a step during its solve, is still to be planned.
+    """
     power_w = trigger.power_w - power_w
     trigger = replace(
         trigger,
         power_w=power_w,
-        planned_power_w=np.where(is_traded, power_w, trigger.planned_power_w),
-        outlook_qwh=trigger.outlook_qwh * ~is_traded,
+        planned_power_w=trigger.planned_power_w * ~is_traded,
+        outlook_qwh=np.where(is_traded, power_w, trigger.outlook_qwh),
     )
     return replace(trigger, due_ms=_find_due_ms(trigger, time_ms))
 
 
 def _find_due_ms(trigger: DriftTrigger, time_ms: int) -> int | None:
-    times_ms, outlook_qwh = trigger.allowance_times_ms, trigger.outlook_qwh
+    times_ms, outlook_qwh = (
+        np.maximum(trigger.allowance_times_ms, trigger.backlog_times_ms),
+        trigger.outlook_qwh,
+    )
     waiting = np.flatnonzero(times_ms > time_ms)
     waiting = waiting[np.argsort(times_ms[waiting], kind="stable")]
     current_qwh = np.einsum("sm->m", outlook_qwh) - outlook_qwh[waiting].sum(axis=0)

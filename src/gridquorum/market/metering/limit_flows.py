@@ -38,7 +38,7 @@ def record_flow_errors(
     """Add a settled interval. `scheduled_w` is by site."""
     meter_w, is_unknown = QWH_PER_WH * deliveries.net_wh, deliveries.is_estimated
     own, sites = list_limit_meters(topology), slice(topology.site_count)
-    own_w = get_own_flows(topology, meter_w[own])
+    own_w = split_directions(get_own_flows(topology, meter_w[own]))
     flows_w = confirm_flows(topology, own_w, is_unknown[own], meter_w[sites], is_unknown[sites])
     new_errors_w = flows_w - split_directions(sum_by_limit(topology, scheduled_w))
     return np.concatenate((errors_w[..., 1:], new_errors_w[..., None]), -1)
@@ -78,7 +78,7 @@ def get_own_flows(topology: Topology, meter_w: Int64Array) -> Int64Array:
 def confirm_flows(
     topology: Topology, own_flows_w: Int64Array, is_own_unknown: Mask, site_w: Int64Array, is_unknown: Mask
 ) -> Int64Array:
-    """Return the flows by limit and direction. The first two arrays are by limit, and the others by site.
+    """Return the flows by limit and direction. `site_w` and `is_unknown` are by site.
 
     Each is that of the limit's own meter, but at most what the sites' meters explain. An unknown site may be
     anywhere within its connection. Without the limit's own meter, the flow is the sum of the sites'.
@@ -90,5 +90,5 @@ def confirm_flows(
     return np.where(
         is_own_unknown[:, None, None],
         sum_by_limit(topology, site_w),
-        np.minimum(split_directions(own_flows_w), explained_w),
+        np.minimum(own_flows_w, explained_w),
     )

@@ -10,8 +10,13 @@ import numpy as np
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.drift import ScheduledInterval, shows_current_power, sum_deviations_qwh
-from gridquorum.market.metering.limit_flows import get_own_flows, list_limit_meters
+from gridquorum.market.metering.drift import ScheduledInterval, sum_deviations_qwh
+from gridquorum.market.metering.limit_flows import (
+    get_own_flows,
+    list_limit_meters,
+    split_directions,
+    sum_by_limit,
+)
 from gridquorum.market.metering.metering import NEVER_MS, Metering
 from gridquorum.market.metering.readings import ROUNDING_ALLOWANCE_WH, get_last_span
 from gridquorum.market.metering.usage import (
@@ -33,11 +38,16 @@ MAX_READING_AGE_MS: Final = 150_000
 
 
 class LimitMeters(NamedTuple):
-    """By limit: what its own meter projects, and how much of that may be the rounding of its registers."""
+    """By limit: what its own meter projects. The flows are by direction."""
 
+    # If it keeps its latest power, and the least if the corrections that it has yet to show have had effect.
+    unchanged_w: Int64Array
     flows_w: Int64Array
+    # How much of a flow may be the rounding of its registers.
     resolution_w: Int64Array
     is_known: Mask
+    # Whether its latest power is some mix of those before and after a correction.
+    is_mixed: Mask
 
 
 def project_limit_meters(topology: Topology, metering: Metering, interval: int) -> LimitMeters:
@@ -51,7 +61,6 @@ def project_limit_meters(topology: Topology, metering: Metering, interval: int) 
         [(meter, *(get_last_span(metering.meters[meter]) or no_span)) for meter in meters], np.int64
     )
     is_known = (last[:, START_MS] >= start_ms - BOUNDARY_TOLERANCE_MS) & (last[:, END_MS] > start_ms)
-    is_known &= shows_current_power(metering.drift, last)
     spans, meter_count = list_spans(metering.usage, meters), len(metering.meters)
     energy_wh = sum_rows(get_net_wh(cut_spans(spans, start_ms, end_ms)), spans[:, METER], meter_count)
     overlaps_ms = spans[:, END_MS].clip(start_ms, end_ms) - spans[:, START_MS].clip(start_ms, end_ms)
@@ -60,7 +69,16 @@ def project_limit_meters(topology: Topology, metering: Metering, interval: int) 
     power_w = get_net_wh(last[:, STEPS_WH]) * is_known[:, None] * HOUR_MS // lengths_ms[:, None]
     means_w = QWH_PER_WH * energy_wh[meters] + power_w * rest_ms[:, None] // INTERVAL_MS
     resolution_w = ROUNDING_ALLOWANCE_WH * QWH_PER_WH * (1 + rest_ms // lengths_ms)
-    return LimitMeters(get_own_flows(topology, means_w), resolution_w, is_known)
+    flows_w = unchanged_w = split_directions(get_own_flows(topology, means_w))
+    is_mixed = np.zeros_like(is_known)
+    for change in metering.drift.corrected_rows.changes:
+        if (is_unaware := change.find_unaware_spans(last) & is_known).any():
+            is_mixed |= is_unaware & (last[:, END_MS] > change.time_ms)
+            relief_w = split_directions(sum_by_limit(topology, change.power_w)).clip(max=0)
+            flows_w = (
+                flows_w + relief_w * is_unaware[:, None, None] * (end_ms - change.time_ms) // INTERVAL_MS
+            )
+    return LimitMeters(unchanged_w, flows_w, resolution_w, is_known, is_mixed)
 
 
 def project_site_deviations(

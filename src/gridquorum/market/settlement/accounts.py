@@ -137,6 +137,9 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
         get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
     )
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
+    if (interval := plan.amended_interval) is not None:
+        # The other intervals keep the grid's terms under which they were planned.
+        positions = old_positions | {interval: positions[interval]}
     quarantined_sites, prices = get_quarantined_sites(accounts.cases), compute_billed_prices(plan, caps)
     losses_micros = compute_open_losses(topology, list(positions.values()))
     clearing = replace(accounts.clearing, open_losses_micros=losses_micros)

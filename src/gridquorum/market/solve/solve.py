@@ -36,6 +36,7 @@ class CorrectionTask(Struct, frozen=True):
     # Of the deviations and the excesses, the share to correct.
     share_ppm: int = PPM
     retry_count: int = 0
+    is_single_interval: bool = False
 
 
 class Task(Struct, frozen=True):
@@ -172,7 +173,10 @@ class Solve(Struct, frozen=True, dict=True):
         if (correction := self.correction) is None:
             return {}
         rows = enumerate(correction.expected_w.tolist())
-        return {site: SiteCorrection(correction.start_ms, tuple(expected_w)) for site, expected_w in rows}
+        return {
+            site: SiteCorrection(correction.start_ms, tuple(expected_w), correction.is_single_interval)
+            for site, expected_w in rows
+        }
 
     @cached_property
     def leaf_indexes(self) -> dict[int, int]:

@@ -21,7 +21,7 @@ from gridquorum.site.control.records import FILE_NAME, Commitment, DeviceRecord,
 from gridquorum.site.devices.ev_charger import EvChargerModel, describe_unreachable_session
 from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.planner import LocalPlan, SitePlanner, rotate_profile
+from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.problem import W_PER_KW
 from gridquorum.site.specification import CurtailableLoad, Sessions, ThermalZone
 
@@ -263,13 +263,7 @@ class Controller:
     def _plan_commitment(self, commitment: Commitment, plan: LocalPlan | None) -> None:
         # A row that arrives late does not change the past.
         first_interval = max(commitment.binding_interval, self.interval)
-        power_w = rotate_profile(
-            decode_power_vector(commitment.power_w), first_interval - commitment.first_interval
-        )
-        if plan and plan.problem.first_interval == first_interval and np.array_equal(plan.power_w, power_w):
-            self.planner.adopt_plan(first_interval, plan)
-        else:
-            self.planner.adopt_row(first_interval, power_w)
+        self.planner.follow_row(first_interval, commitment.compute_power_w(first_interval), plan)
 
     def _advance_interval(self, interval: int) -> None:
         for index, record in enumerate(self.record.devices.values()):

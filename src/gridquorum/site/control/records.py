@@ -7,8 +7,9 @@ import msgspec
 
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.protocol.encoding import PowerVector
-from gridquorum.protocol.units import HORIZON
+from gridquorum.protocol.encoding import PowerVector, decode_power_vector
+from gridquorum.protocol.units import HORIZON, Int64Array
+from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Sessions
 
 FILE_NAME: Final = "devices.json"
@@ -23,10 +24,19 @@ class Commitment(msgspec.Struct, frozen=True):
     first_interval: int
     binding_interval: int
     power_w: PowerVector
+    # If a correction binds from its own interval: by market, the power that achieves the row's mean.
+    rest_power_w: tuple[int, ...] | None = None
 
     @property
     def end_interval(self) -> int:
         return self.first_interval + HORIZON
+
+    def compute_power_w(self, first_interval: int) -> Int64Array:
+        """Return the power that is due from `first_interval` on. Past the row's end it repeats daily."""
+        power_w = rotate_profile(decode_power_vector(self.power_w), first_interval - self.first_interval)
+        if self.rest_power_w is not None and first_interval == self.binding_interval:
+            power_w[:, 0] = self.rest_power_w
+        return power_w
 
 
 class TimedControls(msgspec.Struct, frozen=True):

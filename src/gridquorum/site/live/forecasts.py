@@ -70,7 +70,7 @@ class ForecastStore:
                 self._use(stored)
 
     def accept(self, source: str, data: bytes, interval: int) -> bool:
-        """Replace what `data` covers after `interval`. Return whether that calls for a solve.
+        """Replace what `data` covers after `interval`, and its limits. Return whether that calls for a solve.
 
         An InputError leaves the previous forecast in force.
         """
@@ -80,7 +80,7 @@ class ForecastStore:
             path = Path(directory) / "forecast.csv"
             path.write_bytes(data)
             try:
-                new, end_interval = self._read_forecast(path, interval + 1)
+                new, end_interval, current_values = self._read_forecast(path, interval + 1)
             except InputError as error:
                 raise InputError(str(error).replace(str(path), source)) from error
         try:
@@ -97,14 +97,21 @@ class ForecastStore:
                 is_material |= not np.array_equal(
                     values[:HORIZON], old.get_series(name, interval + 1, HORIZON)
                 )
+            # A congestion request applies at once. Any other change of this interval would rewrite its past.
+            limit_kw = current_values[name]
+            if name in self._limit_names and 0 <= limit_kw < np.inf:
+                is_material, current = is_material or bool(limit_kw < current), limit_kw
             columns[name] = [float(current), *values.tolist()]
         stored = _StoredForecast(interval, end_interval, columns)
         replace_file(self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
         self._use(stored)
         return is_material
 
-    def _read_forecast(self, path: Path, first_interval: int) -> tuple[Forecast, int]:
-        """Return the file's values with those that it lacks, and the first interval that is only a guess."""
+    def _read_forecast(self, path: Path, first_interval: int) -> tuple[Forecast, int, dict[str, float]]:
+        """Return the file's values with those that it lacks, and the first interval that is only a guess.
+
+        The last result has the file's values of the interval before `first_interval`, or NaN.
+        """
         setup, known_end = self._setup, max(self.end_interval or 0, first_interval)
         profiles = read_profiles(
             {path: setup.config.forecast},
@@ -121,7 +128,10 @@ class ForecastStore:
         }
         forecast = Forecast(first_interval, columns, setup.timezone)
         self._check_devices(profiles, forecast)
-        return forecast, min(*ends, first_interval + count)
+        current_values = {
+            name: float(column.values[HORIZON - 1]) for name, column in profiles.columns.items()
+        }
+        return forecast, min(*ends, first_interval + count), current_values
 
     def _complete_column(self, name: str, column: Column, count: int) -> FloatArray:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""

@@ -7,6 +7,7 @@ interval's number is its Unix time divided by 900 s. Positive power is draw from
 import pkgutil
 import sys
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol
 
 import numpy as np
@@ -19,6 +20,7 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
 from gridquorum.site.problem import W_PER_KW, Remainder
+from gridquorum.site.solver.program import create_durations
 from gridquorum.site.specification import SiteSpecification
 
 StepFunction = Callable[[FloatArray, FloatArray, FloatArray], FloatArray]
@@ -31,6 +33,13 @@ for a convex `cost`. Prices are in currency per kWh, and `step_kw` is positive.
 
 
 class Optimizer(Protocol):
+    """It may also have `start_correction(first_interval, lower_kw, upper_kw, fraction)`.
+
+    That is `start_solve` for a plan whose first interval has begun. Column 0 is then the power in the last
+    `fraction` of that interval, and all terms of that column count times `fraction`. Without the method, the
+    site keeps its row in a correction.
+    """
+
     def start_solve(self, first_interval: int, lower_kw: FloatArray, upper_kw: FloatArray) -> StepFunction:
         """Freeze the inputs of one solve. The returned function is called once per round.
 
@@ -69,6 +78,8 @@ class OptimizerPlanner(SitePlanner):
     ) -> None:
         super().__init__(site, forecast, start_interval)
         self._optimizer = optimizer
+        # By interval and market: what the optimizer was last told to draw.
+        self._power_w: dict[int, Int64Array] = {}
         self._limits_w: Int64Array = np.array([(limits.lower_w, limits.upper_w) for limits in site.limits])
 
     def create_problem(
@@ -84,26 +95,37 @@ class OptimizerPlanner(SitePlanner):
         limits_w = self._limits_w
         if trading_limits_w is not None:
             limits_w = trading_limits_w.clip(limits_w[:, :1], limits_w[:, 1:])
-        if remainder is not None:
-            # An optimizer plans whole intervals, so the site signs its row in force with the expected mean.
-            power_w = np.array(
+        lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
+        if remainder is None:
+            step = self._optimizer.start_solve(first_interval, lower_kw, upper_kw)
+            return _OptimizerProblem(self.specification, context, step, limits_w)
+        fraction, power_w = remainder.fraction, self._power_w.get(first_interval)
+        uncontrolled_kw = (
+            remainder.expected_w - fraction * (remainder.expected_w if power_w is None else power_w)
+        ) / W_PER_KW
+        for bounds_kw in (lower_kw, upper_kw):
+            bounds_kw[:, 0] = ((bounds_kw[:, 0] - uncontrolled_kw) / fraction).clip(
+                *self._limits_w.T / W_PER_KW
+            )
+        start = None if power_w is None else getattr(self._optimizer, "start_correction", None)
+        if correction_step := start and start(first_interval, lower_kw, upper_kw, fraction):
+            step = partial(_solve_remainder, correction_step, fraction, uncontrolled_kw)
+            problem = _OptimizerProblem(self.specification, context, step, limits_w, remainder)
+        else:
+            row_w = np.array(
                 self.compute_fallback(first_interval) if scheduled_w is None else scheduled_w, np.int64
             )
-            power_w[:, 0] = remainder.expected_w
-            power_kw = power_w.clip(limits_w[:, :1], limits_w[:, 1:]) / W_PER_KW
-            return _OptimizerProblem(self.specification, context, lambda *_: power_kw, limits_w, remainder)
-        lower_kw, upper_kw = (np.tile(limits_w[:, [side]] / W_PER_KW, HORIZON) for side in (0, 1))
-        step = self._optimizer.start_solve(first_interval, lower_kw, upper_kw)
-        return _OptimizerProblem(self.specification, context, step, limits_w)
+            row_w[:, 0] = remainder.expected_w
+            row_kw = row_w.clip(limits_w[:, :1], limits_w[:, 1:]) / W_PER_KW
+            problem = _OptimizerProblem(self.specification, context, lambda *_: row_kw, limits_w, remainder)
+        problem.uncontrolled_kw = uncontrolled_kw
+        return problem
 
-    def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
-        if plan.problem.first_fraction == 1:
-            self._optimizer.adopt_schedule(first_interval, plan.power_w / W_PER_KW)
-
-    def adopt_row(self, first_interval: int, power_w: Int64Array) -> LocalPlan:
-        plan = LocalPlan(power_w.astype(np.int64), None, super().create_problem(first_interval), None)
-        self.adopt_plan(first_interval, plan)
-        return plan
+    def follow_row(self, first_interval: int, power_w: Int64Array, plan: LocalPlan | None) -> None:
+        power_w = power_w.clip(self._limits_w[:, :1], self._limits_w[:, 1:])
+        self._power_w = {key: item for key, item in self._power_w.items() if key == first_interval - 1}
+        self._power_w |= dict(enumerate(power_w.T, first_interval))
+        self._optimizer.adopt_schedule(first_interval, power_w / W_PER_KW)
 
     def compute_fallback(self, first_interval: int) -> Int64Array:
         return _convert_to_w(self._limits_w, self._optimizer.compute_fallback(first_interval))
@@ -124,10 +146,33 @@ class _OptimizerProblem(LocalProblem):
         super().__init__(site, context, (), remainder=remainder)
         self._step, self._limits_w, self._unit_value = step, limits_w, context.account_unit_value
 
-    def solve_step(self, reference_w: Int64Array, step_w: Int64Array, prices: Int64Array) -> LocalPlan:
-        step_kw = np.maximum(step_w, 1) / (W_PER_KW * self._unit_value)
-        power_kw = self._step(reference_w / W_PER_KW, step_kw, prices / (PRICE_SCALE / self._unit_value))
+    def _solve_proximal(
+        self,
+        reference_w: Int64Array,
+        step_w: Int64Array | FloatArray,
+        prices: Int64Array | None,
+        may_earn: bool = True,
+    ) -> LocalPlan:
+        step_kw, scale = step_w / (W_PER_KW * self._unit_value), PRICE_SCALE / self._unit_value
+        power_kw = self._step(reference_w / W_PER_KW, step_kw, np.asarray(prices) / scale)
         return LocalPlan(_convert_to_w(self._limits_w, power_kw), prices, self, None)
+
+
+def _solve_remainder(
+    step: StepFunction,
+    fraction: float,
+    uncontrolled_kw: FloatArray,
+    reference_kw: FloatArray,
+    step_kw: FloatArray,
+    prices: FloatArray,
+) -> FloatArray:
+    """Convert between the first interval's mean, which is bid, and the power in the rest of it."""
+    durations, offsets_kw = create_durations(fraction), np.zeros(VECTOR_SHAPE)
+    offsets_kw[:, 0] = uncontrolled_kw
+    power_kw = np.asarray(
+        step((reference_kw - offsets_kw) / durations, step_kw / durations, prices), np.float64
+    )
+    return offsets_kw + durations * power_kw if power_kw.shape == VECTOR_SHAPE else power_kw
 
 
 def _convert_to_w(limits_w: Int64Array, power_kw: FloatArray) -> Int64Array:

@@ -54,6 +54,15 @@ class OptimizerThread:
         step = self._call("start_solve", self._call_method, "start_solve", first_interval, lower_kw, upper_kw)
         return partial(self._call, "step function", step)
 
+    def start_correction(
+        self, first_interval: int, lower_kw: FloatArray, upper_kw: FloatArray, fraction: float
+    ) -> StepFunction | None:
+        """Return None if the optimizer lacks the method."""
+        step = self._call(
+            "start_correction", self._start_correction, first_interval, lower_kw, upper_kw, fraction
+        )
+        return step and partial(self._call, "step function", step)
+
     def compute_fallback(self, first_interval: int) -> FloatArray:
         power_kw: FloatArray = self._call(
             "compute_fallback", self._call_method, "compute_fallback", first_interval
@@ -66,6 +75,10 @@ class OptimizerThread:
 
     def _call_method(self, name: str, *arguments: Any) -> Any:
         return getattr(self._optimizer.result(), name)(*arguments)
+
+    def _start_correction(self, *arguments: Any) -> Any:
+        start = getattr(self._optimizer.result(), "start_correction", None)
+        return start and start(*arguments)
 
     def _call(self, name: str, function: Callable[..., Any], *arguments: Any) -> Any:
         call = self._finished
