@@ -90,13 +90,9 @@ def find_due_correction(state: State, time_ms: int) -> CorrectionTask | None:
 
 def list_check_times_ms(state: State) -> list[int]:
     """Return the future times at which rule 1 can begin to apply without a new entry."""
-    timeout_ms = state.accounts.metering.drift.corrected_rows.time_ms + READING_TIMEOUT_MS
-    times_ms = (
-        timeout_ms,
-        state.failure_time_ms + 1,
-        *state.correction_times_ms.values(),
-        *state.lost_limits_ms.values(),
-    )
+    changes = state.accounts.metering.drift.corrected_rows.changes
+    times_ms = [change.time_ms + READING_TIMEOUT_MS for change in changes[-1:]]
+    times_ms += [state.after_failure_ms, *state.correction_times_ms.values(), *state.lost_limits_ms.values()]
     return [item for item in times_ms if item > state.time_ms]
 
 

@@ -171,7 +171,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule, warm_start=warm_start)
     else:
-        state = structs.replace(state, failure_time_ms=block.time_ms)
+        state = structs.replace(state, after_failure_ms=block.time_ms + 1)
         tolerance_w = state.roster.parameters.balance_tolerance_w
         failure = describe_failure(solve, _compute_standing_vectors(state, task), tolerance_w)
         if failure is not None and failure.feeder is not None:

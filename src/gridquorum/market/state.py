@@ -50,8 +50,8 @@ class State(Record, frozen=True):
     # By limit: from when it has the allowance for a correction, and until when it is given up.
     correction_times_ms: dict[int, int] = msgspec.field(default_factory=dict)
     lost_limits_ms: dict[int, int] = msgspec.field(default_factory=dict)
-    # When the last solve failed. A limit may have become threatened while it ran.
-    failure_time_ms: int = 0
+    # Just after the last failed solve, during which a limit may have become threatened.
+    after_failure_ms: int = 0
     restrictions: Restrictions = ({},) * MARKET_COUNT
 
 
