@@ -13,6 +13,7 @@ import time
 import numpy as np
 
 from gridquorum import market
+from gridquorum.protocol.entry_table import EntryTable
 from tests.market.district import District
 
 # Enough to fill the convexity history and the window of late rounds.
@@ -25,7 +26,9 @@ def time_blocks(site_count, duration_s, barrier):
     district.open_solve()
     for _ in range(WARM_UP_ROUND_COUNT):
         district.commit(district.create_bids())
-    block = market.BlockInput(district.height + 1, 0, district.time_ms + 1, True, district.create_bids())
+    block = market.BlockInput(
+        district.height + 1, 0, district.time_ms + 1, True, EntryTable.from_entries(district.create_bids())
+    )
     barrier.wait()
     times_ms, end_s = [], time.monotonic() + duration_s
     while time.monotonic() < end_s:

@@ -13,12 +13,14 @@ import time
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import uvloop
 
 from gridquorum.network import SystemClock
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.validator.effects import JobKind
 from gridquorum.validator.hosting import process as hosting
@@ -69,7 +71,9 @@ async def measure_validator(genesis, frames, bids, directory):
 
     def check_bids():
         node._outbox.start_job(
-            JobKind.EXECUTION, lambda: node._signatures.check_signatures(bids), results.extend
+            JobKind.EXECUTION,
+            lambda: node._signatures.check_signatures(bids, np.arange(len(bids))),
+            results.extend,
         )
         process._stepper.queue_step()
 
@@ -91,10 +95,10 @@ def main():
     options = parser.parse_args()
     genesis = create_genesis(Settings(validator_count=VALIDATOR_COUNT, site_count=options.sites))
     frames = create_reading_frames(genesis)
-    bids = [
+    bids = EntryTable.from_entries(
         sign_entry(Bid(site, 1, 1, bytes(768)), get_key("site", site), genesis.fingerprint)
         for site in range(options.sites)
-    ]
+    )
     print("workers  ms: readings  longest stall  published bids  longest stall")
     for count in options.workers:
         with (

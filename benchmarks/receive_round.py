@@ -66,7 +66,7 @@ def create_rounds(genesis, validator_key, round_count):
 def measure_rounds(site_count, repeat_count, directory):
     """Return the last round's bytes per bid, and the least CPU ms of receiving and of logging."""
     genesis, key = create_genesis(site_count), create_key("vote", 0)
-    district, state = genesis.fingerprint, market.create_state(genesis)
+    district = genesis.fingerprint
     authenticator = BatchAuthenticator(key, district, genesis.sites, SignatureCache(district, 1))
     committee = Committee(district, 0, (None,) * VALIDATOR_COUNT, 4096)
     dissemination = Dissemination(committee, 0, Limits(site_count, VALIDATOR_COUNT), authenticator, None)
@@ -82,7 +82,7 @@ def measure_rounds(site_count, repeat_count, directory):
         for relay, data in chunks:
             decoders[relay].buffer += data
             message = decode_union(decoders[relay].take_frame(1 << 21, True), PeerMessage)
-            dissemination.receive(relay, message, state, 0, 100 * number)
+            dissemination.receive(relay, message, 0, 100 * number)
         batches = tuple(pooled.batch for pooled in dissemination.predict_batches())
         received_s = time.thread_time()
         store.stage_batches(batches)

@@ -16,6 +16,7 @@ from gridquorum import market
 from gridquorum.protocol import changes
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode, encode_power_vector, encode_vector32
 from gridquorum.protocol.entries import parse_entry, sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard, SiteCard, sign_card
 from gridquorum.protocol.outcome import DocumentKind, Outcome, Request, ScheduleSummary
 from gridquorum.protocol.payloads import FeederRestriction, Reading, SolveRequest
@@ -112,9 +113,13 @@ class ReplicatedDistrict(District):
         for entry in entries:
             market.is_pending(self.state, entry)
         if self._random.random() < 0.3:
-            market.execute_block(self.state, market.BlockInput(*context, entries[::2]))
+            market.execute_block(
+                self.state, market.BlockInput(*context, EntryTable.from_entries(entries[::2]))
+            )
         outcome = self.commit(entries, elapsed_ms)
-        restarted = market.execute_block(self._restarted_state, market.BlockInput(*context, entries))
+        restarted = market.execute_block(
+            self._restarted_state, market.BlockInput(*context, EntryTable.from_entries(entries))
+        )
         assert (restarted.outcome, restarted.snapshot) == (outcome, self.transition.snapshot)
         self._restarted_state = restarted.state
         if restarted.is_checkpoint:

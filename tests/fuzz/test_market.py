@@ -9,6 +9,7 @@ from msgspec import structs
 from gridquorum import market
 from gridquorum.protocol.encoding import decode, decode_union, encode
 from gridquorum.protocol.entries import parse_entry, sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.outcome import DocumentKind, Outcome
 from gridquorum.protocol.payloads import Payload
@@ -90,7 +91,9 @@ def execute_checked(state, height, time_ms, entries):
     closes_round = market.get_open_round(state) is not None
     for entry in entries:
         market.is_pending(state, entry)
-    transition = market.execute_block(state, market.BlockInput(height, 0, time_ms, closes_round, entries))
+    transition = market.execute_block(
+        state, market.BlockInput(height, 0, time_ms, closes_round, EntryTable.from_entries(entries))
+    )
     assert decode(encode(transition.outcome), Outcome) == transition.outcome
     for kind, document in zip(transition.outcome.document_kinds, transition.documents, strict=True):
         if kind == DocumentKind.BILLS:

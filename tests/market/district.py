@@ -7,6 +7,7 @@ from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.solve_lifecycle import start_solve
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import Bounds, Genesis, MeterCard, SiteCard, ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import Request, ScheduleRow, Trigger
@@ -87,7 +88,12 @@ class District:
         if closes_round is None:
             closes_round = market.get_open_round(self.state) is not None
         block = market.BlockInput(
-            self.height, self.term, self.time_ms, closes_round, entries, frozenset(forged_indexes)
+            self.height,
+            self.term,
+            self.time_ms,
+            closes_round,
+            EntryTable.from_entries(entries),
+            frozenset(forged_indexes),
         )
         self.transition = market.execute_block(self.state, block)
         self.state = self.transition.state
@@ -100,7 +106,7 @@ class District:
 
     def open_shifted_solve(self, shift_w):
         self.time_ms = market.get_due_time_ms(self.state)
-        block = market.BlockInput(self.height, self.term, self.time_ms, False, ())
+        block = market.BlockInput(self.height, self.term, self.time_ms, False, EntryTable.from_entries(()))
         self.state = start_solve(self.state, block, Trigger.DRIFT, shift_w)
         self.commit(closes_round=False)
 

@@ -5,6 +5,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from gridquorum import market
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
@@ -168,7 +169,10 @@ def test_restored_snapshot_and_competing_blocks_give_the_same_roots():
     state = market.create_state(genesis)
     for block, expected in blocks:
         market.execute_block(
-            state, market.BlockInput(block.height, 0, block.time_ms + 1, False, block.entries[::2])
+            state,
+            market.BlockInput(
+                block.height, 0, block.time_ms + 1, False, EntryTable.from_entries(list(block.entries)[::2])
+            ),
         )
         transition = market.execute_block(state, block)
         assert transition.state_root == expected.state_root

@@ -14,6 +14,7 @@ from gridquorum.market.solve_lifecycle import start_solve
 from gridquorum.protocol.changes import FeederLimits
 from gridquorum.protocol.encoding import decode, decode_power_vector, encode_power_vector
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import Request, Trigger
 from gridquorum.protocol.parameters import MarketParameters
@@ -90,7 +91,7 @@ class Driver:
         faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
         restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
         self._commit([*map(self._sign_fallback, faulty_sites), *restrictions], closes_round=False)
-        block = market.BlockInput(self.height, 0, self.time_ms, False, ())
+        block = market.BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(()))
         # The oracle knows no credit limits, and losses can limit a draw beyond the last row.
         accounts = self.state.accounts
         credit = structs.replace(accounts.credit, available_micros=np.full(len(self.keys), 1 << 60))
@@ -215,7 +216,9 @@ class Driver:
     def _commit(self, entries, closes_round):
         self.height += 1
         self.time_ms += ROUND_MS
-        block = market.BlockInput(self.height, 0, self.time_ms, closes_round, entries)
+        block = market.BlockInput(
+            self.height, 0, self.time_ms, closes_round, EntryTable.from_entries(entries)
+        )
         start = time.thread_time()
         transition = market.execute_block(self.state, block)
         self.state = transition.state

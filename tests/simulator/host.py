@@ -2,7 +2,6 @@
 
 from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
-from gridquorum.protocol.entries import check_signatures
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
 from gridquorum.validator.effects import JobKind
@@ -230,9 +229,11 @@ class Host:
         store = self.disk.open_store()
         cluster.ledger.watch_store(self, store)
         cluster.votes.watch_store(self, store)
-        workers = check_signatures if cluster.settings.worker_delay_ms else None
+        worker_count = 2 if cluster.settings.worker_delay_ms else 0
         nonce = cluster.random.randbytes(DIGEST_SIZE)
-        self.node = Node(cluster.genesis, self.index, self.key, store, self.clock, nonce, workers=workers)
+        self.node = Node(
+            cluster.genesis, self.index, self.key, store, self.clock, nonce, worker_count=worker_count
+        )
         for record in store.recovered_records:
             self._check_output(record)
 

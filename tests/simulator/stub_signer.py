@@ -1,11 +1,14 @@
 """Replaces Ed25519 with a keyed hash, which is 50 times faster and which no mutation can forge."""
 
+from contextlib import contextmanager
 from hashlib import blake2b
 from unittest import mock
 
 from nacl.exceptions import BadSignatureError
 
-from gridquorum.protocol import keys
+from gridquorum.protocol import entry_table, keys
+from gridquorum.protocol.entries import PAYLOAD_OFFSET, SIGNATURE_OFFSET
+from gridquorum.protocol.entry_scanner import SIZE, START
 
 
 def _sign(message, secret_key):
@@ -19,5 +22,17 @@ def _verify(signed_message, public_key):
         raise BadSignatureError
 
 
+def _verify_rows(start, stop, data, rows, prefix, message, is_valid, verify):
+    for index in range(start, stop):
+        entry = data[rows[index, START] :][: rows[index, SIZE]].tobytes()
+        signature = blake2b(prefix.tobytes() + entry[PAYLOAD_OFFSET:], key=entry[:SIGNATURE_OFFSET]).digest()
+        is_valid[index] = signature == entry[SIGNATURE_OFFSET:PAYLOAD_OFFSET]
+
+
+@contextmanager
 def use_stub_signer():
-    return mock.patch.multiple(keys, crypto_sign=_sign, crypto_sign_open=_verify)
+    with (
+        mock.patch.multiple(keys, crypto_sign=_sign, crypto_sign_open=_verify),
+        mock.patch.object(entry_table, "_verify_signatures", _verify_rows),
+    ):
+        yield

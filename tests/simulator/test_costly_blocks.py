@@ -50,9 +50,7 @@ class Padder(EvidenceSpammer):
             if (height := self.node.chain.height) not in paddings:
                 count = min(int(40 * 1.5**height), MAX_PADDING_ENTRY_COUNT)
                 paddings[height] = [
-                    dissemination._add(
-                        self.create_evidence_batch(40), None, True, self.node.chain.tip.state, 0
-                    )
+                    dissemination._add(self.create_evidence_batch(40), None, True, {}, 0)
                     for _ in range(count // 40)
                 ]
             return [item for item in select_batches() if item.source is not None] + paddings[height]

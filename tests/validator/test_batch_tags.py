@@ -52,4 +52,4 @@ def test_only_a_bid_with_its_own_tag_needs_no_signature(has_request, forged_inde
     )
     authenticator = BatchAuthenticator(key, district, genesis.sites, SignatureCache(district, 3))
     batch = Batch(0, 0, tuple(entry.data for entry in entries), forged_indexes)
-    assert authenticator.find_untagged(batch, change_tags(tags)) == expected
+    assert authenticator.check_tags(batch, change_tags(tags)).untagged_indexes.tolist() == expected

@@ -31,15 +31,15 @@ def create_entry(character_count):
 
 @pytest.mark.parametrize(("entry_count", "character_count"), [(8, 990), (1, 0)], ids=["bytes", "batches"])
 def test_block_holds_all_that_faulty_relays_can_pool(entry_count, character_count):
-    committee, state = Committee(DISTRICT, 0, (None,) * VALIDATOR_COUNT, 4096), District(4).state
-    authenticator = SimpleNamespace(is_authentic=lambda *_: True)
+    committee = Committee(DISTRICT, 0, (None,) * VALIDATOR_COUNT, 4096)
+    authenticator = SimpleNamespace(check_tags=lambda *_: ({}, None), is_authentic=lambda *_: True)
     leader = Dissemination(committee, 0, Limits(SITE_COUNT, VALIDATOR_COUNT), authenticator, None)
     entries = (create_entry(character_count).data,) * entry_count
     batches = [Batch(relay, sequence, entries) for sequence in range(200) for relay in range(21, 31)]
     bid_sized_entries = (create_entry(200).data,) * 13
     batches += [Batch(relay, 0, bid_sized_entries) for relay in range(1, 21)]
     for tick, batch in enumerate(batches):
-        leader.receive(batch.relay, BatchMessage(batch), state, 0, tick)
+        leader.receive(batch.relay, BatchMessage(batch), 0, tick)
     for validator in range(committee.quorum):
         leader.pool.acknowledgements.add(validator, list(leader.pool.batches))
     assert {pooled.batch.relay for pooled in leader.pool.batches.values()} == set(range(1, 31))

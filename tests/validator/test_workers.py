@@ -1,4 +1,4 @@
-"""Real validators with threads and worker processes, which only a large district has by default."""
+"""Real validators with worker threads, which only a large district has by default."""
 
 import errno
 import sys
@@ -33,24 +33,15 @@ async def publish_first_schedule(district):
     await district.wait_for_bids(2)
 
 
-def list_worker_processes(district):
-    pools = [item.workers.signature_pool for item in district.validators.values() if item.workers]
-    return [worker.process for pool in pools for worker in pool.workers if worker.process]
-
-
 @run_in_loop
-async def test_ledger_is_the_same_for_any_number_of_workers_and_after_their_death(district):
+async def test_ledger_is_the_same_for_any_number_of_workers(district):
     async with district:
         await publish_first_schedule(district)
-        killed_processes = await district.wait_until(lambda: list_worker_processes(district))
-        for worker_process in killed_processes:
-            worker_process.kill()
         district.clock.set_time((district.clock.get_time_ms() // INTERVAL_MS + 1) * INTERVAL_MS)
         height = (await district.wait_for_bids(2)).height
         stores = [validator.node.store for validator in district.validators.values()]
         await district.wait_until(lambda: all(store.height >= height for store in stores))
         assert len({store.read_header(height).digest for store in stores}) == 1
-    assert not list_worker_processes(district)
 
 
 @run_in_loop

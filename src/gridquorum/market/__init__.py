@@ -15,7 +15,6 @@ from gridquorum.market.transition import (
     get_open_round,
     get_request,
     is_pending,
-    list_standing_entries,
 )
 
 __all__ = [
@@ -34,7 +33,6 @@ __all__ = [
     "get_open_round",
     "get_request",
     "is_pending",
-    "list_standing_entries",
     "migrate_state",
     "restore_state",
     "verify_snapshot",

@@ -1,10 +1,10 @@
 """What the market sees of a block, and the findings that executing it collects."""
 
-from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from gridquorum.protocol.changes import Handover
-from gridquorum.protocol.entries import Entry, SignatureChecker, check_signatures
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Flag, Reason, Rejection, SolveEnd
 
@@ -18,7 +18,7 @@ class BlockInput:
     term: int
     time_ms: int
     closes_round: bool
-    entries: Sequence[Entry]
+    entries: EntryTable
     # The entries whose signatures are invalid.
     forged_indexes: frozenset[int] = frozenset()
     check_signatures: SignatureChecker = check_signatures

@@ -111,12 +111,6 @@ def find_standing_round(state: State) -> RoundId | None:
     return (solve.number, number) if number > 1 or solve.is_closing else None
 
 
-def list_standing_entries(state: State) -> list[Entry]:
-    """Return the accepted bids of the sites that the open round does not ask."""
-    entries, asked_sites = state.solve.bids.entries if state.solve else (), get_asked_sites(state)
-    return [entry for site, entry in enumerate(entries) if entry is not None and site not in asked_sites]
-
-
 def get_due_time_ms(state: State) -> int:
     """Return the earliest block time at which an empty block is needed, if no round is open."""
     if state.is_migrated or (state.schedule is not None and not state.schedule.is_confirmed):
@@ -214,8 +208,7 @@ def _seal_block(state: State, block: BlockInput, findings: Findings, parent_case
             documents += (Document([state_bytes]),)
     else:
         context = (block.height, block.term, block.time_ms, block.closes_round, sorted(block.forged_indexes))
-        entry_digests = b"".join([entry.digest for entry in block.entries])
-        root = hash_record(b"state", (state.root, context, entry_digests, outcome))
+        root = hash_record(b"state", (state.root, context, block.entries.digests, outcome))
     if DocumentKind.ROSTER in outcome.document_kinds:
         documents += (state.roster.members.document,)
     return Transition(structs.replace(state, root=root), outcome, documents, root, state_bytes)

@@ -4,7 +4,7 @@ A MAC costs about a hundredth of a signature check, but convinces only the valid
 """
 
 from collections.abc import Iterable, Sequence
-from hashlib import blake2s
+from hashlib import blake2b
 from typing import Annotated, Final
 
 import numpy as np
@@ -15,21 +15,25 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
 
 TAG_SIZE: Final = 16
+MAC_KEY_SIZE: Final = 32
 
 # One tag per validator, in order; or empty.
 Authenticator = Annotated[bytes, Meta(max_length=TAG_SIZE * MAX_VALIDATOR_COUNT)]
 
 
+def derive_mac_key(own_key: SigningKey, remote_key: PublicKey, district: Digest) -> bytes:
+    """Both ends derive the same key. Raises VerificationError if `remote_key` is not a valid public key."""
+    public_keys = sorted((own_key.public_key, remote_key))
+    return hash_record(b"mac key", (district, public_keys, own_key.derive_shared_secret(remote_key)))
+
+
 class MacKey:
-    """Shared by one site and one validator, who each derive it from the other's public key."""
+    """A tag is the keyed BLAKE2b of an entry's digest."""
 
     __slots__ = ("_state",)
 
     def __init__(self, own_key: SigningKey, remote_key: PublicKey, district: Digest) -> None:
-        """Raises VerificationError if remote_key is not a valid public key."""
-        public_keys = sorted((own_key.public_key, remote_key))
-        key = hash_record(b"mac key", (district, public_keys, own_key.derive_shared_secret(remote_key)))
-        self._state = blake2s(key=key, digest_size=TAG_SIZE)
+        self._state = blake2b(key=derive_mac_key(own_key, remote_key, district), digest_size=TAG_SIZE)
 
     def compute_tag(self, entry_digest: Digest) -> bytes:
         state = self._state.copy()

@@ -1,16 +1,20 @@
 """Batches, headers and blocks."""
 
 from functools import cached_property
+from itertools import chain
 from typing import Annotated, Final
 
+import numpy as np
 from msgspec import Meta, Raw
 
 from gridquorum.protocol.changes import Upgrade
-from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, hash_record
+from gridquorum.protocol.encoding import Counter, Digest, Index, Record, decode, encode, hash_record
 from gridquorum.protocol.entries import Entry, EntryBytes, parse_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.merkle import Document, MerkleTree
 from gridquorum.protocol.outcome import Outcome
 from gridquorum.protocol.rules import FIRST_RULES_VERSION, RULES_VERSION
+from gridquorum.protocol.units import Int64Array
 from gridquorum.protocol.votes import Certificate
 
 MAX_BATCH_ENTRY_COUNT: Final = 256
@@ -31,8 +35,12 @@ class Batch(Record, frozen=True, dict=True):
     forged_indexes: Annotated[tuple[Index, ...], Meta(max_length=MAX_BATCH_ENTRY_COUNT)] = ()
 
     @cached_property
-    def entries(self) -> tuple[Entry, ...]:
+    def table(self) -> EntryTable:
         """Raises DecodeError if an entry is malformed."""
+        return EntryTable.parse(encode(self.entry_bytes))
+
+    @cached_property
+    def entries(self) -> tuple[Entry, ...]:
         return tuple(map(parse_entry, self.entry_bytes))
 
     @cached_property
@@ -42,8 +50,12 @@ class Batch(Record, frozen=True, dict=True):
 
     @cached_property
     def digest(self) -> Digest:
-        entry_digests = [entry.digest for entry in self.entries]
-        return hash_record(b"batch", (self.relay, self.sequence, entry_digests, self.forged_indexes))
+        return hash_record(
+            b"batch", (self.relay, self.sequence, self.table.list_digests(), self.forged_indexes)
+        )
+
+    def remove_forged(self, indexes: Int64Array) -> Int64Array:
+        return np.setdiff1d(indexes, self.forged_indexes) if self.forged_indexes else indexes
 
 
 Batches = Annotated[tuple[Batch, ...], Meta(max_length=MAX_BLOCK_BATCH_COUNT)]
@@ -112,7 +124,8 @@ class Block(Record, frozen=True, tag=3, dict=True):
     @cached_property
     def entry_indexes(self) -> dict[Digest, int]:
         """By digest, the index of the entry's first occurrence."""
-        return {entry.digest: index for index, entry in reversed(list(enumerate(self.entries)))}
+        digests = list(chain.from_iterable(batch.table.list_digests() for batch in self.batches))
+        return dict(zip(reversed(digests), reversed(range(len(digests))), strict=True))
 
     @cached_property
     def entry_tree(self) -> MerkleTree:
@@ -142,4 +155,4 @@ def hash_batches(batches: tuple[Batch, ...]) -> Digest:
 
 
 def build_entry_tree(batches: tuple[Batch, ...]) -> MerkleTree:
-    return MerkleTree([entry.digest for batch in batches for entry in batch.entries])
+    return MerkleTree([batch.table.digests for batch in batches])

@@ -18,6 +18,7 @@ DIGEST_SIZE: Final = 32
 ZERO_DIGEST: Final = bytes(DIGEST_SIZE)
 _VALUE_COUNT: Final = MARKET_COUNT * HORIZON
 VECTOR32_SIZE: Final = 4 * _VALUE_COUNT
+MAX_POWER_VECTOR_SIZE: Final = VECTOR32_SIZE + _VALUE_COUNT
 
 Digest = Annotated[bytes, Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
 PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
@@ -32,7 +33,7 @@ Vector32 = Annotated[bytes, Meta(min_length=VECTOR32_SIZE, max_length=VECTOR32_S
 Vector64 = Annotated[bytes, Meta(min_length=8 * _VALUE_COUNT, max_length=8 * _VALUE_COUNT)]
 # A Vector32 of low words, then one int8 multiple of 2^32 per value, without trailing zeros. So a vector whose
 # values fit int32 is a Vector32.
-PowerVector = Annotated[bytes, Meta(min_length=VECTOR32_SIZE, max_length=VECTOR32_SIZE + _VALUE_COUNT)]
+PowerVector = Annotated[bytes, Meta(min_length=VECTOR32_SIZE, max_length=MAX_POWER_VECTOR_SIZE)]
 
 
 class Record(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

@@ -4,7 +4,6 @@ An entry's bytes are the signer's public key, the signature and the encoded payl
 a signature checkable without any ledger state; whether that key may sign the payload is the market's rule.
 """
 
-from collections.abc import Callable, Sequence
 from typing import Annotated, Final
 
 import msgspec
@@ -19,7 +18,7 @@ from gridquorum.protocol.payloads import Payload
 MAX_ENTRY_SIZE: Final = 4096
 SIGNATURE_OFFSET: Final = 32
 PAYLOAD_OFFSET: Final = 96
-_decode_payload: Final = get_decoder(Payload)
+decode_payload: Final = get_decoder(Payload)
 
 EntryBytes = Annotated[bytes, Meta(max_length=MAX_ENTRY_SIZE)]
 
@@ -37,14 +36,6 @@ class Entry(msgspec.Struct, frozen=True, gc=False):
         return is_signature_valid(self.public_key, signature, district, Purpose.ENTRY, message)
 
 
-def check_signatures(entries: Sequence[Entry], district: Digest) -> list[bool]:
-    return [entry.is_signature_valid(district) for entry in entries]
-
-
-# Returns what `check_signatures` does, by any means.
-SignatureChecker = Callable[[Sequence[Entry], Digest], list[bool]]
-
-
 def sign_entry(payload: Payload, key: SigningKey, district: Digest) -> Entry:
     message = encode(payload)
     data = key.public_key + key.sign(district, Purpose.ENTRY, message) + message
@@ -54,4 +45,4 @@ def sign_entry(payload: Payload, key: SigningKey, district: Digest) -> Entry:
 def parse_entry(data: bytes) -> Entry:
     if len(data) > MAX_ENTRY_SIZE:
         raise DecodeError(f"entry has {len(data)} bytes; the limit is {MAX_ENTRY_SIZE}")
-    return Entry(data, hash_leaf(data), data[:SIGNATURE_OFFSET], _decode_payload(data[PAYLOAD_OFFSET:]))
+    return Entry(data, hash_leaf(data), data[:SIGNATURE_OFFSET], decode_payload(data[PAYLOAD_OFFSET:]))

@@ -13,6 +13,7 @@ from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Context, Header
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.outcome import DocumentKind, Flag, Reason, Request, ScheduleRow, SolveEnd
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
@@ -106,7 +107,9 @@ class InProcessDistrict:
     def _commit(self, entries: list[Entry]) -> None:
         self.height += 1
         closes_round = market.get_open_round(self.state) is not None
-        block = market.BlockInput(self.height, 0, self.time_ms, closes_round, entries)
+        block = market.BlockInput(
+            self.height, 0, self.time_ms, closes_round, EntryTable.from_entries(entries)
+        )
         transition = market.execute_block(self.state, block)
         self.state, outcome = transition.state, transition.outcome
         context = Context(

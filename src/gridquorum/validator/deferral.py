@@ -10,7 +10,7 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.client_messages import ClientMessage, Submit
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator.batches.dissemination import Dissemination
-from gridquorum.validator.messages import Acknowledgement, BatchMessage, PeerMessage, Status
+from gridquorum.validator.messages import Acknowledgement, BatchMessage, CheckReport, PeerMessage, Status
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.voter import Voter
 
@@ -23,7 +23,7 @@ def _is_routine(message: PeerMessage | ClientMessage) -> bool:
         return message.statement.kind != VoteKind.NULLIFY
     if isinstance(message, Status):
         return message.complaint_term is None
-    return isinstance(message, (BatchMessage, Submit, Acknowledgement))
+    return isinstance(message, (BatchMessage, Submit, Acknowledgement, CheckReport))
 
 
 class StepDeferral:

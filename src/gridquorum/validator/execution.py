@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from gridquorum import market
 from gridquorum.protocol.blocks import Batch, Block, Context, Header, build_entry_tree, hash_batches
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
-from gridquorum.protocol.entries import Entry, SignatureChecker, check_signatures
+from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
 from gridquorum.protocol.errors import InputError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.merkle import Document
@@ -63,17 +63,17 @@ def execute_batches(
     batches: tuple[Batch, ...],
     check: SignatureChecker = check_signatures,
 ) -> ExecutedBlock:
-    entries: list[Entry] = []
     forged_indexes: set[int] = set()
+    entry_count = 0
     for batch in batches:
-        forged_indexes.update(len(entries) + index for index in batch.forged_indexes)
-        entries.extend(batch.entries)
+        forged_indexes.update(entry_count + index for index in batch.forged_indexes)
+        entry_count += len(batch.table)
     block_input = market.BlockInput(
         context.height,
         parent_state.roster.committee.get_term(context.view),
         context.time_ms,
         context.closes_round,
-        entries,
+        EntryTable.concatenate([batch.table for batch in batches]),
         frozenset(forged_indexes),
         check,
     )

@@ -58,7 +58,7 @@ class Executor:
 
         def finish_job(executed: ExecutedBlock) -> None:
             self.is_busy = False
-            share = self._limits.get_usual_share(executed.block.entries)
+            share = self._limits.get_usual_share(batches)
             self._stage_times.record_work(Work.EXECUTION, start_ms, share)
             callback(executed)
 

@@ -7,6 +7,7 @@ from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_scanner import KIND
 from gridquorum.protocol.payloads import VoteEvidence
 from gridquorum.protocol.votes import compute_max_faulty
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
@@ -29,10 +30,10 @@ def get_entry_weight(entry: Entry) -> int:
     return _COSTLY_ENTRY_WEIGHT if type(entry.payload) in _COSTLY_PAYLOAD_TYPES else 1
 
 
-def _sum_entry_weights(entries: Iterable[Entry]) -> int:
-    payload_types: list[type] = [type(entry.payload) for entry in entries]
-    costly_count = sum(map(payload_types.count, _COSTLY_PAYLOAD_TYPES))
-    return len(payload_types) + (_COSTLY_ENTRY_WEIGHT - 1) * costly_count
+def _sum_entry_weights(batch: Batch) -> int:
+    kinds = batch.table.rows[:, KIND].tolist()
+    costly_count = sum(kinds.count(item.__struct_config__.tag) for item in _COSTLY_PAYLOAD_TYPES)
+    return len(kinds) + (_COSTLY_ENTRY_WEIGHT - 1) * costly_count
 
 
 def compute_max_peer_frame_bytes(site_count: int) -> int:
@@ -58,7 +59,7 @@ class RelayBudget:
         return True
 
     def charge(self, batch: Batch) -> None:
-        self._entries.charge(_sum_entry_weights(batch.entries))
+        self._entries.charge(_sum_entry_weights(batch))
         self._size.charge(batch.size)
 
 
@@ -71,7 +72,7 @@ class Limits:
         self.set_site_count(site_count)
 
     def set_site_count(self, site_count: int) -> None:
-        validator_count = self._validator_count
+        self.site_count, validator_count = site_count, self._validator_count
         # Four times an even share, for sites that fail over and for meters.
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
         self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
@@ -105,9 +106,10 @@ class Limits:
         self._buckets.append((bucket := TokenBucket(*get_limits()), get_limits))
         return bucket
 
-    def get_usual_share(self, entries: Iterable[Entry]) -> float:
+    def get_usual_share(self, batches: Iterable[Batch]) -> float:
         """Return the share of a block's execution that counts as necessary. A leader can pad its blocks."""
-        return self._max_usual_block_weight / max(_sum_entry_weights(entries), self._max_usual_block_weight)
+        weight = sum(map(_sum_entry_weights, batches))
+        return self._max_usual_block_weight / max(weight, self._max_usual_block_weight)
 
     def create_relay_budget(self, burst_factor: int) -> RelayBudget:
         return RelayBudget(

@@ -140,6 +140,12 @@ class HistoryResponse(Record, frozen=True, tag=20):
     finalized_blocks: FinalizedBlocks
 
 
+class CheckReport(Record, frozen=True, tag=30):
+    """Tells everyone that these batches' bids have valid signatures, except those declared as forged."""
+
+    digests: BatchDigests
+
+
 PeerMessage = (
     Vote
     | Certificate
@@ -149,6 +155,7 @@ PeerMessage = (
     | BatchRequest
     | Acknowledgement
     | Omission
+    | CheckReport
     | BlockProposal
     | SyncRequest
     | SyncResponse

@@ -14,7 +14,7 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.client_messages import ClientMessage, Submit
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.entries import Entry, SignatureChecker, parse_entry, sign_entry
+from gridquorum.protocol.entries import Entry, parse_entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import VoteEvidence
@@ -23,7 +23,7 @@ from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.dissemination import Dissemination
-from gridquorum.validator.batches.relay import Relay
+from gridquorum.validator.batches.relay import Relay, is_obsolete
 from gridquorum.validator.catch_up.backfill import Backfill
 from gridquorum.validator.catch_up.serving import PeerService
 from gridquorum.validator.catch_up.sync import CatchUp
@@ -39,6 +39,7 @@ from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.signatures.offloader import Offloader
+from gridquorum.validator.signatures.shared_checks import SharedChecks
 from gridquorum.validator.stages import Stage, StageTimes, Work
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
@@ -70,15 +71,15 @@ class Node:
         clock: Clock,
         nonce: Digest,
         earlier: EarlierRelease | None = None,
-        workers: SignatureChecker | None = None,
+        worker_count: int = 0,
     ) -> None:
-        """The nonce must be fresh at every boot. With `workers`, signatures are checked in jobs."""
+        """The nonce must be fresh at every boot. With workers, the input's signatures are checked in jobs."""
         self.genesis = genesis
         self.index = index
         self.store = store
         self._outbox = outbox = Outbox()
         self.stage_times = StageTimes(clock)
-        self._signatures = signatures = SignatureCache(genesis.fingerprint, len(genesis.sites), workers)
+        self._signatures = signatures = SignatureCache(genesis.fingerprint, len(genesis.sites))
         self.chain = chain = Chain(genesis, store, signatures, earlier)
         self.limits = limits = Limits(len(chain.tip.state.roster.sites), len(genesis.validators))
         self.committee = committee = chain.epochs.committee
@@ -95,7 +96,10 @@ class Node:
             key, committee.district, self.roster.sites, signatures
         )
         signatures.set_site_count(len(self.roster.sites))
-        self.offloader = Offloader(signatures, authenticator, limits, outbox) if workers else None
+        self.offloader = (
+            Offloader(signatures, authenticator, limits, worker_count, outbox) if worker_count else None
+        )
+        self._shared_checks = SharedChecks(committee, index, signatures, worker_count, outbox)
         self.dissemination = dissemination = Dissemination(committee, index, limits, authenticator, outbox)
         self.proposer = Proposer(simplex, chain, dissemination, pacemaker)
         self.executor = executor = Executor(chain, store, limits, self.stage_times, clock, outbox)
@@ -181,6 +185,8 @@ class Node:
                 self.leader_monitor.record_voting_floor(peer, message.voting_floor, now_ms)
             case messages.Omission():
                 self.dissemination.record_omissions(peer, pool.select_unincluded(message.digests))
+            case messages.CheckReport():
+                self._shared_checks.receive_report(peer, message.digests)
             case messages.Greeting():
                 self.recovery.receive_greeting(peer, message)
             case messages.SyncResponse():
@@ -206,6 +212,8 @@ class Node:
         if not isinstance(message, Submit):
             return
         entry, size_bytes = parse_entry(message.entry), len(message.entry) + len(message.authenticator)
+        if not message.needs_receipt and is_obsolete(entry, self.chain.tip.state):
+            return
         submit = partial(self._submit_entry, client, entry, message)
         if self.offloader is None:
             submit()
@@ -226,6 +234,7 @@ class Node:
             timer = Timer(self.clock)
             self._take_decisions(timer)
             self._deferral.record_step(timer)
+        self._shared_checks.start_jobs()
         return timer.wake_ms
 
     def take_effects(self) -> Effects | None:
@@ -233,7 +242,7 @@ class Node:
 
     def _receive_batch(self, peer: int, message: messages.BatchMessage) -> None:
         now_ms = self._clock.get_monotonic_ms()
-        self.dissemination.receive(peer, message, self.chain.tip.state, now_ms, self._get_tick(now_ms))
+        self.dissemination.receive(peer, message, now_ms, self._get_tick(now_ms))
 
     def _submit_entry(self, client: Client, entry: Entry, message: Submit) -> None:
         now_ms, state = self._clock.get_monotonic_ms(), self.chain.tip.state
@@ -247,7 +256,7 @@ class Node:
         self._follow_roster()
         self.leader_monitor.detect_down_peers(timer)
         if self.dissemination.has_fetched_batches:
-            self.dissemination.add_fetched(self.chain.tip.state, timer.now_ms)
+            self.dissemination.add_fetched(timer.now_ms)
             self.stage_times.record_work(Work.FETCH, timer.now_ms)
         # Before the block is certified, which ends its view.
         self.voter.vote(timer)
@@ -309,8 +318,6 @@ class Node:
             )
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
             self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)
-            if self.offloader:
-                self.offloader.record_state(self.chain.tip.state)
         for executed in blocks:
             self._commit_count += 1
             context, batches = executed.context, executed.block.batches
@@ -318,6 +325,7 @@ class Node:
             is_leaders_choice = context.view >= self.committee.get_term_start(self._term) + (not batches)
             self.dissemination.record_block(batches, is_leaders_choice)
             self.relay.record_block(executed.block, self.dissemination.pool.batches)
+            self._shared_checks.record_block(batches, executed.state)
             self.proposer.record_block(context)
             self.recovery.record_block(executed.block, finalization)
         self.dissemination.open_round(market.get_open_round(self.chain.tip.state), now_ms)
@@ -334,6 +342,7 @@ class Node:
             self.committee = self.roster.committee
             self.simplex.start_epoch(self.committee, self.chain.tip_id)
             self.voter.start_epoch()
+            self._shared_checks.start_epoch(self.committee)
             self._accused_validators.clear()
             open_round = market.get_open_round(self.chain.tip.state)
             self.dissemination.open_round(open_round, self._clock.get_monotonic_ms())
@@ -351,7 +360,7 @@ class Node:
     def _publish_batch(self, timer: Timer) -> bool:
         if batch := self.relay.take_batch(self.dissemination.collection, timer, self._get_tick(timer.now_ms)):
             self.stage_times.mark(Stage.BATCH)
-            self.dissemination.publish(batch, self.chain.tip.state, timer.now_ms)
+            self.dissemination.publish(batch, timer.now_ms)
         return batch is not None
 
     def _lead(self, timer: Timer) -> None:

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.consensus.tally import MAX_VOTES_PER_SIGNER
-from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT
 from gridquorum.validator.batches.fair_queue import MAX_QUEUED_ENTRIES_PER_KEY
 from gridquorum.validator.batches.pool import (
     MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
@@ -55,6 +55,8 @@ def _create_limits(host):
         "_Candidate.batches": MAX_BLOCK_BATCH_COUNT,
         "Limits._buckets": 3 * size + 2,
         "CheckQueue._waiting[]": node.limits.max_pool_bytes_per_relay // MIN_ENTRY_BYTES,
+        "SharedChecks": MAX_BLOCK_BATCH_COUNT,
+        "SignatureCache": 2 * len(node.roster.sites) + MAX_BLOCK_BATCH_COUNT * MAX_BATCH_ENTRY_COUNT,
         "Relay._window": node.limits.window_batch_count,
         "FairQueue._items": queued_count,
         "FairQueue._heap": queued_count,

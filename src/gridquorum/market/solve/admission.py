@@ -20,7 +20,8 @@ from gridquorum.market.exchange.update import Exchange, Requests
 from gridquorum.market.exchange.zones import Zones
 from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT, Participation
 from gridquorum.protocol.encoding import Digest, encode_power_vector
-from gridquorum.protocol.entries import Entry, SignatureChecker, parse_entry
+from gridquorum.protocol.entries import Entry, parse_entry
+from gridquorum.protocol.entry_table import EntryTable, SignatureChecker
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import MARKET_COUNT, VECTOR_SHAPE, Int64Array
@@ -305,7 +306,9 @@ def reject_forgeries(
     submissions: Sequence[Submission], district: Digest, check: SignatureChecker, findings: Findings
 ) -> list[Submission]:
     """Return the submissions whose signatures are valid."""
-    results = check([submission.entry for submission in submissions], district)
+    results = check(
+        EntryTable.from_entries(item.entry for item in submissions), np.arange(len(submissions)), district
+    )
     for submission, is_valid in zip(submissions, results, strict=True):
         if not is_valid:
             findings.reject(submission.entry_index, submission.bid.site, Reason.BAD_SIGNATURE)
@@ -315,5 +318,5 @@ def reject_forgeries(
 def find_forgers(bids: BidTable, district: Digest, check: SignatureChecker) -> list[int]:
     """Return the sites whose last accepted vector lacks a valid signature."""
     entries = {site: entry for site, entry in enumerate(bids.entries) if entry is not None}
-    results = check(list(entries.values()), district)
+    results = check(EntryTable.from_entries(entries.values()), np.arange(len(entries)), district)
     return [site for site, is_valid in zip(entries, results, strict=True) if not is_valid]

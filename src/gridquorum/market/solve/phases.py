@@ -61,7 +61,7 @@ from gridquorum.market.solve.participation import (
     start_grace,
 )
 from gridquorum.market.solve.solve import Phase, Progress, Solve
-from gridquorum.protocol.entries import SignatureChecker
+from gridquorum.protocol.entry_table import SignatureChecker
 from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import Int64Array

@@ -10,76 +10,146 @@ A dishonest site and relay can therefore make a bid pass at some validators only
 - The market checks the signatures of the bids that it publishes, and of those that it counts as violations.
 """
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
-from hmac import compare_digest
+from typing import Annotated, Final, NamedTuple
 
-from gridquorum.protocol.authenticators import TAG_SIZE, MacKey
+import numpy as np
+
+from gridquorum.kernels import Input, Output, Sum, call_function, get_address, kernel
+from gridquorum.protocol.authenticators import MAC_KEY_SIZE, TAG_SIZE, derive_mac_key
 from gridquorum.protocol.blocks import Batch
-from gridquorum.protocol.encoding import Digest, PublicKey
+from gridquorum.protocol.encoding import DIGEST_SIZE, Digest
+from gridquorum.protocol.entries import SIGNATURE_OFFSET
+from gridquorum.protocol.entry_scanner import BID, KIND, ROUND, SITE, START, ByteArray, EntryData
+from gridquorum.protocol.entry_table import EntryRows
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.genesis import SiteCard
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payloads import Bid
+from gridquorum.protocol.native_functions import get_sodium_address
+from gridquorum.protocol.payloads import RoundId
+from gridquorum.protocol.units import Int64Array
 from gridquorum.validator.signatures.cache import SignatureCache
+
+# A site's row holds its bidding key, its MAC key, and a 1 if it has one.
+_KEY_SIZE: Final = SIGNATURE_OFFSET
+_KEY_ROW_SIZE: Final = _KEY_SIZE + MAC_KEY_SIZE + 1
+# What an entry is: no bid with its site's key, such a bid, or one that has a valid MAC too.
+_OTHER, _UNTAGGED_BID, _TAGGED_BID = range(3)
+_NO_INDEXES: Final = np.empty(0, np.int64)
+
+
+class TagCheck(NamedTuple):
+    # The sites that have a bid with their own key in the batch, unless the relay declared it as forged.
+    bidders: dict[RoundId, set[int]]
+    # The entries that do not pass by MAC.
+    untagged_indexes: Int64Array
 
 
 class BatchAuthenticator:
     def __init__(
-        self, key: SigningKey, district: Digest, sites: Iterable[SiteCard], signatures: SignatureCache
+        self, key: SigningKey, district: Digest, sites: Sequence[SiteCard], signatures: SignatureCache
     ) -> None:
         self._key = key
         self._signatures = signatures
         self._district = district
-        self._mac_keys: dict[PublicKey, MacKey] = {}
+        self._site_keys: ByteArray = np.zeros((0, _KEY_ROW_SIZE), np.uint8)
         self.set_sites(sites)
 
-    def set_sites(self, sites: Iterable[SiteCard]) -> None:
-        previous, self._mac_keys = self._mac_keys, {}
-        for key in (site.bidding_key for site in sites):
-            # Such a site cannot sign either, and must not keep the validator from starting.
-            with suppress(VerificationError):
-                self._mac_keys[key] = previous.get(key) or MacKey(self._key, key, self._district)
+    def set_sites(self, sites: Sequence[SiteCard]) -> None:
+        known_rows = {row[:_KEY_SIZE]: row for row in map(bytes, self._site_keys)}
+        rows = [known_rows.get(site.bidding_key) or self._create_key_row(site.bidding_key) for site in sites]
+        self._site_keys = np.frombuffer(b"".join(rows), np.uint8).reshape(-1, _KEY_ROW_SIZE)
 
-    def is_authentic(self, batch: Batch, tags: bytes = b"") -> bool:
-        """Whether exactly the entries that the relay declared as forged fail. Without tags, by signature."""
-        untagged_indexes = self.find_untagged(batch, tags)
-        forged_indexes = tuple(
-            index for index in untagged_indexes if not self._signatures.is_valid(batch.entries[index])
+    def check_tags(self, batch: Batch, tags: bytes) -> TagCheck:
+        """A short tag never matches."""
+        table = batch.table
+        digests, classes = np.frombuffer(table.digests, np.uint8), np.empty(len(table), np.uint8)
+        _classify_entries(
+            0,
+            len(table),
+            table.data,
+            table.rows,
+            digests.reshape(-1, DIGEST_SIZE),
+            np.frombuffer(tags, np.uint8),
+            self._site_keys,
+            np.empty(TAG_SIZE, np.uint8),
+            classes,
+            get_sodium_address("crypto_generichash_blake2b"),
         )
-        return forged_indexes == batch.forged_indexes
+        if not batch.forged_indexes and classes.tobytes().count(_TAGGED_BID) == len(table):
+            return TagCheck(_group_bidders(table.rows), _NO_INDEXES)
+        classes[[index for index in batch.forged_indexes if index < len(table)]] = _OTHER
+        return TagCheck(_group_bidders(table.rows[classes != _OTHER]), np.flatnonzero(classes != _TAGGED_BID))
+
+    def is_authentic(self, batch: Batch, untagged_indexes: Int64Array) -> bool:
+        """Whether exactly the entries that the relay declared as forged fail their signature check."""
+        if not len(untagged_indexes):
+            return not batch.forged_indexes
+        is_valid = self._signatures.check_signatures(batch.table, untagged_indexes)
+        return tuple(untagged_indexes[~is_valid].tolist()) == batch.forged_indexes
 
     def is_refused_by_all(self, batch: Batch) -> bool:
         """Whether an entry that no MAC can excuse is forged. Such entries could make execution slow."""
-        declared_indexes = set(batch.forged_indexes)
-        return not all(
-            index in declared_indexes or isinstance(entry.payload, Bid) or self._signatures.is_valid(entry)
-            for index, entry in enumerate(batch.entries)
-        )
+        indexes = batch.remove_forged(np.flatnonzero(batch.table.rows[:, KIND] != BID))
+        return not self._signatures.check_signatures(batch.table, indexes).all()
 
-    def are_tagged_entries_signed(self, batch: Batch, tags: bytes) -> bool:
-        """Complete the signature checks of a batch that was authentic with these tags."""
-        untagged_indexes = set(self.find_untagged(batch, tags))
-        return all(
-            self._signatures.is_valid(entry)
-            for index, entry in enumerate(batch.entries)
-            if index not in untagged_indexes
-        )
+    def are_other_entries_signed(self, batch: Batch, untagged_indexes: Int64Array) -> bool:
+        """Complete the signature checks of a batch that was authentic with these `untagged_indexes`."""
+        indexes = np.delete(np.arange(len(batch.table)), untagged_indexes)
+        return bool(self._signatures.check_signatures(batch.table, indexes).all())
 
-    def find_untagged(self, batch: Batch, tags: bytes) -> list[int]:
-        """Return the indexes of the entries that do not pass by MAC. A short tag never matches."""
-        get_mac_key = self._mac_keys.get
-        expected_tags = [
-            mac_key.compute_tag(entry.digest)
-            if type(entry.payload) is Bid and (mac_key := get_mac_key(entry.public_key))
-            else b""
-            for entry in batch.entries
-        ]
-        if all(expected_tags) and not batch.forged_indexes and compare_digest(b"".join(expected_tags), tags):
-            return []
-        return [
-            index
-            for index, tag in enumerate(expected_tags)
-            if index in batch.forged_indexes
-            or not (tag and compare_digest(tag, tags[index * TAG_SIZE : (index + 1) * TAG_SIZE]))
-        ]
+    def _create_key_row(self, public_key: bytes) -> bytes:
+        # Such a site cannot sign either, and must not keep the validator from starting.
+        with suppress(VerificationError):
+            return public_key + derive_mac_key(self._key, public_key, self._district) + b"\1"
+        return public_key.ljust(_KEY_ROW_SIZE, b"\0")
+
+
+def _group_bidders(rows: Int64Array) -> dict[RoundId, set[int]]:
+    sites, solves, rounds = rows[:, SITE : ROUND + 1].T.tolist()
+    if sites and solves.count(solves[0]) == rounds.count(rounds[0]) == len(sites):
+        return {(solves[0], rounds[0]): set(sites)}
+    bidders = defaultdict(set)
+    for site, solve, number in zip(sites, solves, rounds, strict=True):
+        bidders[solve, number].add(site)
+    return dict(bidders)
+
+
+@kernel
+def _classify_entries(
+    start: int,
+    stop: int,
+    data: EntryData,
+    rows: EntryRows,
+    digests: Annotated[ByteArray, Input(np.uint8, "row", DIGEST_SIZE)],
+    tags: Annotated[ByteArray, Input(np.uint8, "tag byte")],
+    site_keys: Annotated[ByteArray, Input(np.uint8, "site", _KEY_ROW_SIZE)],
+    # Each range gets its own buffer.
+    tag: Annotated[ByteArray, Sum(np.uint8, "own tag byte")],
+    classes: Annotated[ByteArray, Output(np.uint8, "row")],
+    compute_mac: int,
+) -> None:
+    for index in range(start, stop):
+        classes[index], site = _OTHER, rows[index, SITE]
+        if rows[index, KIND] != BID or site >= len(site_keys):
+            continue
+        if not _is_equal(data, rows[index, START], site_keys[site], _KEY_SIZE):
+            continue
+        classes[index] = _UNTAGGED_BID
+        if site_keys[site, _KEY_ROW_SIZE - 1] and (index + 1) * TAG_SIZE <= len(tags):
+            digest, key = get_address(digests[index]), get_address(site_keys[site]) + _KEY_SIZE
+            status = call_function(
+                compute_mac, get_address(tag), TAG_SIZE, digest, DIGEST_SIZE, key, MAC_KEY_SIZE
+            )
+            if status == 0 and _is_equal(tags, index * TAG_SIZE, tag, TAG_SIZE):
+                classes[index] = _TAGGED_BID
+
+
+def _is_equal(data: ByteArray, start: int, expected: ByteArray, size: int) -> bool:
+    """Its time does not depend on the first byte that differs."""
+    difference = 0
+    for offset in range(size):
+        difference |= data[start + offset] ^ expected[offset]
+    return difference == 0

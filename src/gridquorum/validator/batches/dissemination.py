@@ -14,11 +14,14 @@ from collections.abc import Iterable, Iterator, Sequence, Set
 from heapq import nlargest
 from typing import Final
 
+import numpy as np
+
 from gridquorum import market
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.authenticators import split_tags
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.payloads import RoundId
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.collection import Collection
@@ -26,7 +29,6 @@ from gridquorum.validator.batches.pool import (
     MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
     BatchPool,
     PooledBatch,
-    find_bidders,
 )
 from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.batches.selection import fill_block
@@ -101,15 +103,14 @@ class Dissemination:
     def is_leader_censoring(self) -> bool:
         return any(count >= CENSORSHIP_BLOCK_COUNT for count in self._obligations.values())
 
-    def publish(self, relayed: RelayedBatch, state: market.State, now_ms: float) -> None:
+    def publish(self, relayed: RelayedBatch, now_ms: float) -> None:
         tags = split_tags(relayed.authenticators, self._committee.size)
         for peer in list_peers(self._index, self._committee.size):
             self._outbox.send(peer, BatchMessage(relayed.batch, tags[peer]))
-        self._add(relayed.batch, self._index, True, state, now_ms)
+        bidders = self._authenticator.check_tags(relayed.batch, b"").bidders
+        self._add(relayed.batch, self._index, True, bidders, now_ms)
 
-    def receive(
-        self, sender: int, message: BatchMessage, state: market.State, now_ms: float, tick: float
-    ) -> None:
+    def receive(self, sender: int, message: BatchMessage, now_ms: float, tick: float) -> None:
         budget = self._budgets[sender]
         has_budget = budget.has_credit(tick)
         if not (has_budget or self._request_times_ms):
@@ -122,9 +123,9 @@ class Dissemination:
         if is_requested:
             self._fetched_messages[batch.digest] = (message, is_pushed)
         elif is_pushed and not self.pool.is_known(batch.digest):
-            self._authenticate(message, sender, is_pushed, state, now_ms)
+            self._authenticate(message, sender, is_pushed, now_ms)
 
-    def add_fetched(self, state: market.State, now_ms: float) -> None:
+    def add_fetched(self, now_ms: float) -> None:
         """Check fetched batches as this validator's own work.
 
         On arrival their signatures would count against the sender, so a relay that withholds its batches
@@ -133,9 +134,9 @@ class Dissemination:
         entry_count = 0
         while self._fetched_messages and entry_count < MAX_FETCHED_ENTRIES_PER_STEP:
             message, is_pushed = self._fetched_messages.pop(next(iter(self._fetched_messages)))
-            entry_count += len(message.batch.entry_bytes)
+            entry_count += len(message.batch.table)
             if message.batch.digest not in self.pool.batches:
-                self._authenticate(message, None, is_pushed, state, now_ms)
+                self._authenticate(message, None, is_pushed, now_ms)
 
     def is_vouched_for(self, batches: Sequence[PooledBatch], view: int, voters: Set[int]) -> bool:
         """Whether an honest validator has authenticated each batch of a proposal. `voters` vouch for all.
@@ -316,24 +317,30 @@ class Dissemination:
         return due_digests
 
     def _authenticate(
-        self, message: BatchMessage, source: int | None, is_pushed: bool, state: market.State, now_ms: float
+        self, message: BatchMessage, source: int | None, is_pushed: bool, now_ms: float
     ) -> None:
         batch = message.batch
+        bidders, untagged_indexes = self._authenticator.check_tags(batch, message.tags)
         was_authentic = batch.digest in self._authentic_digests.get(batch.relay, ())
-        is_authentic = was_authentic or self._authenticator.is_authentic(batch, message.tags)
+        is_authentic = was_authentic or self._authenticator.is_authentic(batch, untagged_indexes)
         if is_authentic and is_pushed:
             self._authentic_digests[batch.relay].put(batch.digest, None)
         if not is_authentic and self._authenticator.is_refused_by_all(batch):
             return
         # Any other batch that fails is kept, since others may vouch for it and a fetch takes time.
-        pooled = self._add(batch, source, is_authentic, state, now_ms)
-        pooled.tags = message.tags if is_authentic and not was_authentic else None
+        pooled = self._add(batch, source, is_authentic, bidders, now_ms)
+        pooled.untagged_indexes = untagged_indexes if is_authentic and not was_authentic else None
         pooled.has_valid_signatures = None if is_authentic else False
 
     def _add(
-        self, batch: Batch, source: int | None, is_authentic: bool, state: market.State, now_ms: float
+        self,
+        batch: Batch,
+        source: int | None,
+        is_authentic: bool,
+        bidders: dict[RoundId, set[int]],
+        now_ms: float,
     ) -> PooledBatch:
-        pooled = PooledBatch(batch, source, batch.size, is_authentic, find_bidders(batch, state), now_ms)
+        pooled = PooledBatch(batch, source, batch.size, is_authentic, bidders, now_ms)
         if not self.pool.unacknowledged:
             self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
         self.pool.add(pooled)
@@ -343,9 +350,10 @@ class Dissemination:
 
     def _check_signatures(self, pooled: PooledBatch) -> bool:
         """No throttle counts this work against the relay, so it does not repeat what was done on arrival."""
-        if pooled.tags is None:
-            return self._authenticator.is_authentic(pooled.batch)
-        return self._authenticator.are_tagged_entries_signed(pooled.batch, pooled.tags)
+        batch = pooled.batch
+        if pooled.untagged_indexes is None:
+            return self._authenticator.is_authentic(batch, np.arange(len(batch.table)))
+        return self._authenticator.are_other_entries_signed(batch, pooled.untagged_indexes)
 
     def _repeat_acknowledgements(self) -> None:
         self.pool.unacknowledged = {

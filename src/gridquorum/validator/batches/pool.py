@@ -1,16 +1,16 @@
 """Batches that await inclusion, and which validators vouch for each."""
 
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Sequence, Set
 from dataclasses import dataclass
 from itertools import islice, takewhile
 from typing import Final
 
-from gridquorum import market
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.payloads import Bid, RoundId
+from gridquorum.protocol.payloads import RoundId
+from gridquorum.protocol.units import Int64Array
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.limits import MAX_BATCHES_PER_RELAY, Limits
 
@@ -32,20 +32,8 @@ class PooledBatch:
     omission_count: int = 0
     # None while some entries have passed by their MAC alone.
     has_valid_signatures: bool | None = None
-    # Those with which it was found authentic, if they are known.
-    tags: bytes | None = None
-
-
-def find_bidders(batch: Batch, state: market.State) -> dict[RoundId, set[int]]:
-    bidders, keys, entries = defaultdict(set), state.roster.bidding_keys, batch.entries
-    if batch.forged_indexes:
-        entries = tuple(entry for index, entry in enumerate(entries) if index not in batch.forged_indexes)
-    site_count = len(keys)
-    for entry in entries:
-        bid = entry.payload
-        if type(bid) is Bid and bid.site < site_count and keys[bid.site] == entry.public_key:
-            bidders[bid.solve, bid.round].add(bid.site)
-    return dict(bidders)
+    # The entries whose signatures have been checked, if the others are known to have passed by MAC.
+    untagged_indexes: Int64Array | None = None
 
 
 class Attestations:

@@ -2,7 +2,8 @@
 
 Bids leave as they come. All other entries pass a window, which only finalized blocks reopen, and which is
 narrow during a solve. However long an outage lasts, its backlog therefore waits here and at the clients,
-while the pools hold one ordinary block.
+while the pools hold one ordinary block. In a large district, whose readings take seconds to check, the other
+entries have batches of their own, and wait for the end of a solve unless it is a long one.
 """
 
 from collections.abc import Container
@@ -31,12 +32,23 @@ FOLLOWING_BATCH_DELAY_MS: Final = 200.0
 # During a solve, other entries wait this long for the next bids. A batch of their own would cost as many
 # system calls, and near a round's end it would spoil the followers' prediction of the block.
 MAX_DELAY_WITHOUT_BIDS_MS: Final = 500.0
+# From this size on, a batch holds either bids or other entries, which wait this long during a solve.
+LARGE_DISTRICT_SITE_COUNT: Final = 2000
+LARGE_DISTRICT_DELAY_MS: Final = 10_000.0
 
 
 class RelayedBatch(NamedTuple):
     batch: Batch
     # One per entry.
     authenticators: list[bytes]
+
+
+def is_obsolete(entry: Entry, state: market.State) -> bool:
+    """Whether `entry` is a bid for a solve that has ended, so that committing it can only reject it."""
+    return (
+        isinstance(entry.payload, Bid)
+        and entry.payload.solve + (state.solve is not None) <= state.solve_count
+    )
 
 
 class Relay:
@@ -82,14 +94,36 @@ class Relay:
 
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
         free_weight = self._get_free_weight(collection) if self._others else 0
-        if not (self._bids or free_weight > 0) or not timer.has_passed(self._get_deadline_ms(collection)):
-            return None
+        has_bids, is_large = bool(self._bids), self._limits.site_count >= LARGE_DISTRICT_SITE_COUNT
+        may_go_alone = free_weight > 0 and (is_large or not has_bids)
+        if may_go_alone and timer.has_passed(self._get_other_deadline_ms(collection, is_large)):
+            if has_bids:
+                timer.request_wake(timer.now_ms)
+            return self._create_batch(False, free_weight, timer, tick)
+        if has_bids and timer.has_passed(self._get_bid_deadline_ms(collection)):
+            return self._create_batch(True, 0 if is_large else free_weight, timer, tick)
+        return None
+
+    def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:
+        """`pooled_digests` are those of the batches that remain in the pool after this finalized block."""
+        self._window = {digest: weight for digest, weight in self._window.items() if digest in pooled_digests}
+        # Another relay has committed these, and their clients get the receipts from that block.
+        if self._others:
+            self._others.remove_all(block.entry_indexes)
+
+    def record_snapshot(self) -> None:
+        """The skipped blocks may hold the window's batches."""
+        self._window.clear()
+
+    def _create_batch(
+        self, has_bids: bool, free_weight: int, timer: Timer, tick: float
+    ) -> RelayedBatch | None:
         items: list[QueuedEntry] = []
-        other_weight, queue = 0, self._others
-        while self._bids or (self._others and other_weight < free_weight):
+        other_weight, queue, bids = 0, self._others, self._bids if has_bids else None
+        while bids or (self._others and other_weight < free_weight):
             # The queues take turns, so that neither can use up the whole budget.
-            is_others_turn = self._others and other_weight < free_weight and queue is self._bids
-            queue = self._others if is_others_turn or not self._bids else self._bids
+            is_others_turn = self._others and other_weight < free_weight and queue is bids
+            queue = self._others if is_others_turn or not bids else bids
             item, is_full = queue.get_first(), len(items) == MAX_BATCH_ENTRY_COUNT
             if is_full or not self._budget.try_spend(item.entry, tick):
                 timer.request_wake(timer.now_ms + (0 if is_full else TICK_MS))
@@ -107,17 +141,6 @@ class Relay:
             self._window[batch.digest] = other_weight
         return RelayedBatch(batch, [item.authenticator for item in items])
 
-    def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:
-        """`pooled_digests` are those of the batches that remain in the pool after this finalized block."""
-        self._window = {digest: weight for digest, weight in self._window.items() if digest in pooled_digests}
-        # Another relay has committed these, and their clients get the receipts from that block.
-        if self._others:
-            self._others.remove_all(block.entry_indexes)
-
-    def record_snapshot(self) -> None:
-        """The skipped blocks may hold the window's batches."""
-        self._window.clear()
-
     def _record_bid(self, bid: Bid, key: PublicKey, state: market.State, now_ms: float) -> None:
         if len(self._bids) == 1:
             self._first_bid_ms = now_ms
@@ -133,10 +156,12 @@ class Relay:
         capacity = limits.idle_window_weight if collection is None else limits.round_window_weight
         return capacity - sum(self._window.values())
 
-    def _get_deadline_ms(self, collection: Collection | None) -> float:
-        if not self._bids:
-            idle_delay_ms = FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS
-            return self._first_other_ms + (idle_delay_ms if collection is None else MAX_DELAY_WITHOUT_BIDS_MS)
+    def _get_other_deadline_ms(self, collection: Collection | None, is_large: bool) -> float:
+        if collection is not None:
+            return self._first_other_ms + (LARGE_DISTRICT_DELAY_MS if is_large else MAX_DELAY_WITHOUT_BIDS_MS)
+        return self._first_other_ms + (FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS)
+
+    def _get_bid_deadline_ms(self, collection: Collection | None) -> float:
         if collection is None:
             return self._first_bid_ms + BATCH_DELAY_MS
         if self._has_all_bids(collection):

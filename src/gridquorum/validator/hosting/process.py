@@ -78,9 +78,8 @@ class ValidatorProcess:
         worker_count = choose_worker_count(len((members or genesis).sites), committee, index)
         load_kernels(data_directory)
         set_thread_count(1 + worker_count)
-        self.workers = workers = Workers(worker_count) if worker_count else None
-        checker = workers.signature_pool.check_signatures if workers else None
-        self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, checker)
+        self.workers = Workers() if worker_count else None
+        self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, worker_count)
         self._roster = node.chain.tip.state.roster
         self._address = (listen_host, committee.cards[index].port)
         self._signing_key = signing_key

@@ -9,13 +9,12 @@ from typing import Final
 from gridquorum.config.process_settings import count_cores
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.effects import Job
-from gridquorum.validator.hosting.signature_pool import SignaturePool
 
 # Below this, no job takes long enough to pay for the switches between threads.
 MIN_SITE_COUNT_FOR_WORKERS: Final = 2000
-MAX_SIGNATURE_WORKER_COUNT: Final = 4
-# A sync, an execution and four signature jobs, so that no job waits for a thread.
-MAX_JOB_COUNT: Final = 6
+MAX_WORKER_COUNT: Final = 4
+# Enough for a sync, an execution and the jobs of all signature queues, so that no job waits for a thread.
+MAX_JOB_COUNT: Final = 3 * MAX_WORKER_COUNT + 4
 # The event loop waits this long for the GIL after each system call while a block is being executed.
 SWITCH_INTERVAL_S: Final = 0.0002
 
@@ -25,13 +24,12 @@ def choose_worker_count(site_count: int, committee: Committee, index: int) -> in
     if site_count < MIN_SITE_COUNT_FOR_WORKERS:
         return 0
     local_count = sum(card.host == committee.cards[index].host for card in committee.cards)
-    return min(max(count_cores() // local_count - 1, 0), MAX_SIGNATURE_WORKER_COUNT)
+    return min(max(count_cores() // local_count - 1, 0), MAX_WORKER_COUNT)
 
 
 class Workers:
-    def __init__(self, worker_count: int) -> None:
+    def __init__(self) -> None:
         sys.setswitchinterval(SWITCH_INTERVAL_S)
-        self.signature_pool = SignaturePool(worker_count)
         self._threads = ThreadPoolExecutor(MAX_JOB_COUNT, "job")
 
     def start_job(self, job: Job, finish: Callable[[Job, object], None]) -> None:
@@ -42,4 +40,3 @@ class Workers:
     def close(self) -> None:
         """Wait for the running jobs, since a sync uses the disk."""
         self._threads.shutdown()
-        self.signature_pool.close()

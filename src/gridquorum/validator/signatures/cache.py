@@ -1,44 +1,56 @@
 """The results of signature checks, by the entry's digest, which covers its key and its signature."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import Final
 
-from gridquorum.common.bounded_map import BoundedMap
-from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.entries import Entry, SignatureChecker, check_signatures
+import numpy as np
 
-# A reading and a bid, and as many again for check meters and entries that are slow to commit.
-CACHED_ENTRIES_PER_SITE: Final = 4
-# A long list is looked up slice by slice, so that it profits from checks that run at the same time.
-SLICE_ENTRY_COUNT: Final = 2048
+from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_table import BoolArray, EntryTable, check_signatures
+from gridquorum.protocol.units import Int64Array
+
+# A bid and a reading. A result lasts for one to two generations.
+GENERATION_ENTRIES_PER_SITE: Final = 2
+_UNCHECKED: Final = -1
 
 
 class SignatureCache:
     """Safe on any thread. An entry that is not cached is checked again, so no result depends on the cache."""
 
-    def __init__(self, district: Digest, site_count: int, checker: SignatureChecker | None = None) -> None:
+    def __init__(self, district: Digest, site_count: int) -> None:
         self._district = district
-        self._checker = checker or check_signatures
+        self._new: dict[Digest, bool] = {}
+        self._old: dict[Digest, bool] = {}
         self.set_site_count(site_count)
 
     def set_site_count(self, site_count: int) -> None:
-        self._results: BoundedMap[Digest, bool] = BoundedMap(CACHED_ENTRIES_PER_SITE * site_count)
+        self._generation_size = GENERATION_ENTRIES_PER_SITE * site_count
 
     def is_valid(self, entry: Entry) -> bool:
-        if (is_valid := self._results.get(entry.digest)) is None:
-            self._results.put(entry.digest, is_valid := entry.is_signature_valid(self._district))
+        if (is_valid := self._new.get(entry.digest, self._old.get(entry.digest))) is None:
+            self.add_results([entry.digest], [is_valid := entry.is_signature_valid(self._district)])
         return is_valid
 
-    def list_unchecked(self, entries: Sequence[Entry]) -> list[Entry]:
-        return [entry for entry in entries if entry.digest not in self._results]
+    def count_unchecked(self, table: EntryTable, indexes: Int64Array) -> int:
+        return int(np.count_nonzero(self._get_results(table, indexes) == _UNCHECKED))
 
-    def check_signatures(self, entries: Sequence[Entry], _district: Digest | None = None) -> list[bool]:
+    def check_signatures(
+        self, table: EntryTable, indexes: Int64Array, _district: Digest | None = None
+    ) -> BoolArray:
         """A SignatureChecker for this cache's district."""
-        results: list[bool] = []
-        for start in range(0, len(entries), SLICE_ENTRY_COUNT):
-            part = entries[start : start + SLICE_ENTRY_COUNT]
-            unchecked = self.list_unchecked(part)
-            for entry, is_valid in zip(unchecked, self._checker(unchecked, self._district), strict=True):
-                self._results.put(entry.digest, is_valid)
-            results += map(self.is_valid, part)
-        return results
+        results = self._get_results(table, indexes)
+        if len(unchecked := indexes[is_unchecked := results == _UNCHECKED]):
+            results[is_unchecked] = is_valid = check_signatures(table, unchecked, self._district)
+            self.add_results(table.list_digests(unchecked), is_valid.tolist())
+        return results > 0
+
+    def add_results(self, digests: Iterable[Digest], results: Iterable[bool]) -> None:
+        if len(self._new) >= self._generation_size:
+            self._old, self._new = self._new, {}
+        self._new.update(zip(digests, results, strict=True))
+
+    def _get_results(self, table: EntryTable, indexes: Int64Array) -> Int64Array:
+        digests = table.list_digests(indexes)
+        old_results = map(self._old.get, digests, [_UNCHECKED] * len(digests))
+        return np.fromiter(map(self._new.get, digests, old_results), np.int64, len(digests))

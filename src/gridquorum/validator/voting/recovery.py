@@ -95,7 +95,7 @@ class Recovery:
         return self._rejoin
 
     def record_block(self, block: Block, finalization: Certificate) -> None:
-        if self.has_lost_votes and any(entry.digest == self._rejoin.digest for entry in block.entries):
+        if self.has_lost_votes and self._rejoin.digest in block.entry_indexes:
             floor = self._simplex.committee.get_next_term_start(finalization.statement.view)
             _logger.info("rejoined at height %d; voting from view %d", block.header.context.height, floor)
             self._store.set_voting_floor(floor)

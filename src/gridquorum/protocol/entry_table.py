@@ -1,0 +1,222 @@
+"""Many entries as one buffer and one matrix, so that a bid or a reading needs no Python object."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Annotated, Any, NamedTuple, cast
+
+import numpy as np
+from msgspec import Raw
+from numpy.typing import NDArray
+
+from gridquorum.kernels import Input, Output, Sum, call_function, get_address, kernel
+from gridquorum.protocol.encoding import DIGEST_SIZE, VECTOR32_SIZE, Digest, decode_power_vector, encode
+from gridquorum.protocol.entries import (
+    MAX_ENTRY_SIZE,
+    PAYLOAD_OFFSET,
+    SIGNATURE_OFFSET,
+    Entry,
+    decode_payload,
+)
+from gridquorum.protocol.entry_scanner import (
+    BID,
+    COLUMN_COUNT,
+    FIELD_OFFSET,
+    FIELD_SIZE,
+    FIRST_NUMBER,
+    HAS_NOTICE,
+    KIND,
+    READING,
+    SITE,
+    SIZE,
+    START,
+    UNKNOWN,
+    ByteArray,
+    EntryData,
+    scan_entries,
+)
+from gridquorum.protocol.keys import SIGNATURE_SIZE, Purpose
+from gridquorum.protocol.native_functions import get_sodium_address
+from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
+
+BoolArray = NDArray[np.bool_]
+EntryRows = Annotated[Int64Array, Input(np.int64, "row", COLUMN_COUNT)]
+
+
+class BidColumns(NamedTuple):
+    """One row per bid, in the table's order."""
+
+    indexes: Int64Array
+    sites: Int64Array
+    solves: Int64Array
+    rounds: Int64Array
+    has_notice: BoolArray
+    public_keys: ByteArray
+    signatures: ByteArray
+    # Of VECTOR_SHAPE per row; int32, unless a vector is wider.
+    power_w: NDArray[np.signedinteger[Any]]
+
+
+class ReadingColumns(NamedTuple):
+    """One row per reading, in the table's order."""
+
+    indexes: Int64Array
+    sequences: Int64Array
+    times_ms: Int64Array
+    registers_wh: Int64Array
+    public_keys: ByteArray
+    signatures: ByteArray
+    previous_digests: ByteArray
+    digests: ByteArray
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class EntryTable(Sequence[Entry]):
+    """Parsed and hashed entries. Indexing builds an Entry, and the columns are built for each call."""
+
+    data: ByteArray
+    rows: Int64Array
+    # DIGEST_SIZE bytes per entry.
+    digests: bytes
+
+    @classmethod
+    def parse(cls, encoded: bytes | Raw) -> "EntryTable":
+        """Keep `encoded`, an array of the entries' bytes, without a copy. Raises DecodeError."""
+        data = np.frombuffer(encoded, np.uint8)
+        rows, digests, unknown_count = scan_entries(data)
+        table = cls(data, rows, digests)
+        for index in table.find_kind(UNKNOWN).tolist() if unknown_count else ():
+            _fill_row(rows[index], table[index])
+        return table
+
+    @classmethod
+    def from_entries(cls, entries: Iterable[Entry]) -> "EntryTable":
+        return cls.parse(encode([entry.data for entry in entries]))
+
+    @classmethod
+    def concatenate(cls, tables: Sequence["EntryTable"]) -> "EntryTable":
+        if len(tables) <= 1:
+            return tables[0] if tables else cls.from_entries(())
+        rows = np.concatenate([table.rows for table in tables])
+        offsets = np.cumsum([0, *(len(table.data) for table in tables[:-1])])
+        rows[:, START] += offsets.repeat([len(table.rows) for table in tables])
+        digests = b"".join([table.digests for table in tables])
+        return cls(np.concatenate([table.data for table in tables]), rows, digests)
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    def __getitem__(self, index: int) -> Entry:  # type: ignore[override]
+        index = range(len(self.rows))[index]
+        data = self.get_entry_bytes(index)
+        digest = self.digests[index * DIGEST_SIZE : (index + 1) * DIGEST_SIZE]
+        return Entry(data, digest, data[:SIGNATURE_OFFSET], decode_payload(data[PAYLOAD_OFFSET:]))
+
+    def __iter__(self) -> Iterator[Entry]:
+        return map(self.__getitem__, range(len(self.rows)))
+
+    def get_entry_bytes(self, index: int) -> bytes:
+        start = self.rows.item(index, START)
+        return self.data[start : start + self.rows.item(index, SIZE)].tobytes()
+
+    def list_digests(self, indexes: Int64Array | slice = slice(None)) -> list[Digest]:
+        digests: list[Digest] = np.frombuffer(self.digests, f"V{DIGEST_SIZE}")[indexes].tolist()
+        return digests
+
+    def find_kind(self, kind: int) -> Int64Array:
+        return np.flatnonzero(self.rows[:, KIND] == kind)
+
+    def list_other_indexes(self) -> Int64Array:
+        """Of the entries that are neither bids nor readings."""
+        kinds = self.rows[:, KIND]
+        return np.flatnonzero((kinds != BID) & (kinds != READING))
+
+    def select(self, indexes: Int64Array) -> "EntryTable":
+        """Return a copy that does not refer to this table's buffer."""
+        return self.parse(encode([self.get_entry_bytes(index) for index in indexes.tolist()]))
+
+    def read_bids(self) -> BidColumns:
+        rows = self.rows[indexes := self.find_kind(BID)]
+        starts = rows[:, START] + rows[:, FIELD_OFFSET]
+        power_w: Any = self._gather_bytes(starts, VECTOR32_SIZE).view("<i4").reshape(-1, *VECTOR_SHAPE)
+        if wide_rows := np.flatnonzero(rows[:, FIELD_SIZE] > VECTOR32_SIZE).tolist():
+            power_w = power_w.astype(np.int64)
+            for row in wide_rows:
+                vector = self.data[starts[row] : starts[row] + rows[row, FIELD_SIZE]]
+                power_w[row] = decode_power_vector(vector.tobytes())
+        sites, solves, rounds, notices = rows[:, SITE : HAS_NOTICE + 1].T.copy()
+        return BidColumns(indexes, sites, solves, rounds, notices > 0, *self._gather_signers(rows), power_w)
+
+    def read_readings(self) -> ReadingColumns:
+        rows = self.rows[indexes := self.find_kind(READING)]
+        return ReadingColumns(
+            indexes,
+            rows[:, FIRST_NUMBER].copy(),
+            rows[:, FIRST_NUMBER + 1].copy(),
+            rows[:, FIRST_NUMBER + 2 :].copy(),
+            *self._gather_signers(rows),
+            self._gather_bytes(rows[:, START] + rows[:, FIELD_OFFSET], DIGEST_SIZE),
+            np.frombuffer(self.digests, np.uint8).reshape(-1, DIGEST_SIZE)[indexes],
+        )
+
+    def _gather_signers(self, rows: Int64Array) -> tuple[ByteArray, ByteArray]:
+        """Return the public keys and the signatures."""
+        starts = rows[:, START]
+        signatures = self._gather_bytes(starts + SIGNATURE_OFFSET, SIGNATURE_SIZE)
+        return self._gather_bytes(starts, SIGNATURE_OFFSET), signatures
+
+    def _gather_bytes(self, starts: Int64Array, size: int) -> ByteArray:
+        """Return a row of `size` bytes for each of `starts`."""
+        # The windows overlap, and numpy copies each in one piece.
+        count = max(len(self.data) - size + 1, 0)
+        windows = np.ndarray((count,), f"V{size}", self.data, strides=(1,))
+        return windows[starts].view(np.uint8).reshape(-1, size)
+
+
+def _fill_row(row: Int64Array, entry: Entry) -> None:
+    """For a rare payload, and for a bid or reading that another MessagePack library has encoded."""
+    row[KIND:] = 0
+    row[KIND] = cast(int, (payload := entry.payload).__struct_config__.tag)
+    if isinstance(payload, Bid):
+        field, numbers = payload.power_w, [payload.site, payload.solve, payload.round, payload.has_notice]
+    elif isinstance(payload, Reading):
+        field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
+    else:
+        return
+    row[FIELD_OFFSET : FIRST_NUMBER + len(numbers)] = entry.data.rindex(field), len(field), *numbers
+
+
+def check_signatures(table: EntryTable, indexes: Int64Array, district: Digest) -> BoolArray:
+    """Return whether each of these entries has a valid signature. The checks release the GIL."""
+    prefix, is_valid = np.frombuffer(Purpose.ENTRY + district, np.uint8), np.empty(len(indexes), np.bool_)
+    message = np.zeros(len(prefix) + MAX_ENTRY_SIZE, np.uint8)
+    verify = get_sodium_address("crypto_sign_verify_detached")
+    _verify_signatures(0, len(indexes), table.data, table.rows[indexes], prefix, message, is_valid, verify)
+    return is_valid
+
+
+@kernel
+def _verify_signatures(
+    start: int,
+    stop: int,
+    data: EntryData,
+    rows: EntryRows,
+    prefix: Annotated[ByteArray, Input(np.uint8, "prefix")],
+    # Each range gets its own buffer.
+    message: Annotated[ByteArray, Sum(np.uint8, "message")],
+    is_valid: Annotated[BoolArray, Output(np.bool_, "row")],
+    verify: int,
+) -> None:
+    for offset in range(len(prefix)):
+        message[offset] = prefix[offset]
+    for index in range(start, stop):
+        entry_start, size = rows[index, START], rows[index, SIZE] - PAYLOAD_OFFSET
+        for offset in range(size):
+            message[len(prefix) + offset] = data[entry_start + PAYLOAD_OFFSET + offset]
+        key = get_address(data) + entry_start
+        status = call_function(verify, key + SIGNATURE_OFFSET, get_address(message), len(prefix) + size, key)
+        is_valid[index] = status == 0
+
+
+# Returns what `check_signatures` does, by any means.
+SignatureChecker = Callable[[EntryTable, Int64Array, Digest], BoolArray]
