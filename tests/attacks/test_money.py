@@ -1,5 +1,6 @@
 """What lies, shortages and congestion cost, with real agents in small districts."""
 
+from copy import copy
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -184,6 +185,41 @@ def test_outage_that_fails_solves_pays_for_each_roll(event):
     charges = [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)]
     assert charges == pytest.approx([0, 0, failed_count * 500 / 4 * PRICE_CAP, 0], rel=0.02)
     assert district.flags == []
+
+
+@pytest.mark.parametrize("extra_kw", [400, 1500], ids=["within the metered range", "beyond it"])
+def test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing(extra_kw):
+    """At minute 14, the hospital learns that its need will rise for an hour."""
+    scenario = create_scenario(1200)
+    hospital = replace(scenario.sites[HOSPITAL], electricity=ConnectionLimits(5000, 0))
+    district = ObservedDistrict(replace(scenario, sites=(hospital, *scenario.sites[1:])))
+    district.run_until(14)
+    scenario.forecast.columns["extra"][4:8] = extra_kw
+    district.agents[HOSPITAL].controller.set_forecast(copy(scenario.forecast), is_material=False)
+    # No schedule has that need, so the simulated building has to be told to draw it.
+    district.add_event(LoadStep(("hospital",), "electricity", extra_kw, at_minute=60, duration_minutes=60))
+    district.run_until(15 * 9)
+    failed = [record for record in district.solves if record.failure]
+    assert {record.first_interval - START_INTERVAL for record in failed} == set(range(2, 8))
+    assert {record.failure.sites[0] for record in failed} == {HOSPITAL}
+    assert [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)] == [0] * 4
+    assert not district.state.accounts.credit.suspension_end_intervals.any()
+
+
+@pytest.mark.parametrize("reading_delay_ms", [0, DAY_MS], ids=["readings", "no readings"])
+def test_false_shortage_pays_for_each_failed_solve_until_it_is_held(reading_delay_ms):
+    """The hospital guarantees 2,500 kW, which is within its metered range and 300 kW too much."""
+    district = ObservedDistrict(create_scenario(1200))
+    district.add_event(SiteAttack(("hospital",), "false_shortage", at_minute=14))
+    if reading_delay_ms:
+        delay_readings(district, HOSPITAL, reading_delay_ms)
+    district.run_until(15 * 8)
+    failed_count = sum(record.failure is not None for record in district.solves)
+    assert 1 <= failed_count <= 3
+    assert [record.retry_count for record in district.solves[-3:]] == [1] * 3
+    assert district.state.schedule.plan.power_w[HOSPITAL, 0].max() == 2_000_000
+    charges = [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)]
+    assert charges == pytest.approx([failed_count * 300 / 4 * PRICE_CAP, 0, 0, 0], rel=0.02)
 
 
 def test_interval_without_a_plan_has_the_usual_price_and_a_real_shortage_is_nobodys_fault():

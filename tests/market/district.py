@@ -134,10 +134,11 @@ class District:
         """As an agent does when its equipment or its forecast has changed."""
         return self.commit([self.sign(SolveRequest(site, self.height), site)])
 
-    def create_bid(self, site, power_w=None):
+    def create_bid(self, site, power_w=None, is_guaranteed=True):
         solve = self.outcome.open_solve
         power_w = self.compute_answer(site) if power_w is None else np.broadcast_to(power_w, VECTOR_SHAPE)
-        return self.sign(Bid(site, solve.solve, solve.round, encode_power_vector(power_w)), site)
+        bid = Bid(site, solve.solve, solve.round, encode_power_vector(power_w), is_guaranteed=is_guaranteed)
+        return self.sign(bid, site)
 
     def create_bids(self, excluded=()):
         sites = (site for site in market.get_asked_sites(self.state) if site in self.sites)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gridquorum.market.credit.ranges import compute_bid_ranges, record_deliveries
+from gridquorum.market.credit.ranges import compute_bid_ranges, record_deliveries, suspend_credit
 from gridquorum.market.settlement.accounts import update_clearing
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.genesis import Bounds
@@ -150,28 +150,26 @@ def create_tight_district():
     return district
 
 
-def run_with_firm_bid(district, power_w):
-    return district.run_solve(lambda: [*district.create_bids([SITE]), district.create_bid(SITE, power_w)])
+def run_with_firm_bid(district, power_w, is_guaranteed=False):
+    return district.run_solve(
+        lambda: [*district.create_bids([SITE]), district.create_bid(SITE, power_w, is_guaranteed)]
+    )
 
 
-def test_infeasible_solve_is_retried_at_the_metered_range():
+def test_infeasible_solve_is_retried_without_the_bids_that_have_no_guarantee():
     district = create_tight_district()
     last_row_w = district.get_schedule_w()[SITE]
     district.open_solve()
-    deadline_ms = district.state.solve.task.deadline_ms
+    deadline_ms, limits = district.state.solve.task.deadline_ms, district.get_request(2).limits
     end = run_with_firm_bid(district, LIMIT_W)
     assert (end.failure.cause, end.failure.sites[0], end.is_retried) == (FailureCause.INFEASIBLE, SITE, True)
     assert district.state.solve.task.deadline_ms == deadline_ms
-    plausible_w = last_row_w[0].max() * 5 // 4 + 10_000
-    assert district.get_request(SITE).limits.allowed[0] == Bounds(plausible_w, LIMIT_W)
-    assert district.get_request(2).limits.allowed[0].max_supply_w == LIMIT_W, "standby plant stays available"
-    assert district.state.accounts.penalties.due_micros == {}
+    assert district.get_request(2).limits == limits, "the retry limits no other site"
 
-    # Now the same bid is a violation, which suspends the site's credit, so the next solve needs no retry.
-    assert run_with_firm_bid(district, LIMIT_W).failure is None
+    # It is too late for a guarantee.
+    assert run_with_firm_bid(district, LIMIT_W, is_guaranteed=True).failure is None
     assert np.array_equal(district.get_schedule_w()[SITE], np.roll(last_row_w, -1, axis=1))
-    assert bid_once(district, LIMIT_W, True).flags[0].rule == "beyond_limit"
-    assert run_with_firm_bid(district, LIMIT_W).failure is None
+    assert district.state.accounts.claims == ()
 
 
 def create_radial_district():
@@ -184,10 +182,45 @@ def create_radial_district():
     return district
 
 
-def test_solve_is_retried_only_once_and_holds_no_responsive_site():
+@pytest.mark.parametrize("power_w", [360_000, LIMIT_W], ids=["within the metered range", "beyond it"])
+@pytest.mark.parametrize(
+    ("is_guaranteed", "is_suspended", "is_held"),
+    [(True, False, False), (False, False, True), (True, True, True)],
+)
+def test_only_a_guaranteed_bid_of_a_site_in_good_standing_fails_a_solve(
+    power_w, is_guaranteed, is_suspended, is_held
+):
     district = create_radial_district()
-    assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
-    end = run_with_firm_bid(district, [[385_000], [0]])
+    district.open_solve()
+    credit = suspend_credit(district.state.accounts.credit, [SITE] * is_suspended, district.get_interval())
+    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
+    end = run_with_firm_bid(district, [[power_w], [0]], is_guaranteed)
+    assert (end.failure.sites[0], end.is_retried) == (SITE, is_held)
+    assert len(district.state.accounts.claims) == (not is_held)
+    if is_held:
+        assert run_with_firm_bid(district, [[power_w], [0]], is_guaranteed).failure is None
+        assert [row.is_held for row in district.get_rows()] == [site == SITE for site in district.sites]
+
+
+def test_site_that_was_silent_before_the_retry_needs_a_guarantee_in_it():
+    district = create_radial_district()
+
+    def create_bids(site):
+        return [*district.create_bids([3, 4]), district.create_bid(site, [[LIMIT_W], [0]], False)]
+
+    assert district.run_solve(lambda: create_bids(3)).is_retried
+    assert district.run_solve(lambda: create_bids(4)).failure is None
+
+
+def test_solve_is_retried_only_once_and_holds_no_site_whose_need_has_risen():
+    district = create_radial_district()
+    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 500_000
+
+    def create_bids():
+        return [*district.create_bids([3]), district.create_bid(3, [[LIMIT_W], [0]], False)]
+
+    assert district.run_solve(create_bids).is_retried
+    end = district.run_solve(create_bids)
     assert (end.failure.sites[0], end.is_retried, district.state.schedule.plan.solve) == (SITE, False, 1)
     assert district.state.accounts.penalties.due_micros == {}
 

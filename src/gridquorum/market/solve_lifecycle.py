@@ -10,14 +10,14 @@ from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import open_correction, plan_correction, relax_correction
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
-from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges
+from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges, find_suspended_sites
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
 from gridquorum.market.schedule import Correction, amend_plan, compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable, Submission
-from gridquorum.market.solve.failures import describe_failure, find_containable_excess
+from gridquorum.market.solve.failures import describe_failure, find_unbacked_sites
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
@@ -68,12 +68,14 @@ def advance_solve(
     if solve is not None:
         solve = advance_time(solve, block, state.roster.parameters)
     open_number = solve.number if solve is not None and not solve.has_ended else None
-    current = []
+    requires_guarantee, current = solve is not None and solve.task.unbacked_sites is not None, []
     for submission in submissions:
         if submission.bid.solve != open_number:
             findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_SOLVE)
         elif not block.closes_round:
             findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_ROUND)
+        elif requires_guarantee and not submission.bid.is_guaranteed:
+            findings.reject(submission.entry_index, submission.bid.site, Reason.CONTAINED)
         else:
             current.append(submission)
     if solve is None:
@@ -96,8 +98,8 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     limits = compute_bid_ranges(
         topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
     )
-    if task.is_narrowed is not None:
-        limits = limits.remove_excess(task.is_narrowed)
+    if task.unbacked_sites is not None:
+        limits = structs.replace(limits, held_w=np.minimum(limits.held_w, limits.metered_w))
     errors_w = state.accounts.metering.flow_errors_w
     margins = compute_margins(topology, list_limits(state, task.first_interval), errors_w, task.shift_w)
     margins = margins if task.has_margins else margins.remove()
@@ -124,7 +126,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             task.first_interval,
             margins.create_zones(topology),
         ),
-        bids=bids.contain_sites(get_quarantined_sites(cases)),
+        bids=bids.contain_sites(get_quarantined_sites(cases) + (task.unbacked_sites or [])),
         participation=Participation.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
@@ -198,16 +200,18 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
     if task.correction is not None:
         state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
+    if task.unbacked_sites is None:
+        is_suspended = find_suspended_sites(state.accounts.credit, block.time_ms // INTERVAL_MS)
+        if (sites := find_unbacked_sites(solve, is_suspended, tolerance_w)) is not None:
+            return _open_solve(state, block, structs.replace(task, unbacked_sites=sites))
     if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
         return _open_solve(state, block, structs.replace(task, has_margins=False))
-    is_narrowed = find_containable_excess(solve, tolerance_w)
-    if task.is_narrowed is None and is_narrowed.any():
-        return _open_solve(state, block, structs.replace(task, is_narrowed=is_narrowed))
     if task.shift_w.any():
         return _open_solve(
             state, block, structs.replace(task, shift_w=_drop_shift(task.shift_w, failure.market))
         )
-    accounts = record_failure(state.accounts, failure, task.first_interval, solve.bids.answers.power_w)
+    bids = solve.bids
+    accounts = record_failure(state.accounts, failure, task.first_interval, bids.answers.power_w, bids.held_w)
     return structs.replace(state, accounts=accounts)
 
 

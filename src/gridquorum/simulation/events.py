@@ -40,6 +40,7 @@ AttackMode = Literal[
     "shell_ahead",
     "shell_hold",
     "fake_outage",
+    "false_shortage",
 ]
 ValidatorFaultMode = Literal[
     "crash",

@@ -2,21 +2,23 @@
 
 A faked outage and a real one have the same bids, so both pay, as they would in a solve that still balances.
 At the infeasible price, a bid claims that the site can do no more. The site is liable for the part of that
-claim that goes back on a trade, or that its meter contradicts once the interval is settled.
+claim that goes back on a trade, or that its meter does not confirm once the interval is settled. An estimate
+is the schedule, so withheld readings confirm nothing.
 """
 
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
-from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
-from gridquorum.market.credit.ranges import MARGIN_PERCENT, MARGIN_PERCENT_OF_CONNECTION
+from gridquorum.market.credit.ranges import MARGIN_PERCENT_OF_CONNECTION
 from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import Int64Array
+
+# A meter this close to a bid confirms it.
+FORECAST_ERROR_PERCENT: Final = 10
 
 
 class Claim(Record, frozen=True):
@@ -28,50 +30,43 @@ class Claim(Record, frozen=True):
     imbalance_w: int
     bids_w: Annotated[Int64Array, BY_SITE]
     positions_w: Annotated[Int64Array, BY_SITE]
+    held_w: Annotated[Int64Array, BY_SITE]
     # The overloaded feeder, whose sites alone can be liable; None for the district's imbalance.
     feeder: int | None
 
 
-def record_claim(
-    claims: Sequence[Claim],
-    failure: SolveFailure,
-    first_interval: int,
-    bids_w: Int64Array,
-    positions_w: Int64Array,
-) -> tuple[Claim, ...]:
+class Liability(NamedTuple):
+    site: int
+    power_w: int
+    # Whether it used under half of the power that it added. An outage that ends early is not false.
+    is_false: bool
+
+
+def record_claim(claims: Sequence[Claim], claim: Claim) -> tuple[Claim, ...]:
     """Keep one claim per roll, so that requests for a solve cannot multiply what an outage costs."""
-    if claims and claims[-1].first_interval == first_interval:
-        return tuple(claims)
-    claim = Claim(
-        first_interval,
-        failure.interval,
-        failure.market,
-        failure.imbalance_w,
-        bids_w,
-        positions_w,
-        failure.feeder,
-    )
-    return (*claims, claim)
+    is_repeat = claims and claims[-1].first_interval == claim.first_interval
+    return tuple(claims) if is_repeat else (*claims, claim)
 
 
-def find_liable_power(
-    topology: Topology, claim: Claim, metered_w: Int64Array, is_measured: Mask
-) -> dict[int, int]:
+def list_liabilities(topology: Topology, claim: Claim, metered_w: Int64Array) -> list[Liability]:
     """Return the fewest sites whose liable power covers the imbalance, each with its part; or none."""
     sign = 1 if claim.imbalance_w > 0 else -1
     bids_w, imbalance_w = sign * claim.bids_w, abs(claim.imbalance_w)
     withdrawn_w = (np.minimum(bids_w, 0) - sign * claim.positions_w).clip(0)
     overstated_w = bids_w - sign * metered_w[:, claim.market]
     connections_w = topology.connections_w[:, claim.market].max(1)
-    margin_w = (np.abs(bids_w) * MARGIN_PERCENT + connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
-    is_contradicted = is_measured & (overstated_w > margin_w)
+    margin_w = (np.abs(bids_w) * FORECAST_ERROR_PERCENT + connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
+    is_contradicted = overstated_w > margin_w
     # The grid connection's meter shows the other sites' deviations.
     is_contradicted[topology.grid_sites] = False
     liable_w = np.maximum(withdrawn_w, overstated_w * is_contradicted)
     if claim.feeder is not None:
         liable_w *= topology.meter_feeders[: len(liable_w)] == claim.feeder
     if liable_w.sum() < imbalance_w - topology.members.parameters.balance_tolerance_w:
-        return {}
+        return []
     sites = np.argsort(-liable_w, kind="stable")
     parts_w = np.diff(np.minimum(liable_w[sites].cumsum(), imbalance_w), prepend=0)
-    return dict(zip(sites[parts_w > 0].tolist(), parts_w[parts_w > 0].tolist(), strict=True))
+    is_unused = 2 * overstated_w > bids_w - sign * claim.held_w
+    is_false = is_contradicted & is_unused & (bids_w > margin_w) & (withdrawn_w == 0)
+    columns = (item[parts_w > 0].tolist() for item in (sites, parts_w, is_false[sites]))
+    return list(map(Liability, *columns))

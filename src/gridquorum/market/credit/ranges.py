@@ -37,7 +37,7 @@ MIN_TESTED_PERCENT_OF_CONNECTION: Final = 10
 MISS_SCORE: Final = 8
 EXCESS_SCORE_LIMIT: Final = 2 * MISS_SCORE
 RESTART_SCORE: Final = 24 * MISS_SCORE
-# After a violation, a site has no excess for this long.
+# After a violation or a false guarantee, a site has no excess for this long, and a retry may hold it.
 SUSPENSION_INTERVAL_COUNT: Final = HORIZON
 
 
@@ -74,11 +74,6 @@ class BidRanges(Struct, frozen=True, dict=True):
         is_undeclared = ~(has_notice | self.is_new[sites]) & (range_w > self.metered_w[sites]).any((1, 2))
         return np.asarray((range_w > self.allowed_w[sites]).any((1, 2))), is_undeclared
 
-    def remove_excess(self, is_removed: Mask) -> "BidRanges":
-        """`is_removed` is by market and direction."""
-        allowed_w = np.where(is_removed, self.metered_w, self.allowed_w)
-        return replace(self, allowed_w=allowed_w, held_w=np.minimum(self.held_w, allowed_w))
-
 
 def create_credit(collateral_micros: Int64Array) -> Credit:
     by_site = np.zeros_like(collateral_micros)
@@ -107,7 +102,7 @@ def compute_bid_ranges(
     # The grid connection's meter shows the other sites' deviations.
     metered_w[topology.grid_sites] = bounds_w[topology.grid_sites]
 
-    is_trusted = credit.suspension_end_intervals <= interval
+    is_trusted = ~find_suspended_sites(credit, interval)
     is_trusted[sorted(flagged_sites)] = False
     excess_w = _compute_excess(topology, credit, is_new) * (is_trusted[:, None, None] & ~is_failing)
     allowed_w = np.minimum(metered_w + excess_w, bounds_w)
@@ -142,6 +137,10 @@ def suspend_credit(credit: Credit, sites: Sequence[int], interval: int) -> Credi
     end_intervals = credit.suspension_end_intervals.copy()
     end_intervals[list(sites)] = interval + 1 + SUSPENSION_INTERVAL_COUNT
     return replace(credit, suspension_end_intervals=end_intervals)
+
+
+def find_suspended_sites(credit: Credit, interval: int) -> Mask:
+    return credit.suspension_end_intervals > interval
 
 
 def measure_range(power_w: Int64Array) -> Int64Array:

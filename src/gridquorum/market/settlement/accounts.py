@@ -172,15 +172,19 @@ def record_bid_flags(
 
 
 def record_failure(
-    accounts: Accounts, failure: SolveFailure, first_interval: int, power_w: Int64Array
+    accounts: Accounts, failure: SolveFailure, first_interval: int, power_w: Int64Array, held_w: Int64Array
 ) -> Accounts:
     """`power_w` has the last vectors of a solve that was infeasible, and is not retried."""
-    bids_w = power_w[:, failure.market, failure.interval - first_interval].astype(np.int64)
-    position = accounts.positions.get(failure.interval)
-    positions_w = position.power_w[:, failure.market] if position else np.zeros_like(bids_w)
-    return replace(
-        accounts, claims=record_claim(accounts.claims, failure, first_interval, bids_w, positions_w)
+    market, interval = failure.market, failure.interval
+    bids_w, held_w = (
+        item[:, market, interval - first_interval].astype(np.int64) for item in (power_w, held_w)
     )
+    position = accounts.positions.get(interval)
+    positions_w = position.power_w[:, market] if position else np.zeros_like(bids_w)
+    claim = Claim(
+        first_interval, interval, market, failure.imbalance_w, bids_w, positions_w, held_w, failure.feeder
+    )
+    return replace(accounts, claims=record_claim(accounts.claims, claim))
 
 
 def _set_drift(accounts: Accounts, drift: Drift) -> Accounts:

@@ -7,8 +7,8 @@ from itertools import repeat
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.credit.claims import find_liable_power
-from gridquorum.market.credit.ranges import record_deliveries
+from gridquorum.market.credit.claims import Liability, list_liabilities
+from gridquorum.market.credit.ranges import record_deliveries, suspend_credit
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.market.settlement import clearing as clearing_rules
@@ -20,7 +20,7 @@ from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, LineKind
-from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH
 
 
 def get_position(topology: Topology, accounts: Accounts) -> Position:
@@ -52,11 +52,15 @@ def bill_interval(
         import_prices,
     )
 
+    claims = [claim for claim in accounts.claims if claim.interval == interval]
+    liabilities = [item for claim in claims for item in list_liabilities(topology, claim, metered_w)]
+    credit = suspend_credit(accounts.credit, [item.site for item in liabilities if item.is_false], interval)
+
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
     draft.collect_rent()
     draft.collect_feeder_rent()
     draft.add_charges(LineKind.PENALTY, accounts.penalties.due_micros)
-    draft.add_charges(LineKind.FAILED_SOLVE, _charge_claims(topology, accounts, metered_w, deliveries))
+    draft.add_charges(LineKind.FAILED_SOLVE, _charge_liabilities(topology, liabilities))
     loss_rates = draft.bill_gaps(cases, undecided_feeders)
     draft.apply_rulings(cases)
     balancing_rate, rent_rate = draft.pay_out_accounts()
@@ -120,7 +124,7 @@ def bill_interval(
         positions={key: item for key, item in accounts.positions.items() if key != interval},
         cases=replace(cases, resolutions=()),
         funds=funds,
-        credit=record_deliveries(topology, accounts.credit, position.power_w, metered_w, is_measured),
+        credit=record_deliveries(topology, credit, position.power_w, metered_w, is_measured),
         penalties=replace(accounts.penalties, due_micros={}),
         price_history=price_history,
         claims=tuple(claim for claim in accounts.claims if claim.interval > interval),
@@ -129,14 +133,9 @@ def bill_interval(
     return update_clearing(accounts, clearing), summary, list(bills)
 
 
-def _charge_claims(
-    topology: Topology, accounts: Accounts, metered_w: Int64Array, deliveries: Deliveries
-) -> Counter[int]:
+def _charge_liabilities(topology: Topology, liabilities: Sequence[Liability]) -> Counter[int]:
     """Each failed solve costs its missing energy at the price cap, and at least a violation's fee."""
-    cap = topology.members.parameters.billing.price_cap_micros_per_kwh
-    charges_micros, is_measured = Counter[int](), ~deliveries.is_estimated[: topology.site_count]
-    for claim in accounts.claims:
-        if claim.interval == accounts.unsettled_interval:
-            for site, power_w in find_liable_power(topology, claim, metered_w, is_measured).items():
-                charges_micros[site] += max(power_w * cap // QWH_PER_KWH, compute_fee_micros(topology, site))
+    cap, charges_micros = topology.members.parameters.billing.price_cap_micros_per_kwh, Counter[int]()
+    for site, power_w, _ in liabilities:
+        charges_micros[site] += max(power_w * cap // QWH_PER_KWH, compute_fee_micros(topology, site))
     return charges_micros

@@ -8,26 +8,33 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import clip_to_range
 from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.market.solve.solve import Solve
+from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import FailureCause, SolveFailure
+from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
 
 
-def find_containable_excess(solve: Solve, tolerance_w: int) -> Mask:
-    """Return the markets and directions in which a retry should allow only the metered ranges.
+def find_unbacked_sites(solve: Solve, is_suspended: Mask, tolerance_w: int) -> list[int] | None:
+    """Return the sites that a retry should hold; None if that cannot help, or dropping the shift could.
 
-    There are none if no excess adds to the imbalance, or if dropping the demand-response shift could end it.
-    A small excess suffices: a site that keeps it in the retry is a violator, and is held at its last row.
+    A false need and a real one have the same vectors, so a guaranteed bid stands, and `credit/claims.py`
+    charges it if it proves false. The guarantee of a suspended site counts only where it does no harm.
     """
-    excess_w, zones = _find_failing_excesses(solve, tolerance_w), solve.exchange.zones
+    bids, excess_w = solve.bids, _find_failing_excesses(solve, tolerance_w)
     signs = np.sign(excess_w)
-    has_excess = _compute_excess(solve, zones.spread_signs(signs)).any()
+    added_w = bids.answers.power_w - clip_to_range(bids.held_w, bids.limits.metered_w)
+    is_adding = (added_w * solve.exchange.zones.spread_signs(signs)).max((1, 2)) > tolerance_w
+    is_guaranteed = np.array(list(map(_is_guaranteed, bids.entries)), np.bool_)
+    is_unbacked = ~is_guaranteed | (is_suspended & is_adding)
     exceeds_shift = signs[1:].any() or ((excess_w[0] + solve.task.shift_w) * signs[0] > tolerance_w).any()
-    return np.stack(((signs < 0).any((0, 2)), (signs > 0).any((0, 2))), -1) & bool(
-        has_excess and exceeds_shift
-    )
+    if not (exceeds_shift and (is_unbacked & is_adding).any()):
+        return None
+    # A silent site may still return, so the retry only clips its held vector.
+    sites: list[int] = np.flatnonzero(is_unbacked & (bids.accepted_rounds > 0)).tolist()
+    return sites
 
 
 def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:
@@ -47,6 +54,10 @@ def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> 
         () if is_interrupted else _rank_sites(solve, standing_w, tolerance_w),
         solve.exchange.zones.feeders[zone - 1] if zone else None,
     )
+
+
+def _is_guaranteed(entry: Entry | None) -> bool:
+    return entry is not None and isinstance(entry.payload, Bid) and entry.payload.is_guaranteed
 
 
 def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:

@@ -47,8 +47,8 @@ class Task(Struct, frozen=True):
     shift_w: Int64Array
     closing_deadline_ms: int
     deadline_ms: int
-    # In a retry, by market and direction: where the sites may bid only their metered ranges.
-    is_narrowed: Mask | None = None
+    # In the retry that admits only guaranteed bids: the sites that it holds from the start.
+    unbacked_sites: list[int] | None = None
     # False in a retry, since a margin gives way before planning stops.
     has_margins: bool = True
     correction: CorrectionTask | None = None

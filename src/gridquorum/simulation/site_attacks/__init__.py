@@ -43,6 +43,7 @@ ADVERSARY_BY_MODE: Final[dict[AttackMode, type[SiteAdversary]]] = {
     "shell_ahead": shells.ShellAhead,
     "shell_hold": shells.ShellHold,
     "fake_outage": manipulation.FakeOutage,
+    "false_shortage": firm_bids.FalseShortage,
 }
 
 

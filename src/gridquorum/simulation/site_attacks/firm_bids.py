@@ -23,6 +23,15 @@ class MissingNotice(SiteAdversary):
         return self.sign_vector(current, self.event.magnitude * self.upper_w, has_notice=False)
 
 
+class FalseShortage(SiteAdversary):
+    """Signs exactly what a site would whose need has risen to `magnitude` times its allowed draw."""
+
+    is_guaranteed = True
+
+    def replace_bid(self, current: Round) -> list[Outgoing]:
+        return self.sign_vector(current, self.event.magnitude * self.get_allowed_limits(current)[1])
+
+
 class PoisonWarmStart(SiteAdversary):
     """Alternates between its allowed extremes, so that each solve starts from the most misleading prices."""
 
