@@ -38,14 +38,13 @@ _log_budget: Final = TokenBucket(rate=1 / 60, capacity=10)
 
 
 class ReceiveBudget:
-    """One second's worth of the bytes and frames that `limits` allow."""
+    """Each byte and frame costs the time that `limits` allow for it. A second's worth may come at once."""
 
     def __init__(self, limits: ConnectionLimits) -> None:
         self.limits = limits
-        self.bytes = TokenBucket(limits.bytes_per_second, limits.bytes_per_second)
-        self.frames = TokenBucket(limits.frames_per_second, limits.frames_per_second)
-        # Of TLS records that are not full. A correct sender ends each of them with a frame.
-        self.records = TokenBucket(limits.frames_per_second, limits.frames_per_second)
+        self.byte_cost_s = 1 / limits.bytes_per_second
+        self.frame_cost_s = 1 / limits.frames_per_second
+        self.bucket = TokenBucket(rate=1, capacity=1)
 
 
 class TlsConnection(asyncio.Protocol):
@@ -94,17 +93,22 @@ class TlsConnection(asyncio.Protocol):
         if self._is_closed:
             return
         self.traffic.sent_frame_bytes += len(frame)
-        self._corked_data += self._encoder.encode(frame, compressor, prefix_size)
-        if not self._is_corked:
-            self.uncork()
+        data = self._encoder.encode(frame, compressor, prefix_size)
+        if self._is_corked:
+            self._corked_data += data
+        else:
+            self._write(data)
 
     def cork(self) -> None:
         self._is_corked = True
 
     def uncork(self) -> None:
-        transport, data = self._transport, self._corked_data
-        self._is_corked, self._corked_data = False, b""
-        if not data or self._is_closed or transport.is_closing():
+        data, self._corked_data, self._is_corked = self._corked_data, b"", False
+        if data and not self._is_closed:
+            self._write(data)
+
+    def _write(self, data: bytes) -> None:
+        if (transport := self._transport).is_closing():
             return
         if transport.get_write_buffer_size() > self.max_send_buffer_size:
             self.close("the send buffer exceeds `max_send_buffer_size`")
@@ -143,8 +147,7 @@ class TlsConnection(asyncio.Protocol):
                 self.close(f"the handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")
                 return
         self._ciphertext += data
-        # Bytes are charged as ciphertext, so that padding is not free.
-        self._process_input(self._budget.bytes.borrow(len(data), time.monotonic()))
+        self._process_input(len(data))
 
     def connection_lost(self, exc: Exception | None) -> None:
         if exc is not None and not self._is_closed:
@@ -154,12 +157,13 @@ class TlsConnection(asyncio.Protocol):
         self._decoder = FrameDecoder()
         self._handler.handle_disconnect(self)
 
-    def _process_input(self, pause_s: float = 0.0) -> None:
+    def _process_input(self, received_size: int = 0) -> None:
+        pause_s = 0.0
         try:
             if not self._is_tls_up:
                 self._advance_tls_handshake()
             if self._is_tls_up:
-                pause_s = max(pause_s, self._decrypt(), self._deliver_frames())
+                pause_s = self._deliver_frames(received_size, self._decrypt())
         except DecodeError as error:
             self.close(str(error))
         except INPUT_ERRORS as error:
@@ -203,18 +207,15 @@ class TlsConnection(asyncio.Protocol):
         self.traffic.sent_bytes += len(ciphertext)
         return ciphertext
 
-    def _decrypt(self) -> float:
-        """Decrypt the complete records, and return the seconds to pause.
+    def _decrypt(self) -> int:
+        """Decrypt the complete records, and return how many of them were not full.
 
         OpenSSL gets one record at a time, since it would skip any number of those without data. A key
         update takes as long as 16 other records, and a partial one blocks every later write.
         """
-        ciphertext, end, short_record_count = self._ciphertext, 0, 0
-        while True:
-            start, body_start = end, end + _TLS_HEADER_SIZE
-            if (end := body_start + int.from_bytes(ciphertext[body_start - 2 : body_start])) > len(
-                ciphertext
-            ):
+        ciphertext, start, short_record_count = self._ciphertext, 0, 0
+        while (end := start + _TLS_HEADER_SIZE) <= len(ciphertext):
+            if (end := end + (ciphertext[end - 2] << 8) + ciphertext[end - 1]) > len(ciphertext):
                 break
             self._incoming.write(ciphertext[start:end])
             try:
@@ -227,11 +228,16 @@ class TlsConnection(asyncio.Protocol):
                 raise DecodeError("the remote end closed the TLS session")
             self._decoder.buffer += plaintext
             short_record_count += len(plaintext) < _TLS_RECORD_SIZE
+            start = end
         self._ciphertext = ciphertext[start:]
-        return self._budget.records.borrow(short_record_count, time.monotonic())
+        return short_record_count
 
-    def _deliver_frames(self) -> float:
-        """Deliver complete frames until the peer is over its rate, and return the seconds to pause."""
+    def _deliver_frames(self, size: int, short_record_count: int) -> float:
+        """Deliver complete frames until the peer is over its rate, and return the seconds to pause.
+
+        `size` is that of the new ciphertext, so that padding is not free. A correct sender ends each short
+        record with a frame, and any other short record costs as much as one.
+        """
         decoder, pause_s = self._decoder, 0.0
         while (buffered_size := len(decoder.buffer)) and not (pause_s or self._is_closed):
             frame = decoder.take_frame(self.max_frame_size, self._budget.limits.accepts_compression)
@@ -239,12 +245,19 @@ class TlsConnection(asyncio.Protocol):
                 break
             self.traffic.received_frame_bytes += len(frame)
             self._handler.handle_frame(self, frame)
-            now_s = time.monotonic()
-            pause_s = max(self._budget.frames.borrow(1, now_s), self._requested_pause_s)
             if (expansion_size := len(frame) + len(decoder.buffer) - buffered_size) > 0:
-                pause_s = max(pause_s, self._budget.bytes.borrow(expansion_size, now_s))
-            self._requested_pause_s = 0.0
+                size += expansion_size
+            pause_s = self._charge(size, 1)
+            size, short_record_count = 0, short_record_count - 1
+        if size or short_record_count > 0:
+            pause_s = max(pause_s, self._charge(size, max(short_record_count, 0)))
         return pause_s
+
+    def _charge(self, size: int, frame_count: int) -> float:
+        """Return the seconds to pause, which include those that the handler has requested."""
+        budget, requested_s, self._requested_pause_s = self._budget, self._requested_pause_s, 0.0
+        cost_s = size * budget.byte_cost_s + frame_count * budget.frame_cost_s
+        return max(budget.bucket.borrow(cost_s, time.monotonic()), requested_s)
 
     def _cancel_timer(self) -> None:
         if self._timer is not None:

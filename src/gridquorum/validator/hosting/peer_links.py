@@ -3,14 +3,15 @@
 import logging
 from collections import Counter
 from collections.abc import Callable
-from typing import Final, NamedTuple
+from functools import partial
+from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection
-from gridquorum.protocol.encoding import PublicKey, get_decoder
+from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.votes import Committee
+from gridquorum.protocol.votes import Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import ALL_PEERS_CPU_SHARE, Throttle, measure_cpu_s
@@ -22,9 +23,12 @@ PEER_FRAMES_PER_SECOND: Final = 1000
 MAX_UNREQUESTED_FRAME_BYTES: Final = 2 << 20
 # A peer's requests are ignored while this much is waiting to be sent to it.
 MAX_BACKLOG_BYTES: Final = 2 << 20
+VOTE_CPU_S: Final = 100e-6
 
 _RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
 _REQUEST_TYPES: Final = (messages.SyncRequest, messages.HistoryRequest, messages.BatchRequest)
+
+_VOTE_FRAME_START: Final = encode(Vote(Statement(VoteKind.NOTARIZE, 0, 0, b""), 0, b""))[:2]
 
 _logger = logging.getLogger(__name__)
 _decode_message: Final = get_decoder(messages.PeerMessage)
@@ -133,6 +137,11 @@ class PeerLinks:
         if not self._stepper.is_running:
             return
         self._stepper.queue_step()
+        # Most frames are votes, which cost one signature check at most. Measuring that takes system calls.
+        if frame.startswith(_VOTE_FRAME_START):
+            self._throttles[peer].charge(connection, frame, VOTE_CPU_S)
+            self._receive(peer, frame)
+            return
         node, is_owing = self._node, self._owed_response_counts[peer]
         position, start_cpu_s = is_owing and (node.chain.height, node.store.get_gap()), measure_cpu_s(node)
         try:
@@ -149,15 +158,8 @@ class PeerLinks:
             connection.max_frame_size = max_bytes if count else MAX_UNREQUESTED_FRAME_BYTES
 
 
-class _PeerHandler(NamedTuple):
-    links: PeerLinks
-    peer: int
-
-    def handle_connect(self, connection: Connection) -> None:
-        self.links.add_connection(self.peer, connection)
-
-    def handle_frame(self, connection: Connection, frame: bytes) -> None:
-        self.links.receive_frame(self.peer, connection, frame)
-
-    def handle_disconnect(self, connection: Connection) -> None:
-        self.links.remove_connection(self.peer, connection)
+class _PeerHandler:
+    def __init__(self, links: PeerLinks, peer: int) -> None:
+        self.handle_connect = partial(links.add_connection, peer)
+        self.handle_frame = partial(links.receive_frame, peer)
+        self.handle_disconnect = partial(links.remove_connection, peer)

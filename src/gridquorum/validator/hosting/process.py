@@ -225,7 +225,7 @@ class ValidatorProcess:
 
     def _broadcast(self, frames: list[bytes]) -> None:
         for peer in list_peers(self.node.index, self.node.committee.size):
-            if connection := self.peer_links.connections.get(peer):
+            if connection := self.peer_links.connections.get(peer) if len(frames) > 1 else None:
                 connection.cork()
             for frame in frames:
                 self.send_to_peer(peer, frame)
