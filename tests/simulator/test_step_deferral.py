@@ -35,7 +35,7 @@ def cluster(create_cluster):
 
 def test_votes_cause_a_step_only_when_they_complete_a_certificate(cluster, monkeypatch):
     node = cluster.hosts[1].node
-    steps = record_calls(monkeypatch, node, "_take_decisions")
+    steps = record_calls(monkeypatch, node, "_advance_block")
     for signer in range(2, 7):
         assert not steps
         node.receive_from_peer(signer, sign_vote(node, signer, VoteKind.NOTARIZE))
@@ -45,7 +45,7 @@ def test_votes_cause_a_step_only_when_they_complete_a_certificate(cluster, monke
 
 def test_flood_of_routine_messages_cannot_prolong_a_deferral(cluster, monkeypatch):
     host = cluster.hosts[1]
-    steps, start_ms = record_calls(monkeypatch, host.node, "_take_decisions"), host.clock.get_monotonic_ms()
+    steps, start_ms = record_calls(monkeypatch, host.node, "_take_full_step"), host.clock.get_monotonic_ms()
     for elapsed_ms in range(int(MAX_DEFERRAL_MS) + 1):
         monkeypatch.setattr(host.clock, "get_monotonic_ms", lambda offset_ms=elapsed_ms: start_ms + offset_ms)
         host.node.receive_from_peer(2, Status(0, 0, None, 0, 0, None))
@@ -56,7 +56,7 @@ def test_flood_of_routine_messages_cannot_prolong_a_deferral(cluster, monkeypatc
 
 def test_complaint_is_not_deferred_by_a_later_routine_message(cluster, monkeypatch):
     node = cluster.hosts[1].node
-    steps = record_calls(monkeypatch, node, "_take_decisions")
+    steps = record_calls(monkeypatch, node, "_take_full_step")
     node.receive_from_peer(2, Status(0, 0, node.simplex.term, 0, 0, None))
     node.receive_from_peer(3, Status(0, 0, None, 0, 0, None))
     node.step()

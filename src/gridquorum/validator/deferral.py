@@ -1,16 +1,16 @@
-"""Lets most of a round's messages share a step, which costs more than recording one of them.
+"""Chooses how much a step does, since a step costs more than recording a message.
 
-Of about 110 messages, only those that complete a certificate, the collection or a batch's acknowledgements
-allow a decision. A deferral is short, so an input that is wrongly taken for routine only costs that time.
+Of a round's 110 messages, only the proposal and those that complete a certificate, the collection or a
+batch's acknowledgements let the block advance. Timeouts, statuses and catching up need a full step, which
+routine input defers. A deferral is short, so an input that is wrongly taken for routine only costs that time.
 """
 
+from enum import Enum, auto
+from math import inf
 from typing import Final
 
 from gridquorum.consensus.simplex import Simplex
-from gridquorum.protocol.client_messages import ClientMessage, Submit
-from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator.batches.dissemination import Dissemination
-from gridquorum.validator.messages import Acknowledgement, BatchMessage, CheckReport, PeerMessage, Status
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.voter import Voter
 
@@ -18,12 +18,10 @@ from gridquorum.validator.voting.voter import Voter
 MAX_DEFERRAL_MS: Final = 10.0
 
 
-def _is_routine(message: PeerMessage | ClientMessage) -> bool:
-    if isinstance(message, Vote):
-        return message.statement.kind != VoteKind.NULLIFY
-    if isinstance(message, Status):
-        return message.complaint_term is None
-    return isinstance(message, (BatchMessage, Submit, Acknowledgement, CheckReport))
+class StepKind(Enum):
+    IDLE = auto()
+    ADVANCE = auto()
+    FULL = auto()
 
 
 class StepDeferral:
@@ -31,37 +29,37 @@ class StepDeferral:
         self._simplex = simplex
         self._dissemination = dissemination
         self._voter = voter
-        # What the last step has seen and returned.
+        # What the last step that was not idle has seen.
         self._progress: tuple[int, ...] | None = None
-        self._wake_ms = 0.0
+        self._full_step_ms = -inf
         self._has_input = False
 
-    def record_input(self, message: PeerMessage | ClientMessage, now_ms: float) -> None:
+    def record_input(self, now_ms: float) -> None:
         self._has_input = True
-        self._wake_ms = min(self._wake_ms, now_ms + MAX_DEFERRAL_MS if _is_routine(message) else now_ms)
+        if now_ms + MAX_DEFERRAL_MS < self._full_step_ms:
+            self._full_step_ms = now_ms + MAX_DEFERRAL_MS
 
     def cancel_deferral(self) -> None:
-        self._progress = None
+        self._full_step_ms = -inf
 
-    def record_step(self, timer: Timer) -> None:
-        self._progress, self._wake_ms = self._get_progress(timer.now_ms), timer.wake_ms
-
-    def defer_step(self, timer: Timer) -> bool:
-        """Return whether the step can wait until `timer.wake_ms`. One without a new message cannot."""
+    def choose_step(self, timer: Timer) -> StepKind:
+        """A step without new input has another cause, such as a timer or a lost connection."""
         has_input, self._has_input = self._has_input, False
-        return (
-            has_input
-            and self._progress is not None
-            and self._progress == self._get_progress(timer.now_ms)
-            and not timer.has_passed(self._wake_ms)
-        )
+        is_usual = self._dissemination.collection and not self._dissemination.has_fetched_batches
+        if not (has_input and is_usual) or timer.has_passed(self._full_step_ms):
+            return StepKind.FULL
+        has_progress = self._voter.is_undecided or self._progress != self._get_progress(timer.now_ms)
+        return StepKind.ADVANCE if has_progress else StepKind.IDLE
 
-    def _get_progress(self, now_ms: float) -> tuple[int, ...] | None:
-        """Return None while any message may allow a decision."""
+    def record_step(self, kind: StepKind, timer: Timer) -> None:
+        self._progress = self._get_progress(timer.now_ms)
+        if kind is not StepKind.FULL:
+            timer.request_wake(self._full_step_ms)
+        self._full_step_ms = timer.wake_ms
+
+    def _get_progress(self, now_ms: float) -> tuple[int, ...]:
         collection, pool = self._dissemination.collection, self._dissemination.pool
-        if collection is None or self._dissemination.has_fetched_batches or self._voter.is_undecided:
-            return None
-        is_collecting = collection.missing_sites and now_ms < collection.window_end_ms
+        is_collecting = collection and collection.missing_sites and now_ms < collection.window_end_ms
         return (
             self._simplex.finalized.view,
             len(self._simplex.notarizations),

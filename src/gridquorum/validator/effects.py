@@ -53,6 +53,10 @@ class Outbox:
     def __init__(self) -> None:
         self._effects: Effects | None = None
 
+    @property
+    def has_effects(self) -> bool:
+        return self._effects is not None
+
     def send(self, peer: int, message: PeerMessage) -> None:
         self._get_effects().peer_messages.append((peer, (message,)))
 

@@ -45,7 +45,6 @@ class Heartbeat:
         self._deadline_ms = 0.0
         self._clock_offset_ms = clock.local.get_time_ms() - clock.get_monotonic_ms()
         self._period_count = 0
-        self._own_votes: list[Vote] = []
         self._vote_ms = float("-inf")
         self._previous_votes: list[Vote] = []
 
@@ -55,14 +54,15 @@ class Heartbeat:
         for vote in self._list_unsettled_votes():
             self._outbox.send(peer, vote)
 
+    def record_vote(self, now_ms: float) -> None:
+        self._vote_ms = now_ms
+
     def step(self, complaint_terms: range, timer: Timer) -> None:
         is_periodic = timer.has_passed(self._deadline_ms)
         # A complaint about a past term needs no withdrawal.
         term, previous = self._simplex.term, self._complaint_terms
         is_changed = max(complaint_terms.stop, term) != max(previous.stop, term)
         self._complaint_terms = complaint_terms
-        if (own_votes := list(self._simplex.own_votes.values())) != self._own_votes:
-            self._own_votes, self._vote_ms = own_votes, timer.now_ms
         # The median follows a step of all clocks as soon as the peers have reported theirs.
         offset_ms = self._clock.local.get_time_ms() - self._clock.get_monotonic_ms()
         is_changed |= abs(offset_ms - self._clock_offset_ms) > CLOCK_TOLERANCE_MS / 2

@@ -18,7 +18,7 @@ from gridquorum.protocol.entries import Entry, parse_entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import VoteEvidence
-from gridquorum.protocol.votes import Certificate, Vote
+from gridquorum.protocol.votes import Certificate, Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.batches.authentication import BatchAuthenticator
@@ -29,7 +29,7 @@ from gridquorum.validator.catch_up.serving import PeerService
 from gridquorum.validator.catch_up.sync import CatchUp
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.clients import ClientService
-from gridquorum.validator.deferral import StepDeferral
+from gridquorum.validator.deferral import StepDeferral, StepKind
 from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.effects import Client, Effects, Job, Outbox
 from gridquorum.validator.executor import Executor
@@ -159,7 +159,9 @@ class Node:
     def receive_from_peer(self, peer: int, message: PeerMessage) -> None:
         """Raises DecodeError or VerificationError for a message that no honest validator sends."""
         self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()
-        self._deferral.record_input(message, now_ms)
+        self._deferral.record_input(now_ms)
+        if not self._is_routine(message):
+            self._deferral.cancel_deferral()
         pool = self.dissemination.pool
         match message:
             case Vote():
@@ -207,9 +209,10 @@ class Node:
     def receive_from_client(self, client: Client, message: ClientMessage) -> None:
         """The caller admits clients only while get_status().is_serving holds."""
         now_ms = self._clock.get_monotonic_ms()
-        self._deferral.record_input(message, now_ms)
+        self._deferral.record_input(now_ms)
         self.clients.receive(client, message)
         if not isinstance(message, Submit):
+            self._deferral.cancel_deferral()
             return
         entry, size_bytes = parse_entry(message.entry), len(message.entry) + len(message.authenticator)
         if not message.needs_receipt and is_obsolete(entry, self.chain.tip.state):
@@ -221,8 +224,10 @@ class Node:
             self.clients.refuse_entry(client, entry.digest)
 
     def finish_job(self, job: Job, result: object) -> None:
-        self._deferral.cancel_deferral()
+        self._deferral.record_input(self._clock.get_monotonic_ms())
         job.finish(result)
+        if self.vote_log.has_unsynced_votes or self.simplex.term != self._term:
+            self._deferral.cancel_deferral()
 
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
@@ -230,15 +235,34 @@ class Node:
         if self.offloader:
             self.offloader.start_jobs()
         timer = Timer(self.clock)
-        if not self._deferral.defer_step(timer) or self._publish_batch(timer):
-            timer = Timer(self.clock)
-            self._take_decisions(timer)
-            self._deferral.record_step(timer)
+        kind = self._deferral.choose_step(timer)
+        if kind is StepKind.FULL:
+            self._take_full_step(timer)
+            self._deferral.record_step(kind, timer)
+        elif kind is StepKind.ADVANCE or self._publish_batch(timer):
+            height = self.chain.height
+            self._advance_block(timer)
+            self._log_output(timer)
+            # A certificate that has allowed nothing may need a fetch.
+            if self.chain.height > height or not (self._outbox.has_effects or self.voter.is_undecided):
+                timer.request_wake(timer.now_ms)
+            self._deferral.record_step(kind, timer)
         self._shared_checks.start_jobs()
         return timer.wake_ms
 
     def take_effects(self) -> Effects | None:
         return self._outbox.take_effects()
+
+    def _is_routine(self, message: PeerMessage) -> bool:
+        """Whether `message` is one of a healthy round."""
+        match message:
+            case Vote():
+                return message.statement.kind != VoteKind.NULLIFY
+            case messages.BatchMessage() | messages.Acknowledgement() | messages.CheckReport():
+                return True
+            case messages.BlockProposal():
+                return message.context.view == self.simplex.view
+        return isinstance(message, messages.Status) and message.complaint_term is None
 
     def _receive_batch(self, peer: int, message: messages.BatchMessage) -> None:
         now_ms = self._clock.get_monotonic_ms()
@@ -252,9 +276,7 @@ class Node:
         elif message.needs_receipt:
             self.clients.await_receipt(client, entry.digest)
 
-    def _take_decisions(self, timer: Timer) -> None:
-        self._follow_roster()
-        self.leader_monitor.detect_down_peers(timer)
+    def _advance_block(self, timer: Timer) -> None:
         if self.dissemination.has_fetched_batches:
             self.dissemination.add_fetched(timer.now_ms)
             self.stage_times.record_work(Work.FETCH, timer.now_ms)
@@ -272,17 +294,25 @@ class Node:
             self._lead(timer)
         has_executed = self._execute(timer)
         self.voter.vote(timer)
+        if has_executed:
+            position = (self.simplex.view, self.chain.height)
+            # If a quorum was faster, both votes share one sync, and one write to each peer.
+            self._follow_certificates()
+            if self.voter.is_undecided or position != (self.simplex.view, self.chain.height):
+                timer.request_wake(timer.now_ms)
+        if self.dissemination.has_fetched_batches:
+            timer.request_wake(timer.now_ms)
+
+    def _take_full_step(self, timer: Timer) -> None:
+        self._follow_roster()
+        self.leader_monitor.detect_down_peers(timer)
+        self._advance_block(timer)
         # A complaint waits for the vote on the block that is being executed.
         if not self.executor.is_busy:
             self._update_complaint(timer)
         self._heartbeat.step(self._complaint_terms, timer)
-        if has_executed:
-            # If a quorum was faster, both votes share one sync, and one write to each peer.
-            self._follow_certificates()
-            timer.request_wake(timer.now_ms)
         self._log_output(timer)
         if self.dissemination.has_fetched_batches:
-            timer.request_wake(timer.now_ms)
             return
         # What seems to be lacking may be the result of a running job.
         if not (self.executor.is_busy or self.vote_log.is_syncing):
@@ -385,6 +415,8 @@ class Node:
 
     def _log_output(self, timer: Timer) -> None:
         output = self.simplex.take_output()
+        if output.votes:
+            self._heartbeat.record_vote(timer.now_ms)
         self.vote_log.append_output(output, self._clock.get_monotonic_ms())
         for peer in self.peers.list_fetching(timer.now_ms) if output.certificates else ():
             for certificate in output.certificates:

@@ -1,5 +1,7 @@
 """One step's view of time."""
 
+from math import inf
+
 from gridquorum.network.clock import Clock
 
 
@@ -8,8 +10,16 @@ class Timer:
 
     def __init__(self, clock: Clock) -> None:
         self.now_ms = clock.get_monotonic_ms()
-        self.time_ms = clock.get_time_ms()
-        self.wake_ms = float("inf")
+        self.wake_ms = inf
+        self._clock = clock
+        self._time_ms: int | None = None
+
+    @property
+    def time_ms(self) -> int:
+        """Most steps do not need the wall clock, which takes longer to read than the rest of them."""
+        if self._time_ms is None:
+            self._time_ms = self._clock.get_time_ms()
+        return self._time_ms
 
     def has_passed(self, deadline_ms: float) -> bool:
         """The deadline is on the monotonic clock."""

@@ -20,6 +20,10 @@ class VoteLog:
         # Appended after the running sync began.
         self._unsynced_votes: list[Vote] = []
 
+    @property
+    def has_unsynced_votes(self) -> bool:
+        return bool(self._unsynced_votes)
+
     def append_output(self, output: Output, now_ms: float) -> None:
         for certificate in output.certificates:
             self._store.append(certificate)
