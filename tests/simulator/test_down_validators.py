@@ -1,9 +1,12 @@
 """Validators that are down cost one detection, and the shortcuts that this allows cannot be abused."""
 
 from collections import Counter
+from unittest import mock
 
 import pytest
+from msgspec import structs
 
+from gridquorum.client.site_client import ROW_TIMEOUT_MS
 from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
 from gridquorum.protocol.client_messages import Update
 from gridquorum.validator.clients import MIN_RANKING_INTERVAL_MS
@@ -73,6 +76,53 @@ def test_one_standby_serves_each_site_of_a_paused_relay(timed_cluster, paused_in
     )
     assert len(counts) > 10 * len(cluster.sites)
     assert sum(counts.values()) < 1.1 * len(counts)
+
+
+def test_healthy_solve_sends_each_row_twice(create_cluster):
+    cluster = create_cluster(validator_count=10, latency_ms=0.5, host_class=TimedHost, site_class=TimedSite)
+    with connect_sites(cluster), mock.patch("gridquorum.client.site_client.ROW_TIMEOUT_MS", SOLVE_TIMEOUT_MS):
+        updates = record_updates(cluster)
+        count_missed_rounds(cluster)
+        cluster.scheduler.run_for(2000)
+    counts = Counter((key, update.schedule_row.leaf) for _, key, update in updates if update.schedule_row)
+    assert set(counts.values()) == {2}
+
+
+def strip_row(update):
+    return structs.replace(update, schedule_row=None)
+
+
+def hide_end_of_solve(update):
+    return update if update.request else None
+
+
+def hide_binding(update):
+    schedule = update.proof.header.outcome.schedule
+    return None if schedule and schedule.binding_interval is not None else update
+
+
+def hide_solve_of_held_site(_update):
+    return None
+
+
+@pytest.mark.parametrize("rewrite", [strip_row, hide_end_of_solve, hide_binding, hide_solve_of_held_site])
+def test_site_gets_its_row_although_only_its_last_standby_is_honest(create_cluster, rewrite):
+    cluster = create_cluster(validator_count=10, latency_ms=0.5, host_class=TimedHost, site_class=TimedSite)
+    with connect_sites(cluster):
+        site = cluster.sites[1]
+        site.is_silent = rewrite is hide_solve_of_held_site
+        for index in site.client.links.order[: cluster.committee.max_faulty]:
+            host = cluster.hosts[index]
+
+            def send_to_client(session, message, send=host.send_to_client):
+                if session.remote_key != site.key.public_key or (message := rewrite(message)):
+                    send(session, message)
+
+            host.send_to_client = send_to_client
+        wait_until(cluster, "the first schedule", SOLVE_TIMEOUT_MS, lambda: cluster.ledger.schedules)
+        cluster.scheduler.run_for(1.1 * ROW_TIMEOUT_MS)
+        assert site.client.row.binding_interval is not None
+        assert site.client.row.row.is_held == site.is_silent
 
 
 def test_peer_that_keeps_going_down_causes_few_updates(timed_cluster):

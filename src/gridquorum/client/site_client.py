@@ -4,9 +4,12 @@ A site's first relay is validator `site % n`. Its standbys are in an order deriv
 of a failed relay scatter. The site tells each standby which validators it prefers to that one. While all of
 those are down or were silent for a round, that standby acts as the relay, so a paused validator costs its
 sites one round at most. After a missed round the first standby pushes the request too, and after two all do.
-They also push a row that is overdue.
+
+The first standby also pushes each row. The others push a held row, and one that the site has asked for, which
+it does when a solve takes long or shows that its relay withholds updates.
 """
 
+import asyncio
 from collections.abc import Callable, Iterable
 from typing import Final, NamedTuple
 
@@ -18,7 +21,7 @@ from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator
 from gridquorum.protocol.blocks import Header
-from gridquorum.protocol.client_messages import Submit, Subscribe, Update
+from gridquorum.protocol.client_messages import RowRequest, Submit, Subscribe, Update
 from gridquorum.protocol.encoding import Digest, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
@@ -30,6 +33,9 @@ from gridquorum.protocol.payloads import Bid, RoundId
 MAX_TRACKED_BID_COUNT: Final = 64
 # Within the verifier's cache, so that replayed updates cannot keep a site checking certificates.
 MAX_UPDATE_LAG: Final = MAX_CACHED_HEADER_COUNT // 2
+# From a solve's first request until the site asks all standbys for its row: longer than a healthy re-solve.
+ROW_TIMEOUT_MS: Final = 1000.0
+ROW_TIMEOUT_MS_PER_SITE: Final = 0.5
 
 
 class VerifiedRequest(NamedTuple):
@@ -77,6 +83,9 @@ class SiteClient(Client):
         self._clock = SystemClock()
         self._open_round_id: RoundId | None = None
         self._schedule_height = 0
+        # The latest solve that the site knows of, and the latest whose row it has asked the standbys for.
+        self._seen_solve = self._requested_solve = -1
+        self._row_timer: asyncio.TimerHandle | None = None
         self._default_relay = self.links.order[0]
         self._return_policy = ReturnPolicy()
         # Set while `request` awaits the monitor's decision.
@@ -103,15 +112,22 @@ class SiteClient(Client):
         else:
             # A paused relay would pass a backlog of stale bids on when it resumes.
             is_relay_silent = self._acting_relays and self._undelivered_request_count > 1
-            self._send_bid(frame, {None if is_relay_silent else self.links.relay, *self._acting_relays})
+            self._send_frame(frame, {None if is_relay_silent else self.links.relay, *self._acting_relays})
         self._monitor.record_bid((bid.solve, bid.round), self._clock.get_monotonic_ms())
         if (bid.solve, bid.round) == self._open_round_id:
             self._bid_frame = frame
         if self.on_bid_result is not None:
             self._tracked_bids.put(entry.digest, entry)
 
+    def close(self) -> None:
+        if self._row_timer is not None:
+            self._row_timer.cancel()
+        super().close()
+
     def handle_connect(self, validator: int) -> None:
         self._update_subscriptions()
+        if self._requested_solve == self._seen_solve >= 0:
+            self._send_frame(encode(RowRequest(self._requested_solve)), [validator])
         super().handle_connect(validator)
 
     def handle_disconnect(self, validator: int) -> None:
@@ -130,7 +146,7 @@ class SiteClient(Client):
         self._undelivered_request_count = 0
         self._update_subscriptions()
         if self._bid_frame is not None:
-            self._send_bid(self._bid_frame, {self.links.relay} - self._acting_relays)
+            self._send_frame(self._bid_frame, {self.links.relay} - self._acting_relays)
 
     def handle_update(self, validator: int, update: Update) -> None:
         if update.proof.header.context.height < self.height - MAX_UPDATE_LAG and not self._is_useful(update):
@@ -142,6 +158,8 @@ class SiteClient(Client):
             self._accept_row(header, update.schedule_row)
             if validator == self._default_relay != self.links.relay and self._open_round_id is None:
                 self._return_to_default_relay(header)
+        elif (schedule := header.outcome.schedule) and schedule.height > self._schedule_height:
+            self._request_row(schedule.solve)
         self._confirm_row()
         if update.request is not None:
             self._accept_request(header, update.request, validator == self.links.relay)
@@ -181,11 +199,26 @@ class SiteClient(Client):
             self._open_round_id = round_id
             self.request = self._request_arrival_ms = self._bid_frame = None
             self._acting_relays.clear()
+        if (latest := solve or header.outcome.schedule) and latest.solve > self._seen_solve:
+            self._seen_solve = latest.solve
+            if self._row_timer is not None:
+                self._row_timer.cancel()
+            timeout_ms = ROW_TIMEOUT_MS + ROW_TIMEOUT_MS_PER_SITE * len(self.verifier.genesis.sites)
+            self._row_timer = self._loop.call_later(timeout_ms / 1000, self._handle_row_timeout)
+
+    def _handle_row_timeout(self) -> None:
+        if self._open_round_id is not None or (self.row is not None and self.row.binding_interval is None):
+            self._request_row(self._seen_solve)
+
+    def _request_row(self, solve: int) -> None:
+        if solve > self._requested_solve:
+            self._requested_solve = solve
+            self._send_frame(encode(RowRequest(solve)), self.links.connections)
 
     def _add_acting_relay(self, validator: int) -> None:
         """A relay that delivers the requests gets the bid too, so a standby that lies gains only a copy."""
         if self._bid_frame is not None:
-            self._send_bid(self._bid_frame, {validator} - {self.links.relay, *self._acting_relays})
+            self._send_frame(self._bid_frame, {validator} - {self.links.relay, *self._acting_relays})
         self._acting_relays.add(validator)
 
     def _accept_request(self, header: Header, inclusion: Inclusion, is_from_relay: bool) -> None:
@@ -240,6 +273,8 @@ class SiteClient(Client):
                 if self.links.relay == self._default_relay:
                     self._return_policy.record_failure(self._open_round_id[0])
                 self.links.demote_relay()
+                if self._undelivered_request_count and not self._acting_relays:
+                    self._request_row(self._open_round_id[0])
         self._on_change()
 
     def _update_subscriptions(self) -> None:
@@ -250,7 +285,7 @@ class SiteClient(Client):
                 self._subscriptions[validator] = subscription
                 links.connections[validator].send(encode(subscription))
 
-    def _send_bid(self, frame: bytes, validators: Iterable[int | None]) -> None:
+    def _send_frame(self, frame: bytes, validators: Iterable[int | None]) -> None:
         for validator in validators:
             if validator is not None and (connection := self.links.connections.get(validator)):
                 connection.send(frame)

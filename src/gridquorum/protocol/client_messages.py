@@ -70,7 +70,13 @@ class StatusRequest(Record, frozen=True, tag=4):
     request_id: Counter
 
 
-ClientMessage = Subscribe | Submit | Read | StatusRequest
+class RowRequest(Record, frozen=True, tag=5):
+    """Asks a standby for the site's row once this solve is published, since the relay may withhold it."""
+
+    solve: Counter
+
+
+ClientMessage = Subscribe | Submit | Read | StatusRequest | RowRequest
 
 
 class Receipt(Record, frozen=True):

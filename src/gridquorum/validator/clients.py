@@ -11,6 +11,7 @@ from gridquorum.protocol.client_messages import (
     Read,
     Receipt,
     Refusal,
+    RowRequest,
     Subscribe,
 )
 from gridquorum.protocol.encoding import Digest
@@ -25,16 +26,17 @@ from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.reads import CACHED_DOCUMENT_COUNT, DocumentCache, answer_read
 from gridquorum.validator.sessions import SessionTable
 from gridquorum.validator.timer import Timer
-from gridquorum.validator.updates import UpdateBuilder
+from gridquorum.validator.updates import Session, UpdateBuilder
 
 # Ranking all sessions takes milliseconds in a large district, and a faulty peer can go down at any rate.
 MIN_RANKING_INTERVAL_MS: Final = 50.0
 RANKING_INTERVAL_MS_PER_SESSION: Final = 0.02
-# Only the first standby serves a site after one missed round: f more updates would amplify an overload.
+# Only the first standby sends each row, or serves a site after one missed round: f more updates would
+# amplify an overload.
 FIRST_STANDBY_RANK: Final = 1
 # A standby gives a site's relay this many times longer to deliver a schedule that does not bind yet.
 UNBOUND_SCHEDULE_DELAY_FACTOR: Final = 4
-# A validator is a standby for a third of the sites, and their rows must not keep it from the next block.
+# A third of the sites can ask a standby for their rows, which must not keep it from the next block.
 MAX_STANDBY_ROWS_PER_STEP: Final = 256
 # A site that has missed more rounds than it takes to change relay is silent, and gets fewer updates.
 FAILOVER_ROUND_COUNT: Final = 16
@@ -55,6 +57,15 @@ def _compute_rank(subscription: Subscribe | None, down_validators: Set[int]) -> 
         return 0
     preferred = subscription.preferred_validators
     return sum(item not in down_validators for item in preferred) if preferred else MAX_VALIDATOR_COUNT
+
+
+def _is_row_due(session: Session, state: market.State) -> bool:
+    """A site whose bid is in the schedule knows of that solve, and can ask. A held one may not."""
+    schedule, site = state.schedule, session.subscription.site if session.subscription else None
+    if schedule is None or site is None or not session.lacks_schedule(schedule.reference):
+        return False
+    is_expected = session.rank <= FIRST_STANDBY_RANK or session.requested_solve == schedule.plan.solve
+    return is_expected or (site < len(schedule.plan.rounds) and not schedule.plan.rounds[site])
 
 
 def _has_schedule_news(executed: ExecutedBlock) -> bool:
@@ -88,6 +99,10 @@ class ClientService:
                 is_first = session.subscription is None
                 self._set_subscription(client, message)
                 if is_first or session.rank == 0:
+                    self._push_tip([client])
+            case RowRequest():
+                session.requested_solve, schedule = message.solve, self._chain.tip.header.outcome.schedule
+                if schedule and schedule.solve >= message.solve and session.lacks_schedule(schedule):
                     self._push_tip([client])
             case Read():
                 self._outbox.send_to_client(
@@ -134,7 +149,10 @@ class ClientService:
             if clients and self._chain.height and (tip.header.outcome.open_solve or _has_schedule_news(tip)):
                 self._push_tip(clients)
         if self._standby_deadline_ms is not None and timer.has_passed(self._standby_deadline_ms):
-            self._standby_deadline_ms, self._unchecked_clients = None, list(self._sessions)
+            self._standby_deadline_ms, state = None, self._chain.tip.state
+            self._unchecked_clients = [
+                key for key, item in self._sessions.items() if _is_row_due(item, state)
+            ]
         if self._unchecked_clients:
             self._push_missing_rows()
             timer.request_wake(timer.now_ms)

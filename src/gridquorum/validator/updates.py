@@ -28,6 +28,8 @@ class Session:
     schedule_height: int = 0
     # The same, for a header that also says from which interval that schedule binds.
     binding_schedule_height: int = 0
+    # Of this client's latest RowRequest.
+    requested_solve: int | None = None
     # The epoch up to which this client was sent the handovers.
     epoch: int = 0
     awaited_digests: BoundedMap[Digest, None] = field(
