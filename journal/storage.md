@@ -128,3 +128,26 @@ encoded once, and sent as stored, at about a third of that size. It is still has
 | --- | --- |
 | Recycled log segments (the steady state) | 1.9-2.5 |
 | New log segments (until the first segment is dropped) | 4.2-5.3 |
+
+## One site's leaf from the archive
+
+A statement reads one bill per interval, one row per schedule, and the readings at each boundary. For each, a validator rebuilt all of the document's
+leaves or the block's entries, and hashed them, on its event loop. So one site's day cost as much as the district's: by extrapolation 150 s at 40,000 sites.
+
+| Option | Verdict |
+| --- | --- |
+| The agent keeps the proofs that it receives | Not built. It never sees its meter's receipts, and a statement must also work without the agent's disk. |
+| Chunks striped by site range | Not built. An entry's siblings in its block's tree are of any sites, so it would help only rows and bills. |
+| Bills that name the height of their closing reading | Not built. It saves blocks, not the cost of one. |
+| **Keep the digest of every subtree of 64 leaves, and unpack only the tracks that are read** | 0.5 bytes per item |
+
+CPU time in ms at 8,000 sites, one run on a busy machine; the chunk is not cached:
+
+| Read | Whole | One subtree |
+| --- | --- | --- |
+| A row | 63 to 68 | 4.3 to 4.9 |
+| An entry of a full round | 97 | 7 |
+| A reading | 29 and 56 | 6 and 20 |
+
+It is still linear, since a chunk's columns are decompressed whole, but at zstd's speed instead of the interpreter's. Rebuilding a whole schedule
+became a tenth slower (50 to 56 ms), for the gather. The archive grew by 0.3%.

@@ -147,6 +147,12 @@ class FakeLedger:
     def read_block(self, height):
         return self.blocks.get(height)
 
+    def prove_leaves(self, height, document, indexes):
+        return None
+
+    def prove_entries(self, height, keys):
+        return None
+
     def read_documents(self, height):
         return self.blocks[height].documents if height in self.blocks else None
 

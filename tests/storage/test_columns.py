@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode, encode_power_vector
-from gridquorum.protocol.merkle import hash_leaf
+from gridquorum.protocol.merkle import Document, hash_leaf
 from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, VECTOR_SHAPE
@@ -91,6 +91,23 @@ ITEMS = st.lists(st.builds(bytes.__add__, PREFIXES, PAYLOADS), max_size=6)
 @given(st.lists(st.tuples(ITEMS, ITEMS), max_size=12), st.sampled_from([0, 35 * INTERVAL_MS]))
 def test_any_entries_and_leaves_survive_sealing(contents, period_ms):
     seal_blocks(create_blocks(contents, period_ms))
+
+
+@create_settings(20)
+@given(st.lists(st.tuples(ITEMS.filter(len), st.sampled_from([64, 65, 72, 129, 513, 600])), max_size=6))
+def test_sealed_blocks_prove_single_entries_and_leaves_like_their_whole_trees(patterns):
+    contents = [[(items * count)[:count]] * 2 for items, count in patterns]
+    blocks = create_blocks(contents, INTERVAL_MS)
+    reader, keys = ArchiveReader(seal_blocks(blocks), DISTRICT, len(HEIGHTS)), {b"k" * 32, b"absent"}
+    for height, (items, _) in enumerate(contents, FIRST_COLUMNAR_HEIGHT):
+        document, indexes = Document(items), [0, 63, 64, len(items) - 1]
+        if len(items) == 64:
+            assert reader.prove_leaves(height, 0, indexes) is reader.prove_entries(height, keys) is None
+            continue
+        inclusions = reader.prove_leaves(height, 0, [*indexes, len(items)])
+        assert inclusions == tuple(map(document.get_inclusion, indexes))
+        own_indexes = [index for index, item in enumerate(items) if item[:32] in keys]
+        assert reader.prove_entries(height, keys) == tuple(map(document.get_inclusion, own_indexes))
 
 
 def test_chained_readings_cost_little_beyond_their_signatures():

@@ -12,7 +12,7 @@ from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.merkle import Document
-from gridquorum.validator.reads import Ledger, answer_read
+from gridquorum.validator.reads import CACHED_DOCUMENT_COUNT, DocumentCache, Ledger, answer_read
 
 
 class CopyReader(Reader):
@@ -24,6 +24,7 @@ class CopyReader(Reader):
         self._directories = directories
         self._rosters: dict[int, Roster] = {}
         self._copies: dict[int, LedgerCopy] = {}
+        self._documents = DocumentCache(CACHED_DOCUMENT_COUNT)
 
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult:
         genesis = self._verifier.genesis
@@ -35,7 +36,8 @@ class CopyReader(Reader):
         history = self._copies[validator].reader.history
         if validator not in self._rosters:
             self._rosters[validator] = _load_roster(genesis, history)
-        answer = answer_read(Read(0, query, height), self._key.public_key, history, self._rosters[validator])
+        read, roster = Read(0, query, height), self._rosters[validator]
+        answer = answer_read(read, self._key.public_key, history, roster, self._documents)
         if isinstance(answer, ReadFailure):
             raise ReadError(answer.cause)
         return answer

@@ -1,6 +1,6 @@
 """Merkle trees, by which a reader checks its own entry, request or row without seeing the others."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 from hashlib import sha256
 from typing import Annotated, Final, TypeVar
 
@@ -15,6 +15,8 @@ LeafT = TypeVar("LeafT")
 FANOUT: Final = 8
 MAX_DEPTH: Final = 8
 _GROUP_SIZE: Final = FANOUT * DIGEST_SIZE
+# Whoever keeps the digest of each subtree with this many leaves can prove a leaf from its subtree alone.
+SUBTREE_LEAF_COUNT: Final = FANOUT**2
 SALT_SIZE: Final = 16
 # The first leaf of a schedule or of an interval's bills.
 SUMMARY_INDEX: Final = 0
@@ -75,14 +77,36 @@ def _hash_group(group: bytes) -> Digest:
     return sha256(b"\x01" + group).digest()
 
 
+def _hash_level(level: bytes) -> bytes:
+    offsets = range(0, len(level), _GROUP_SIZE)
+    return b"".join([_hash_group(level[offset : offset + _GROUP_SIZE]) for offset in offsets])
+
+
+def hash_subtrees(leaves: Sequence[bytes]) -> bytes:
+    """Return the digests of the tree's subtrees; none if it has only one."""
+    if len(leaves) <= SUBTREE_LEAF_COUNT:
+        return b""
+    return _hash_level(_hash_level(b"".join(map(hash_leaf, leaves))))
+
+
+def prove_leaf(
+    index: int, read_leaves: Callable[[slice], Sequence[bytes]], subtree_digests: bytes
+) -> Inclusion:
+    subtree, offset = divmod(index, SUBTREE_LEAF_COUNT)
+    leaves = read_leaves(slice(index - offset, index - offset + SUBTREE_LEAF_COUNT))
+    digests, start = b"".join(map(hash_leaf, leaves)), offset // FANOUT * _GROUP_SIZE
+    upper_groups = MerkleTree([subtree_digests]).get_path(subtree).groups
+    groups = (digests[start : start + _GROUP_SIZE], _hash_level(digests), *upper_groups)
+    return Inclusion(leaves[offset], Path(index, groups))
+
+
 class MerkleTree:
     def __init__(self, leaf_digests: Iterable[Digest]) -> None:
         level = b"".join(leaf_digests)
         self._levels: list[bytes] = []
         while len(level) > DIGEST_SIZE:
             self._levels.append(level)
-            offsets = range(0, len(level), _GROUP_SIZE)
-            level = b"".join([_hash_group(level[offset : offset + _GROUP_SIZE]) for offset in offsets])
+            level = _hash_level(level)
         self.root: Digest = level or ZERO_DIGEST
 
     def get_path(self, index: int) -> Path:

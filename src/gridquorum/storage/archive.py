@@ -6,7 +6,7 @@ and the bodies of some blocks as three streams, so that each can be read without
 """
 
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from typing import Any, Final, NamedTuple, TypeVar
 from zlib import crc32
@@ -20,6 +20,7 @@ from gridquorum.storage.chunks import (
     ChunkWriter,
     Documents,
     DocumentStream,
+    Inclusions,
     PlainStream,
     decode_bases,
 )
@@ -124,10 +125,28 @@ class ArchiveReader:
         return self._read_item(height, self._read_header)
 
     def read_documents(self, height: int) -> Documents:
-        return self._read_item(height, self._read_documents)
+        return self._read_item(height, lambda chunk, index: self._load_documents(chunk).read_item(index))
 
     def read_batches(self, height: int) -> tuple[Batch, ...]:
-        return self._read_item(height, self._read_batches)
+        return self._read_item(height, lambda chunk, index: self._load_bodies(chunk).read_item(index))
+
+    def prove_leaves(self, height: int, document: int, leaf_indexes: Collection[int]) -> Inclusions:
+        def prove(chunk: _Chunk, index: int) -> Inclusions:
+            stream = self._load_documents(chunk)
+            return (
+                None
+                if isinstance(stream, PlainStream)
+                else stream.prove_leaves(index, document, leaf_indexes)
+            )
+
+        return self._read_item(height, prove)
+
+    def prove_entries(self, height: int, keys: Collection[bytes]) -> Inclusions:
+        def prove(chunk: _Chunk, index: int) -> Inclusions:
+            stream = self._load_bodies(chunk)
+            return None if isinstance(stream, PlainStream) else stream.prove_entries(index, keys)
+
+        return self._read_item(height, prove)
 
     def read_last_height(self, heights: range) -> int:
         """A segment can be sealed before it is finished. Of an unreadable one, only the start is certain."""
@@ -170,7 +189,7 @@ class ArchiveReader:
             "headers", chunk.headers, lambda data: PlainStream(data, CertifiedHeader)
         ).read_item(index)
 
-    def _read_documents(self, chunk: _Chunk, index: int) -> Documents:
+    def _load_documents(self, chunk: _Chunk) -> DocumentStream | PlainStream[Documents]:
         def decode_stream(data: bytes) -> DocumentStream | PlainStream[Documents]:
             return (
                 DocumentStream(data, self._load_bases(chunk.bases))
@@ -178,9 +197,9 @@ class ArchiveReader:
                 else PlainStream(data, Documents)
             )
 
-        return self._load_stream("documents", chunk.documents, decode_stream).read_item(index)
+        return self._load_stream("documents", chunk.documents, decode_stream)
 
-    def _read_batches(self, chunk: _Chunk, index: int) -> _Batches:
+    def _load_bodies(self, chunk: _Chunk) -> BodyStream | PlainStream[_Batches]:
         def decode_stream(data: bytes) -> BodyStream | PlainStream[_Batches]:
             return (
                 BodyStream(data, self._load_bases(chunk.bases))
@@ -188,7 +207,7 @@ class ArchiveReader:
                 else PlainStream(data, _Batches)
             )
 
-        return self._load_stream("bodies", chunk.bodies, decode_stream).read_item(index)
+        return self._load_stream("bodies", chunk.bodies, decode_stream)
 
     def _load_bases(self, stream: _Stream) -> UnpackedBases:
         return self._load_stream("bases", stream, decode_bases)

@@ -4,17 +4,19 @@ Blocks of rules version 1 keep the format of release 0.1.0, plain zstd, because 
 release until a later block is finalized. Chunks of later blocks are columnar.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
-from itertools import accumulate
+from itertools import accumulate, islice
 from typing import Final, Generic, NamedTuple, TypeVar
 
 import zstandard
 from msgspec import Raw
+from msgspec.structs import replace
 
 from gridquorum.protocol.blocks import Batch, FinalizedBlock, Header
 from gridquorum.protocol.encoding import Counter, Index, Record, decode, encode
 from gridquorum.protocol.errors import DecodeError
+from gridquorum.protocol.merkle import Inclusion, hash_subtrees, prove_leaf
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.columns import Bases, ColumnReader, Columns, ColumnWriter, PackedBases, UnpackedBases
@@ -22,6 +24,8 @@ from gridquorum.storage.deltas import COMPRESSION_LEVEL
 
 T = TypeVar("T")
 Documents = tuple[tuple[bytes, ...], ...]
+# None if the tree has no stored subtree digests, so that it must be read whole.
+Inclusions = tuple[Inclusion, ...] | None
 
 # Larger chunks compress better, but a read at a random height unpacks a whole one. Within these limits a
 # chunk holds about five minutes of readings, so that most of them follow their predecessor.
@@ -40,6 +44,8 @@ class _Group(Record, frozen=True):
     relay: Index = 0
     sequence: Counter = 0
     forged_indexes: tuple[Index, ...] = ()
+    # Of the document's tree; in a block's first batch, of the tree of all its entries.
+    subtree_digests: bytes = b""
 
 
 class CertifiedHeader(NamedTuple):
@@ -74,13 +80,13 @@ class ChunkWriter:
             self._documents.append(documents)
             self._bodies.append(batches)
             return
-        self._documents.append([_Group(len(leaves)) for leaves in documents])
-        self._bodies.append(
-            [
-                _Group(len(batch.entry_bytes), batch.relay, batch.sequence, batch.forged_indexes)
-                for batch in batches
-            ]
-        )
+        self._documents.append([_Group(len(item), subtree_digests=hash_subtrees(item)) for item in documents])
+        groups = [
+            _Group(len(batch.entry_bytes), batch.relay, batch.sequence, batch.forged_indexes)
+            for batch in batches
+        ]
+        digests = hash_subtrees([entry for batch in batches for entry in batch.entry_bytes])
+        self._bodies.append([*(replace(group, subtree_digests=digests) for group in groups[:1]), *groups[1:]])
         # A plan starts with the interval after the one in which it is made.
         first_interval = header.context.time_ms // INTERVAL_MS + 1
         for leaves in documents:
@@ -124,15 +130,35 @@ class _ColumnarStream:
 
     def _read_groups(self, index: int) -> Iterator[tuple[_Group, tuple[bytes, ...]]]:
         with _convert_errors():
-            start = self._starts[index]
+            items = iter(self._reader.read_items(self._get_span(index)))
             for group in self._groups[index]:
-                yield group, self._reader.read_items(range(start, start + group.item_count))
-                start += group.item_count
+                yield group, tuple(islice(items, group.item_count))
+
+    def _get_span(self, index: int) -> range:
+        return range(self._starts[index], self._starts[index + 1])
+
+    def _prove_items(self, span: range, indexes: Iterable[int], digests: bytes) -> tuple[Inclusion, ...]:
+        def read_leaves(part: slice) -> tuple[bytes, ...]:
+            return self._reader.read_items(span[part])
+
+        return tuple(prove_leaf(index, read_leaves, digests) for index in indexes if index < len(span))
 
 
 class DocumentStream(_ColumnarStream):
     def read_item(self, index: int) -> Documents:
         return tuple(leaves for _, leaves in self._read_groups(index))
+
+    def prove_leaves(self, index: int, document: int, leaf_indexes: Iterable[int]) -> Inclusions:
+        with _convert_errors():
+            *earlier_groups, group = self._groups[index][: document + 1]
+            span = self._get_span(index)[sum(item.item_count for item in earlier_groups) :][
+                : group.item_count
+            ]
+            return (
+                self._prove_items(span, leaf_indexes, group.subtree_digests)
+                if group.subtree_digests
+                else None
+            )
 
 
 class BodyStream(_ColumnarStream):
@@ -141,6 +167,14 @@ class BodyStream(_ColumnarStream):
             Batch(group.relay, group.sequence, entries, group.forged_indexes)
             for group, entries in self._read_groups(index)
         )
+
+    def prove_entries(self, index: int, keys: Collection[bytes]) -> Inclusions:
+        with _convert_errors():
+            span = self._get_span(index)
+            if not (span and (digests := self._groups[index][0].subtree_digests)):
+                return None
+            indexes = [item - span.start for item in self._reader.find_entries(span, keys)]
+            return self._prove_items(span, indexes, digests)
 
 
 def decode_bases(data: bytes) -> UnpackedBases:

@@ -11,8 +11,10 @@ Each item belongs to a track: an entry to its signer's, and a leaf to that of it
 The format depends on no payload class, since it must outlast them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from enum import IntEnum
+from functools import cached_property
+from math import prod
 from typing import Final, Literal
 
 import numpy as np
@@ -35,6 +37,7 @@ from gridquorum.protocol.merkle import hash_leaf
 from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE, Int64Array
 from gridquorum.storage.deltas import (
     Matrix,
+    PackedRows,
     PackedValues,
     add_predecessors,
     compress_column,
@@ -50,6 +53,7 @@ _READING_HEADER: Final = encode((_READING_TAG, 0, 0, 0, 0))[:2]
 _decode_reading: Final = get_decoder(
     tuple[Literal[5], Counter, Counter, tuple[Counter, Counter, Counter, Counter], Digest]
 )
+_VECTOR_VALUE_COUNT: Final = prod(VECTOR_SHAPE)
 # The sequence number, the time and four registers.
 _READING_NUMBER_COUNT: Final = 6
 
@@ -112,8 +116,14 @@ class Bases:
 class UnpackedBases:
     def __init__(self, packed: PackedBases) -> None:
         self.keys = packed.keys
-        self.vectors = unpack_values(packed.vectors, (len(self.keys), *VECTOR_SHAPE))
-        np.cumsum(self.vectors, -1, out=self.vectors)
+        self._differences = PackedRows(packed.vectors, len(self.keys), _VECTOR_VALUE_COUNT)
+
+    def read_vectors(self, tracks: Int64Array) -> Matrix:
+        differences = self._differences.read_rows(tracks).reshape(-1, *VECTOR_SHAPE)
+        return np.cumsum(differences, -1, out=differences)
+
+    def find_tracks(self, keys: Iterable[bytes]) -> list[int]:
+        return [self.keys.index(key) for key in keys if key in self.keys]
 
 
 class ColumnWriter:
@@ -184,19 +194,22 @@ class ColumnReader:
     """Rebuilds only the items that are read. Inconsistent columns raise LookupError or ValueError."""
 
     def __init__(self, columns: Columns, bases: UnpackedBases) -> None:
-        self._columns, self._keys = columns, bases.keys
+        self._columns, self._bases = columns, bases
         self._kinds = zstandard.decompress(columns.kinds)
         self._remainders = decode(zstandard.decompress(columns.remainders), list[bytes])
         kinds = np.frombuffer(self._kinds, np.uint8)
         # By item, and then by kind: the number of earlier items.
         is_kind = kinds[:, None] == np.arange(len(_Kind))
         self._counts = is_kind.cumsum(0, np.int32) - is_kind
-        self._tracks = unpack_values(columns.tracks, (len(kinds) - self._kinds.count(_Kind.WHOLE),))
-        vector_tracks, reading_tracks = _split_tracks(self._tracks, self._kinds)
-        deltas = unpack_values(columns.vectors, (len(vector_tracks), *VECTOR_SHAPE))
-        self._vectors = add_predecessors(deltas, vector_tracks, bases.vectors)
-        _rotate_vectors(self._vectors, -unpack_values(columns.rotations, (len(vector_tracks),)))
-        deltas = unpack_values(columns.reading_numbers, (_READING_NUMBER_COUNT, len(reading_tracks))).T
+        self._tracks = unpack_values(columns.tracks, len(kinds) - self._kinds.count(_Kind.WHOLE))
+        self._vector_tracks, reading_tracks = _split_tracks(self._tracks, self._kinds)
+        vector_count = len(self._vector_tracks)
+        self._rotations = unpack_values(columns.rotations, vector_count)
+        # Its pages take memory only once they are written.
+        self._vectors = np.empty((vector_count, *VECTOR_SHAPE), "<i4")
+        self._is_track_loaded = np.zeros(len(bases.keys), np.bool_)
+        deltas = unpack_values(columns.reading_numbers, _READING_NUMBER_COUNT * len(reading_tracks))
+        deltas = deltas.reshape(_READING_NUMBER_COUNT, -1).T
         self._reading_numbers = add_predecessors(deltas, reading_tracks)
         # By item: for a reading, the index of its track's previous one.
         self._predecessors, indexes = np.full(len(kinds), -1), np.flatnonzero(kinds >= _Kind.READING)
@@ -205,7 +218,34 @@ class ColumnReader:
         self._digests: dict[int, Digest] = {}
 
     def read_items(self, indexes: range) -> tuple[bytes, ...]:
+        is_vector = np.frombuffer(self._kinds, np.uint8)[indexes.start : indexes.stop] == _Kind.VECTOR
+        tracks = self._vector_tracks[self._counts[indexes.start : indexes.stop, _Kind.VECTOR][is_vector]]
+        if not (is_loaded := self._is_track_loaded[tracks]).all():
+            self._load_tracks(np.unique(tracks[~is_loaded]))
         return tuple(map(self._read_item, indexes))
+
+    def find_entries(self, indexes: range, keys: Collection[bytes]) -> list[int]:
+        """Return those of `indexes` whose signer is one of `keys`."""
+        span = np.arange(indexes.start, indexes.stop)
+        is_whole = np.frombuffer(self._kinds, np.uint8)[span] == _Kind.WHOLE
+        whole, tracked = span[is_whole].tolist(), span[~is_whole]
+        tracks = self._tracks[tracked - self._counts[tracked, _Kind.WHOLE]]
+        found: list[int] = tracked[np.isin(tracks, self._bases.find_tracks(keys))].tolist()
+        return sorted(found + [index for index in whole if self._read_item(index)[:SIGNATURE_OFFSET] in keys])
+
+    @cached_property
+    def _vector_deltas(self) -> PackedRows:
+        return PackedRows(self._columns.vectors, len(self._vectors), _VECTOR_VALUE_COUNT)
+
+    def _load_tracks(self, tracks: Int64Array) -> None:
+        """Rebuild all vectors of `tracks`, which ascend."""
+        indexes = np.flatnonzero(np.isin(self._vector_tracks, tracks))
+        rows = np.flatnonzero(np.isin(np.sort(self._vector_tracks), tracks))
+        deltas = self._vector_deltas.read_rows(rows).reshape(-1, *VECTOR_SHAPE)
+        positions = np.searchsorted(tracks, self._vector_tracks[indexes])
+        vectors = add_predecessors(deltas, positions, self._bases.read_vectors(tracks))
+        _rotate_vectors(vectors, -self._rotations[indexes])
+        self._vectors[indexes], self._is_track_loaded[tracks] = vectors, True
 
     def _read_item(self, index: int) -> bytes:
         missing_indexes = [index]
@@ -225,7 +265,7 @@ class ColumnReader:
         if kind == _Kind.WHOLE:
             return self._remainders[whole_count + vector_count]
         start = (index - whole_count) * SIGNATURE_SIZE
-        key: bytes = self._keys[self._tracks.item(index - whole_count)]
+        key: bytes = self._bases.keys[self._tracks.item(index - whole_count)]
         prefix = key + columns.signatures[start : start + SIGNATURE_SIZE]
         if kind == _Kind.VECTOR:
             head, header, tail = self._remainders[whole_count + vector_count].partition(_VECTOR_HEADER)

@@ -32,12 +32,28 @@ def pack_values(values: Matrix) -> PackedValues:
     return [compress_column(column.tobytes()) for column in (np.packbits(is_nonzero), *planes)]
 
 
-def unpack_values(packed: PackedValues, shape: tuple[int, ...]) -> Matrix:
-    bitmap, *planes = (np.frombuffer(zstandard.decompress(column), np.uint8) for column in packed)
-    zigzag = np.stack(planes, 1).view(f"<u{len(planes)}").ravel()
-    values = np.zeros(shape, f"<i{len(planes)}")
-    is_nonzero = np.unpackbits(bitmap, count=values.size).view(np.bool_).reshape(shape)
-    values[is_nonzero] = ((zigzag >> 1) ^ -(zigzag & 1)).view(values.dtype)
+class PackedRows:
+    """Packed values in rows, of which only those that are read get unpacked."""
+
+    def __init__(self, packed: PackedValues, row_count: int, row_size: int) -> None:
+        """Raises ValueError unless `row_size` is a multiple of 8, or there is one row."""
+        bitmap, *self._planes = (np.frombuffer(zstandard.decompress(column), np.uint8) for column in packed)
+        self._bitmap, self._row_size = bitmap.reshape(row_count, -(-row_size // 8)), row_size
+        self._counts = np.bitwise_count(self._bitmap).sum(1, np.int64)
+        self._stops = self._counts.cumsum()
+
+    def read_rows(self, rows: Int64Array) -> Matrix:
+        counts, size = self._counts[rows], len(self._planes)
+        indexes = np.repeat(self._stops[rows] - counts.cumsum(), counts) + np.arange(counts.sum())
+        zigzag = np.stack([plane[indexes] for plane in self._planes], 1).view(f"<u{size}").ravel()
+        values = np.zeros((len(rows), self._row_size), f"<i{size}")
+        is_nonzero = np.unpackbits(self._bitmap[rows], 1, self._row_size).view(np.bool_)
+        values[is_nonzero] = ((zigzag >> 1) ^ -(zigzag & 1)).view(values.dtype)
+        return values
+
+
+def unpack_values(packed: PackedValues, count: int) -> Matrix:
+    values: Matrix = PackedRows(packed, 1, count).read_rows(np.zeros(1, np.int64))[0]
     return values
 
 

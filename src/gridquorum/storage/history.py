@@ -1,13 +1,13 @@
 """The finalized blocks by height, wherever they are: in the log, in the archive, or missing."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import NamedTuple, TypeVar
 
 from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header
 from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
 from gridquorum.storage.archive import ArchiveReader
-from gridquorum.storage.chunks import CertifiedHeader, Documents
+from gridquorum.storage.chunks import CertifiedHeader, Documents, Inclusions
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.errors import DamageError
 from gridquorum.storage.frames import Location, Segment, read_payload
@@ -69,6 +69,14 @@ class History:
     def read_documents(self, height: int) -> Documents | None:
         return self._try_read(self._load_documents, height)
 
+    def prove_leaves(self, height: int, document: int, indexes: Collection[int]) -> Inclusions:
+        """Return None unless the archive can do that without reading the whole document."""
+        return self._try_sealed_read(lambda item: self.archive.prove_leaves(item, document, indexes), height)
+
+    def prove_entries(self, height: int, keys: Collection[bytes]) -> Inclusions:
+        """Likewise, for the entries that `keys` have signed."""
+        return self._try_sealed_read(lambda item: self.archive.prove_entries(item, keys), height)
+
     def read_header(self, height: int) -> Header | None:
         certified = self._try_read(self._load_header, height)
         return certified.header if certified else None
@@ -107,6 +115,9 @@ class History:
 
     def _load_frame(self, location: Location, expected_type: type[T]) -> T:
         return decode(read_payload(self._disk, self.segments, location), expected_type)
+
+    def _try_sealed_read(self, load: Callable[[int], T], height: int) -> T | None:
+        return None if height in self.logged else self._try_read(load, height)
 
     def _try_read(self, load: Callable[[int], T], height: int) -> T | None:
         if not 1 <= height <= self.height:

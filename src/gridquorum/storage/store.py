@@ -5,7 +5,7 @@ the manifest, and only then drops log segments. After a StorageError the store m
 """
 
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Final
@@ -19,7 +19,7 @@ from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage import snapshots
 from gridquorum.storage.archive import list_archive_segments
-from gridquorum.storage.chunks import Documents
+from gridquorum.storage.chunks import Documents, Inclusions
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import TEMPORARY_SUFFIX
 from gridquorum.storage.errors import DamageError, StorageError
@@ -144,6 +144,12 @@ class Store:
 
     def read_documents(self, height: int) -> Documents | None:
         return self._history.read_documents(height)
+
+    def prove_leaves(self, height: int, document: int, indexes: Collection[int]) -> Inclusions:
+        return self._history.prove_leaves(height, document, indexes)
+
+    def prove_entries(self, height: int, keys: Collection[bytes]) -> Inclusions:
+        return self._history.prove_entries(height, keys)
 
     def get_gap(self, height: int | None = None) -> range | None:
         """The run of missing or damaged heights that has `height`; by default the highest run."""

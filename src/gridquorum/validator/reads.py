@@ -1,5 +1,6 @@
 """Answers an authenticated member's reads from the finalized ledger."""
 
+from collections.abc import Collection
 from typing import Final, Protocol
 
 from msgspec import structs
@@ -13,7 +14,7 @@ from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
-from gridquorum.storage.chunks import Documents
+from gridquorum.storage.chunks import Documents, Inclusions
 
 # By root.
 DocumentCache = BoundedMap[Digest, Document]
@@ -34,6 +35,10 @@ class Ledger(Protocol):
     def read_proof(self, height: int) -> Proof | None: ...
 
     def read_documents(self, height: int) -> Documents | None: ...
+
+    def prove_leaves(self, height: int, document: int, indexes: Collection[int]) -> Inclusions: ...
+
+    def prove_entries(self, height: int, keys: Collection[bytes]) -> Inclusions: ...
 
 
 def answer_read(
@@ -91,12 +96,14 @@ def _read(
             return ReadResult(read.request_id, proof)
         documents = store.read_documents(schedule.height)
         return ReadResult(read.request_id, proof, schedule_leaves=documents[0]) if documents else None
-    if (finalized := store.read_block(proof.header.context.height)) is None:
+    height, own_keys = proof.header.context.height, get_own_keys(reader_key, roster.members)
+    if read.query is Query.OWN_ENTRIES and (inclusions := store.prove_entries(height, own_keys)) is not None:
+        return ReadResult(read.request_id, proof, entries=inclusions)
+    if (finalized := store.read_block(height)) is None:
         return None
     block = finalized.block
     if read.query is Query.BLOCK:
         return ReadResult(read.request_id, proof, batches=block.batches)
-    own_keys = get_own_keys(reader_key, roster.members)
     inclusions = tuple(
         Inclusion(entry.data, block.entry_tree.get_path(index))
         for index, entry in enumerate(block.entries)
@@ -124,10 +131,14 @@ def _read_leaves(
     if (reference := outcome.bills if is_bill else outcome.schedule) is None:
         return ReadResult(read.request_id, proof)
     if (document := cache.get(reference.root)) is None:
-        header, documents = store.read_header(reference.height), store.read_documents(reference.height)
-        if header is None or not documents:
+        if (header := store.read_header(reference.height)) is None:
             return None
-        document = Document(documents[header.document_roots.index(reference.root)])
+        document_index = header.document_roots.index(reference.root)
+        if (inclusions := store.prove_leaves(reference.height, document_index, indexes)) is not None:
+            return ReadResult(read.request_id, proof, own_leaves=inclusions)
+        if not (documents := store.read_documents(reference.height)):
+            return None
+        document = Document(documents[document_index])
         cache.put(document.root, document)
     # A document from before a site joined has no leaf for it.
     inclusions = tuple(document.get_inclusion(index) for index in indexes if index < len(document.leaves))
