@@ -21,6 +21,8 @@ class Input:
         return f"{type(self).__name__}({self.dtype}, {self.axis}, {self.row_shape})"
 
     def convert(self, array: NDArray[Any]) -> NDArray[Any]:
+        if array.dtype is self.dtype and array.flags.c_contiguous:
+            return array
         return array.astype(self.dtype, "C", "safe", copy=False)
 
 
@@ -51,29 +53,31 @@ def list_declarations(function: Callable[..., None]) -> list[Input | None]:
     return [None if item.annotation is int else get_args(item.annotation)[-1] for item in parameters]
 
 
-def check_arguments(
-    declarations: Sequence[Input | None], start: int, stop: int, arguments: Sequence[Any]
-) -> list[Any]:
-    """Return the arguments with contiguous arrays. Raises ValueError if they contradict `declarations`."""
-    checked: list[Any] = []
-    lengths: dict[str | int, int] = {}
-    for declaration, value in zip(declarations, arguments, strict=True):
-        if declaration is not None:
-            value = declaration.convert(value)
-            axis = declaration.axis
-            shape = (
-                axis if isinstance(axis, int) else lengths.setdefault(axis, len(value)),
-                *declaration.row_shape,
-            )
-            if value.shape != shape:
-                raise ValueError(f"an array for {declaration} has shape {value.shape}, not {shape}")
-        checked.append(value)
-    if not 0 <= start <= stop <= lengths[RANGE_AXIS]:
-        raise ValueError(f"the range from {start} to {stop} is not within {lengths[RANGE_AXIS]} rows")
-    for declaration, value in zip(declarations, checked, strict=True):
-        if not isinstance(declaration, Indexes) or not len(value):
-            continue
-        # A negative index becomes the largest.
-        if value.view(np.uint64).max() >= (length := lengths[declaration.target_axis]):
-            raise ValueError(f"an index is not within the {length} items of {declaration.target_axis}")
-    return checked
+class Signature:
+    """The declarations of one kernel, arranged so that checking a call takes little time."""
+
+    def __init__(self, function: Callable[..., None]) -> None:
+        self.declarations = list_declarations(function)
+        self.arrays = [(index, item) for index, item in enumerate(self.declarations) if item]
+        self._indexes = [(index, item) for index, item in self.arrays if isinstance(item, Indexes)]
+        self._fixed_lengths = {item.axis: item.axis for _, item in self.arrays if isinstance(item.axis, int)}
+
+    def check_arguments(self, start: int, stop: int, arguments: Sequence[Any]) -> list[Any]:
+        """Return the arguments with contiguous arrays. Raises ValueError if they contradict a declaration."""
+        if len(checked := list(arguments)) != len(self.declarations):
+            raise ValueError(f"a kernel got {len(checked)} arguments, not {len(self.declarations)}")
+        lengths: dict[Any, int] = {**self._fixed_lengths}
+        for index, item in self.arrays:
+            shape = (value := item.convert(checked[index])).shape
+            if lengths.setdefault(item.axis, shape[0]) != shape[0] or shape[1:] != item.row_shape:
+                expected_shape = (lengths[item.axis], *item.row_shape)
+                raise ValueError(f"an array for {item} has shape {shape}, not {expected_shape}")
+            checked[index] = value
+        if not 0 <= start <= stop <= lengths[RANGE_AXIS]:
+            raise ValueError(f"the range from {start} to {stop} is not within {lengths[RANGE_AXIS]} rows")
+        for index, item in self._indexes:
+            # A negative index becomes the largest.
+            if len(value := checked[index]) and value.view(np.uint64).max() >= lengths[item.target_axis]:
+                length = lengths[item.target_axis]
+                raise ValueError(f"an index is not within the {length} items of {item.target_axis}")
+        return checked

@@ -2,6 +2,7 @@
 
 import ctypes
 import functools
+import struct
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
@@ -10,7 +11,7 @@ from typing import Any, Final, TypeVar, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.kernels.arguments import Input, Sum, check_arguments, list_declarations
+from gridquorum.kernels.arguments import Signature, Sum
 from gridquorum.kernels.loading import get_entry_point, register_kernel
 
 FunctionT = TypeVar("FunctionT", bound=Callable[..., None])
@@ -31,18 +32,18 @@ def set_thread_count(thread_count: int) -> None:
 
 def kernel(function: FunctionT) -> FunctionT:
     register_kernel(function)
-    declarations = list_declarations(function)
+    signature = Signature(function)
 
     @functools.wraps(function)
     def call_kernel(start: int, stop: int, *arguments: Any) -> None:
-        checked = check_arguments(declarations, start, stop, arguments)
+        checked = signature.check_arguments(start, stop, arguments)
         entry_point = get_entry_point(function)
         range_count = min(_thread_count, (stop - start) // MIN_ROW_COUNT_PER_THREAD)
         if _threads is None or range_count < 2:
-            _run_range(entry_point, start, stop, checked)
+            _run_range(entry_point, signature, start, stop, checked)
         else:
             limits = [start + (stop - start) * index // range_count for index in range(range_count + 1)]
-            _run_ranges(_threads, entry_point, list(pairwise(limits)), declarations, checked)
+            _run_ranges(_threads, entry_point, list(pairwise(limits)), signature, checked)
 
     return cast(FunctionT, call_kernel)
 
@@ -57,27 +58,33 @@ def call_function(address: int, *arguments: int) -> int:
     return int(ctypes.CFUNCTYPE(ctypes.c_int, *[ctypes.c_int64] * len(arguments))(address)(*arguments))
 
 
-def _run_range(entry_point: Callable[[bytes], None], start: int, stop: int, arguments: Sequence[Any]) -> None:
-    """The entry point takes one int64 array, in which an array argument is its address and its length."""
-    words = [start, stop]
-    for value in arguments:
-        words += (value.ctypes.data, len(value)) if isinstance(value, np.ndarray) else (value,)
-    entry_point(np.array(words, np.int64).tobytes())
+def _run_range(
+    entry_point: Callable[[bytes], None],
+    signature: Signature,
+    start: int,
+    stop: int,
+    arguments: Sequence[Any],
+) -> None:
+    """The entry point takes one int64 per argument. For an array that is the address of its object."""
+    words = list(arguments)
+    for index, _ in signature.arrays:
+        words[index] = id(words[index])
+    entry_point(struct.pack(f"{len(words) + 2}q", start, stop, *words))
 
 
 def _run_ranges(
     threads: ThreadPoolExecutor,
     entry_point: Callable[[bytes], None],
     ranges: Sequence[tuple[int, int]],
-    declarations: Sequence[Input | None],
+    signature: Signature,
     arguments: Sequence[Any],
 ) -> None:
-    sum_indexes = [index for index, declaration in enumerate(declarations) if isinstance(declaration, Sum)]
+    sum_indexes = [index for index, declaration in signature.arrays if isinstance(declaration, Sum)]
     calls = []
     for start, stop in ranges[1:]:
         own = [np.zeros_like(value) if i in sum_indexes else value for i, value in enumerate(arguments)]
-        calls.append((threads.submit(_run_range, entry_point, start, stop, own), own))
-    _run_range(entry_point, *ranges[0], arguments)
+        calls.append((threads.submit(_run_range, entry_point, signature, start, stop, own), own))
+    _run_range(entry_point, signature, *ranges[0], arguments)
     for future, own in calls:
         future.result()
         for index in sum_indexes:

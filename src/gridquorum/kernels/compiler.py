@@ -78,8 +78,13 @@ def _create_unpacker(declarations: list[Input | None]) -> Any:
                 arguments.append(next(words))
                 continue
             array = context.make_array(value_type)(context, builder)
-            data = builder.inttoptr(next(words), array.data.type)
-            shape = [next(words), *map(_WORD, item.row_shape)]
+            fields = builder.inttoptr(
+                builder.add(next(words), _WORD(object.__basicsize__)), _WORD.as_pointer()
+            )
+            # numpy's ABI: the data's address, the number of axes, and the address of their lengths.
+            data = builder.inttoptr(builder.load(fields), array.data.type)
+            lengths = builder.inttoptr(builder.load(builder.gep(fields, [_WORD(2)])), _WORD.as_pointer())
+            shape = [builder.load(lengths), *map(_WORD, item.row_shape)]
             strides = [_WORD(item.dtype.itemsize * prod(item.row_shape[axis:])) for axis in range(len(shape))]
             context.populate_array(
                 array, data=data, shape=shape, strides=strides, itemsize=item.dtype.itemsize, meminfo=None
