@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 
 from gridquorum.protocol.encoding import decode_power_vector, encode, encode_power_vector
 from gridquorum.protocol.entries import PAYLOAD_OFFSET, parse_entry, sign_entry
+from gridquorum.protocol.entry_scanner import IS_GUARANTEED, scan_entries
 from gridquorum.protocol.entry_table import EntryTable, check_signatures
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
@@ -42,7 +43,8 @@ def check_table(entry_bytes):
     bids, readings = table.read_bids(), table.read_readings()
     for row, index in enumerate(bids.indexes):
         numbers = bids.sites[row], bids.solves[row], bids.rounds[row]
-        assert entries[index].payload == Bid(*numbers, entries[index].payload.power_w, bids.has_notice[row])
+        flags = bids.has_notice[row], table.rows[index, IS_GUARANTEED]
+        assert entries[index].payload == Bid(*numbers, entries[index].payload.power_w, *flags)
         assert np.array_equal(bids.power_w[row], decode_power_vector(entries[index].payload.power_w))
     for row, index in enumerate(readings.indexes):
         numbers = readings.sequences[row], readings.times_ms[row], tuple(readings.registers_wh[row])
@@ -65,6 +67,16 @@ def test_valid_entries(entry_bytes):
     check_table(entry_bytes)
 
 
+@create_settings(50)
+@given(PAYLOADS)
+def test_no_bid_or_reading_of_this_release_is_left_to_msgspec(payload):
+    """A new field of either payload must be added to the scanner."""
+    _, _, unknown_count = scan_entries(
+        np.frombuffer(encode([bytes(PAYLOAD_OFFSET) + encode(payload)]), np.uint8)
+    )
+    assert unknown_count == 0
+
+
 @create_settings(300)
 @given(ENTRIES, st.data())
 def test_mutated_payload(entry, data):
@@ -75,7 +87,7 @@ def test_mutated_payload(entry, data):
 def test_every_truncation_and_every_changed_type_byte(entry):
     for size in range(len(entry)):
         check_table([entry[:size]])
-    for offset in (0, 40, 95, *range(PAYLOAD_OFFSET, min(len(entry), 130)), len(entry) - 1):
+    for offset in (0, 40, 95, *range(PAYLOAD_OFFSET, min(len(entry), 130)), len(entry) - 2, len(entry) - 1):
         for value in (0, 0x7F, 0x80, 0x94, 0x95, 0xC1, 0xC2, 0xC4, 0xC5, 0xCB, 0xCC, 0xCF, 0xD0, 0xD3, 0xFF):
             check_table([entry[:offset] + bytes([value]) + entry[offset + 1 :]])
 

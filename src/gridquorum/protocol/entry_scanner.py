@@ -19,7 +19,7 @@ ByteArray = NDArray[np.uint8]
 
 # The columns of an entry's row. Its field is a bid's vector, or a reading's previous digest.
 START, SIZE, KIND, FIELD_OFFSET, FIELD_SIZE, FIRST_NUMBER = range(6)
-SITE, SOLVE, ROUND, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 4)
+SITE, SOLVE, ROUND, HAS_NOTICE, IS_GUARANTEED = range(FIRST_NUMBER, FIRST_NUMBER + 5)
 # A reading has six numbers.
 COLUMN_COUNT: Final = FIRST_NUMBER + 6
 # An entry's KIND is its payload's tag.
@@ -79,11 +79,18 @@ def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
     row[SITE], offset = _read_number(data, start + PAYLOAD_OFFSET + 2, end, 31)
     row[SOLVE], offset = _read_number(data, offset, end, 60)
     row[ROUND], offset = _read_number(data, offset, end, 60)
-    size, notice = end - offset - 4, data[end - 1]
-    if size < VECTOR32_SIZE or size > MAX_POWER_VECTOR_SIZE or notice < _FALSE or notice > _TRUE:
+    if offset + 3 > end or data[offset] != _BIN16:
         return False
-    row[FIELD_OFFSET], row[FIELD_SIZE], row[HAS_NOTICE] = offset + 3 - start, size, notice - _FALSE
-    return bool(data[offset] == _BIN16 and data[offset + 1] == size >> 8 and data[offset + 2] == size & 255)
+    row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 3 - start, 256 * data[offset + 1] + data[offset + 2]
+    # The flags follow, unless they are left at their defaults.
+    flag_count = end - offset - 3 - row[FIELD_SIZE]
+    if not 0 <= flag_count <= 2 or data[start + PAYLOAD_OFFSET] != _FIXARRAY + 5 + flag_count:
+        return False
+    for index in range(flag_count):
+        if not _FALSE <= (flag := data[end - flag_count + index]) <= _TRUE:
+            return False
+        row[HAS_NOTICE + index] = flag - _FALSE
+    return bool(VECTOR32_SIZE <= row[FIELD_SIZE] <= MAX_POWER_VECTOR_SIZE)
 
 
 def _scan_reading(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
@@ -102,7 +109,7 @@ def _scan_reading(data: ByteArray, start: int, end: int, row: Int64Array) -> boo
 def _scan_payload(data: ByteArray, start: int, end: int, row: Int64Array) -> int:
     if end - start >= PAYLOAD_OFFSET + 2:
         header, tag = data[start + PAYLOAD_OFFSET], data[start + PAYLOAD_OFFSET + 1]
-        if header == _FIXARRAY + 6 and tag == BID and _scan_bid(data, start, end, row):
+        if tag == BID and _scan_bid(data, start, end, row):
             return BID
         if header == _FIXARRAY + 5 and tag == READING and _scan_reading(data, start, end, row):
             return READING

@@ -178,7 +178,8 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
     row[KIND:] = 0
     row[KIND] = cast(int, (payload := entry.payload).__struct_config__.tag)
     if isinstance(payload, Bid):
-        field, numbers = payload.power_w, [payload.site, payload.solve, payload.round, payload.has_notice]
+        field = payload.power_w
+        numbers = [payload.site, payload.solve, payload.round, payload.has_notice, payload.is_guaranteed]
     elif isinstance(payload, Reading):
         field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
     else:
