@@ -84,13 +84,14 @@ def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
     row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 3 - start, 256 * data[offset + 1] + data[offset + 2]
     # The flags follow, unless they are left at their defaults.
     flag_count = end - offset - 3 - row[FIELD_SIZE]
-    if not 0 <= flag_count <= 2 or data[start + PAYLOAD_OFFSET] != _FIXARRAY + 5 + flag_count:
+    if flag_count < 0 or flag_count > 2 or data[start + PAYLOAD_OFFSET] != _FIXARRAY + 5 + flag_count:
         return False
     for index in range(flag_count):
-        if not _FALSE <= (flag := data[end - flag_count + index]) <= _TRUE:
+        flag = data[end - flag_count + index]
+        if flag < _FALSE or flag > _TRUE:
             return False
         row[HAS_NOTICE + index] = flag - _FALSE
-    return bool(VECTOR32_SIZE <= row[FIELD_SIZE] <= MAX_POWER_VECTOR_SIZE)
+    return bool(row[FIELD_SIZE] >= VECTOR32_SIZE and row[FIELD_SIZE] <= MAX_POWER_VECTOR_SIZE)
 
 
 def _scan_reading(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
