@@ -4,6 +4,7 @@ import asyncio
 import errno
 import io
 import json
+import threading
 import time
 from contextlib import closing
 
@@ -277,15 +278,15 @@ def test_readings_are_chained_checked_and_queued_once(root, setup):
 
 
 def test_inbox_takes_only_finished_files(root, setup):
-    def check(site):
+    async def check(site):
         gateway, inbox = FileGateway(site, root / "exchange"), root / "exchange" / "inbox"
         (inbox / "Forecast.csv").write_bytes(create_forecast(START, 0.5)[:-2])
-        gateway.scan_inbox()
+        await gateway.scan_inbox()
         (inbox / "Forecast.csv").write_bytes(create_forecast(START, 0.5))
         (inbox / "state-1.json").write_text("{")
-        gateway.scan_inbox()
+        await gateway.scan_inbox()
         assert site.set_points.devices == {}
-        gateway.scan_inbox()
+        await gateway.scan_inbox()
         assert get_current(site, "lights") == ("local", {"power_kw": 120})
         assert list(inbox.iterdir()) == []
         assert "state-1.json" in (root / "exchange" / "refused" / "state.error").read_text()
@@ -304,6 +305,29 @@ def test_http_needs_the_token(setup):
             assert "the plan needs" in (await response.json())["error"]
             set_points = await (await client.get("/set-points")).json()
             assert set_points["devices"]["lights"][0]["controls_kw"] == {"power_kw": 60}
+
+    run_with_site(setup, check)
+
+
+def test_slow_disk_delays_the_answer_and_the_set_points_but_not_the_event_loop(setup, monkeypatch):
+    is_disk_ready, errors = threading.Event(), []
+
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "full")
+
+    async def check(site):
+        asyncio.get_running_loop().set_exception_handler(lambda _, item: errors.append(item["exception"]))
+        monkeypatch.setattr("gridquorum.site.control.records.replace_file", lambda *_: is_disk_ready.wait())
+        saving = asyncio.create_task(site.save_input(InputKind.FORECAST, "test", create_forecast(START, 0.5)))
+        await wait_until(lambda: site.set_points.devices)
+        is_early = saving.done() or site.saved_set_points.devices
+        is_disk_ready.set()
+        await saving
+        assert not is_early and (saved := site.saved_set_points) is site.set_points
+        monkeypatch.setattr("gridquorum.site.control.records.replace_file", fail_write)
+        with pytest.raises(OSError, match="full"):
+            await site.save_input(InputKind.FORECAST, "test", create_forecast(START, 0.25))
+        assert site.saved_set_points is saved and errors
 
     run_with_site(setup, check)
 

@@ -35,7 +35,10 @@ def lower_limits(monkeypatch):
 
 @contextlib.asynccontextmanager
 async def start_server(has_tls=False):
-    inputs = {"in": lambda source, data: decode_message(source, data, Message)}
+    def accept_input(source, data):
+        decode_message(source, data, Message)
+
+    inputs = {"in": accept_input}
     application = create_local_application("secret", inputs, {"out": lambda: 1}, MAX_INPUT_BYTES)
     server_context, client_context = None, True
     if has_tls:

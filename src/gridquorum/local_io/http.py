@@ -46,7 +46,8 @@ def create_local_application(
         except web.HTTPRequestEntityTooLarge:
             return create_json_response({"error": f"the input exceeds {max_input_bytes >> 20} MiB"}, 413)
         try:
-            inputs[name](f"POST /{name}", data)
+            if saving := inputs[name](f"POST /{name}", data):
+                await saving
         except InputError as error:
             return create_json_response({"error": str(error)}, 400)
         except Exception as error:

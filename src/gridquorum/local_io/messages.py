@@ -1,6 +1,6 @@
 """The inputs that local equipment sends."""
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 import webencodings
@@ -8,8 +8,9 @@ import webencodings
 from gridquorum.config.validation import StructT, convert_document
 from gridquorum.protocol.errors import InputError
 
-# Takes a description of the input's source, and its bytes. Raises InputError.
-InputHandler = Callable[[str, bytes], None]
+# Takes a description of the input's source, and its bytes. Raises InputError. The input is durable once the
+# handler has returned, and what it returns has been awaited.
+InputHandler = Callable[[str, bytes], Awaitable[None] | None]
 
 
 def decode_message(source: str, data: bytes, message_type: type[StructT]) -> StructT:

@@ -47,7 +47,7 @@ class MqttInput(NamedTuple):
 class MqttSession:
     """Subscribes to PREFIX/in/NAME, and publishes retained outputs on PREFIX/out/NAME.
 
-    An input is acknowledged once its handler has returned, so a persistent session loses none in a crash.
+    An input is acknowledged once it is durable, so a persistent session loses none in a crash.
     The client's callbacks run on its network thread, and only pass their arguments to the event loop.
     """
 
@@ -154,19 +154,21 @@ class MqttSession:
     async def _accept_inputs(self) -> None:
         while message := await self._messages.get():
             if name := self._name_by_topic.get(message.topic):
-                self._publish("result", {"input": name, "error": self._accept_message(name, message)}, False)
+                error = await self._accept_message(name, message)
+                self._publish("result", {"input": name, "error": error}, False)
             self._client.ack(message.mid, message.qos)
             # `get` does not yield while messages are queued, and a solve's rounds must go on.
             await asyncio.sleep(0)
 
-    def _accept_message(self, name: str, message: MQTTMessage) -> str | None:
+    async def _accept_message(self, name: str, message: MQTTMessage) -> str | None:
         """Return the cause if the input is refused."""
         if message.retain and not self._inputs[name].accepts_retained:
             return f"a retained {name} is ignored; publish it without the retain flag"
         if message.retain and not self._inputs[name].accepts_repetition():
             return f"the broker repeated a retained {name}, which is ignored since it may be out of date"
         try:
-            self._inputs[name].handle(f"topic {message.topic}", bytes(message.payload))
+            if saving := self._inputs[name].handle(f"topic {message.topic}", bytes(message.payload)):
+                await saving
         except InputError as error:
             return str(error)
         return None

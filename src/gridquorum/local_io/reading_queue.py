@@ -4,12 +4,14 @@ import asyncio
 import bisect
 import logging
 from collections.abc import Sequence
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Client, SubmitResult
 from gridquorum.client.readings import CAUSE_BY_REASON, SignedReading
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
+from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.outcome import Reason
@@ -22,10 +24,16 @@ FUTURE_READING_RETRY_S: Final = 5.0
 _logger: Final = logging.getLogger(__name__)
 
 
+def _write_files(files: dict[Path, bytes]) -> None:
+    for path, data in files.items():
+        replace_file(path, data, PRIVATE_MODE)
+
+
 class ReadingQueue:
     """One file per reading, whose name sorts in the order in which the ledger must get it."""
 
-    def __init__(self, state_directory: Path) -> None:
+    def __init__(self, state_directory: Path, disk: DiskThread) -> None:
+        self._disk = disk
         self._directory = state_directory / "readings"
         self._directory.mkdir(exist_ok=True)
         sync_directory(state_directory)
@@ -45,15 +53,17 @@ class ReadingQueue:
                 f"{source}: {len(self):,} readings are queued; restore the link to the validators"
             )
 
-    def add_readings(self, readings: Sequence[SignedReading]) -> None:
-        """Return once all are durable."""
+    def add_readings(self, readings: Sequence[SignedReading]) -> Future[None]:
+        """The future is done when all are durable. None is submitted before that."""
+        files = {}
         for entry, reading in readings:
             name = f"{reading.time_ms:019d}-{reading.sequence:019d}-{entry.digest[:8].hex()}"
             index = bisect.bisect_left(self._names, name)
             if self._names[index : index + 1] != [name]:
-                replace_file(self._directory / name, entry.data, PRIVATE_MODE)
+                files[self._directory / name] = entry.data
                 self._names.insert(index, name)
         self._changed.set()
+        return self._disk.start_operation(_write_files, files)
 
     async def submit_forever(self, client: Client) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -67,13 +77,13 @@ class ReadingQueue:
 
     async def _submit_reading(self, client: Client, name: str) -> None:
         try:
-            entry = parse_entry((self._directory / name).read_bytes())
+            entry = parse_entry(await self._disk.run_operation((self._directory / name).read_bytes))
         except DecodeError:
             _logger.warning("queued reading %s is damaged; the next one covers its energy", name)
         else:
             while self._record_result(name, await client.submit(entry)) == Reason.FUTURE_READING:
                 await asyncio.sleep(FUTURE_READING_RETRY_S)
-        (self._directory / name).unlink()
+        self._disk.start_operation((self._directory / name).unlink)
         self._names.remove(name)
         self._in_flight_names.remove(name)
         self._changed.set()

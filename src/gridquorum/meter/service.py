@@ -13,6 +13,7 @@ from gridquorum.client.meter import ReadingChain
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.times import format_time
+from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
 from gridquorum.network import Clock
@@ -45,7 +46,7 @@ class MeterService:
     ) -> None:
         self._credentials, self._clock, self._resolution_wh = credentials, clock, resolution_wh
         self._chain = ReadingChain(credentials, chain_base_path)
-        self._queue = ReadingQueue(chain_base_path.parent)
+        self._queue = ReadingQueue(chain_base_path.parent, DiskThread())
         self._policy = self._create_policy()
         self._client: Client | None = None
         self._last_sample_ms: int | None = None
@@ -66,7 +67,7 @@ class MeterService:
         for selected in self._policy.add_sample(sample):
             entry = self._chain.sign_reading(*selected)
             if isinstance(entry.payload, Reading):
-                self._queue.add_readings([SignedReading(entry, entry.payload)])
+                self._queue.add_readings([SignedReading(entry, entry.payload)]).result()
 
     async def submit_readings(self, verifier: Verifier | None = None) -> None:
         """Run until cancelled. Meters in one process may share `verifier`."""

@@ -15,6 +15,7 @@ from typing import Final
 import numpy as np
 
 from gridquorum.client import Reader, VerifiedRow, Verifier
+from gridquorum.common.runtime import tune_runtime
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.simulation import control
@@ -29,7 +30,6 @@ from gridquorum.simulation.worker.simulated_site import SimulatedSite
 from gridquorum.site.agent import PREPARATION_DELAY_S
 from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
 from gridquorum.site.savings import DayPlan, compare_costs, create_day_plan, get_day_number
-from gridquorum.validator.hosting.runtime import tune_runtime
 from gridquorum.validator.limits import Limits
 
 AUDIT_READ_TIMEOUT_S: Final = 30.0

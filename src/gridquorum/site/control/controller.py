@@ -5,6 +5,7 @@ It has no clock, socket or file. A real site stores its record after each change
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache
 from typing import Final
 
 import msgspec
@@ -151,16 +152,19 @@ class Controller:
         end_interval = self.record.commitments[-1].end_interval if self.has_schedule else self.interval + 1
         intervals = range(self.interval, min(end_interval, self.interval + 2 * HORIZON))
         commitments = list(map(self.record.find_commitment, intervals))
-        times = [
-            format_time(interval * INTERVAL_MS) for interval in range(intervals.start, intervals.stop + 1)
+        starts = [_format_interval(interval) for interval in range(intervals.start, intervals.stop + 1)]
+        ends, heights = starts[1:], [None if item is None else item.height for item in commitments]
+        sources = [Source.LOCAL if item is None else Source.SCHEDULE for item in commitments]
+        rows_kw = {
+            item.height: (decode_power_vector(item.power_w).T / W_PER_KW).tolist()
+            for item in set(commitments)
+            if item is not None
+        }
+        schedule = [
+            NetPower(start, end, item.height, *rows_kw[item.height][interval - item.first_interval])
+            for interval, item, start, end in zip(intervals, commitments, starts, ends, strict=False)
+            if item is not None
         ]
-        schedule = []
-        for interval, commitment, *period in zip(intervals, commitments, times, times[1:], strict=False):
-            if commitment is not None:
-                power_w = decode_power_vector(commitment.power_w)[:, interval - commitment.first_interval]
-                schedule.append(
-                    NetPower(period[0], period[1], commitment.height, *(power_w / W_PER_KW).tolist())
-                )
         devices = {}
         for (name, record), timeline, controls_kw in zip(
             self.record.devices.items(),
@@ -168,22 +172,18 @@ class Controller:
             self.planner.list_controls(intervals),
             strict=True,
         ):
-            names = timeline.model.control_names
-            rows_kw = (controls_kw.T.round(3) + 0.0).tolist()
-            planned = [
-                TimedSetPoint(
-                    start,
-                    end,
-                    Source.LOCAL if commitment is None else Source.SCHEDULE,
-                    None if commitment is None else commitment.height,
-                    dict(zip(names, row_kw, strict=True)),
-                )
-                for start, end, commitment, row_kw in zip(
-                    times, times[1:], commitments, rows_kw, strict=False
-                )
-            ]
+            # Filling them by control is much faster than one `dict(zip(...))` per interval.
+            controls: list[dict[str, float]] = [{} for _ in intervals]
+            for control, values_kw in zip(
+                timeline.model.control_names, controls_kw.round(3) + 0.0, strict=True
+            ):
+                for by_name, value_kw in zip(controls, values_kw.tolist(), strict=True):
+                    by_name[control] = value_kw
+            planned = list(map(TimedSetPoint, starts, ends, sources, heights, controls))
             exceptions = device_inputs.list_exceptions(record, timeline.model, self.planner.forecast, time_ms)
-            devices[name] = list(_merge_set_points(planned, exceptions, self.interval))
+            devices[name] = (
+                list(_merge_set_points(planned, exceptions, self.interval)) if exceptions else planned
+            )
         return SetPoints(self._site.id, devices, schedule)
 
     def describe_shedding(self) -> list[str]:
@@ -336,6 +336,11 @@ class Controller:
         max_cut_kw = MATERIAL_CUT_FRACTION * getattr(timeline.model.device, "max_kw", np.inf)
         if abs(error) > timeline.model.get_state_tolerance() or abs(total_cut_kw) > max_cut_kw:
             self.record.needs_solve = True
+
+
+@lru_cache(4 * HORIZON)
+def _format_interval(interval: int) -> str:
+    return format_time(interval * INTERVAL_MS)
 
 
 def _merge_set_points(

@@ -40,7 +40,7 @@ class Source(StrEnum):
     OVERRIDE = "override"
 
 
-class TimedSetPoint(msgspec.Struct, frozen=True):
+class TimedSetPoint(msgspec.Struct, frozen=True, gc=False):
     start: str
     expires: str
     source: Source

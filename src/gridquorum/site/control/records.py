@@ -1,5 +1,7 @@
 """What a site remembers across a restart, apart from its forecast and queued readings."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -84,5 +86,10 @@ def read_site_record(directory: Path) -> SiteRecord:
     return read_versioned_file(directory / FILE_NAME, _KIND).decode_content(SiteRecord)
 
 
+def prepare_record_write(directory: Path, record: SiteRecord) -> Callable[[], None]:
+    """Return a function that stores `record` as it is now."""
+    return partial(replace_file, directory / FILE_NAME, encode_versioned_file(_KIND, record), PRIVATE_MODE)
+
+
 def write_site_record(directory: Path, record: SiteRecord) -> None:
-    replace_file(directory / FILE_NAME, encode_versioned_file(_KIND, record), PRIVATE_MODE)
+    prepare_record_write(directory, record)()

@@ -6,7 +6,14 @@ from collections.abc import Sequence
 import numpy as np
 
 from gridquorum.protocol.units import ELECTRICITY, HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
-from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State, require_state
+from gridquorum.site.devices.model import (
+    Coupling,
+    DeviceModel,
+    PlanContext,
+    State,
+    net_opposite_flows,
+    require_state,
+)
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term
 from gridquorum.site.specification import Grid
@@ -39,7 +46,7 @@ class GridModel(DeviceModel[Grid]):
         return [imported, exported]
 
     def simplify_controls(self, controls_kw: FloatArray) -> FloatArray:
-        return np.maximum(controls_kw - controls_kw[::-1], 0.0)
+        return net_opposite_flows(controls_kw)
 
     def advance_state(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]

@@ -133,6 +133,11 @@ def create_first_interval_values(value: float) -> FloatArray:
     return values
 
 
+def net_opposite_flows(controls_kw: FloatArray) -> FloatArray:
+    """Reduce two controls of opposite direction until one of them is 0 in each interval."""
+    return np.maximum(controls_kw - controls_kw[::-1], 0.0)
+
+
 def require_state(state: State) -> float:
     if state is None:
         raise ValueError("`state` is None for a device that always has a state")

@@ -13,6 +13,7 @@ from gridquorum.site.devices.model import (
     PlanContext,
     State,
     create_first_interval_values,
+    net_opposite_flows,
     require_state,
 )
 from gridquorum.site.forecast import Forecast
@@ -75,9 +76,7 @@ class StorageModel(DeviceModel[Storage]):
 
     def simplify_controls(self, controls_kw: FloatArray) -> FloatArray:
         """A lossless store gains nothing by charging and discharging in one interval."""
-        if self.device.efficiency < 1:
-            return controls_kw
-        return np.maximum(controls_kw - controls_kw[::-1], 0.0)
+        return controls_kw if self.device.efficiency < 1 else net_opposite_flows(controls_kw)
 
     def advance_state(
         self, forecast: Forecast, interval: int, state: State, controls_kw: Sequence[float]

@@ -29,7 +29,7 @@ class FileGateway:
 
     async def poll_inbox(self) -> None:
         while True:
-            self.scan_inbox()
+            await self.scan_inbox()
             await asyncio.sleep(POLL_S)
 
     async def write_outputs(self) -> None:
@@ -37,13 +37,14 @@ class FileGateway:
         written: dict[str, object] = {}
         while await changed.wait():
             changed.clear()
-            for name, value in (("set-points", self._site.set_points), ("status", self._site.get_status())):
+            outputs = {"set-points": self._site.saved_set_points, "status": self._site.get_status()}
+            for name, value in outputs.items():
                 if value != written.get(name):
                     written[name] = value
                     path, data = self._directory / f"{name}.json", msgspec.json.encode(value)
                     await asyncio.to_thread(replace_file, path, data, OUTPUT_MODE)
 
-    def scan_inbox(self) -> None:
+    async def scan_inbox(self) -> None:
         """Take the files that have not changed since the previous scan, oldest first."""
         previous, self._versions = self._versions, {}
         for path in self._inbox.glob("[!.]*"):
@@ -53,14 +54,14 @@ class FileGateway:
         for version, path in sorted((version, path) for path, version in self._versions.items()):
             if previous.get(path) == version:
                 with contextlib.suppress(FileNotFoundError):
-                    self._take_file(path, version[0])
+                    await self._take_file(path, version[0])
 
-    def _take_file(self, path: Path, modified_ns: int) -> None:
+    async def _take_file(self, path: Path, modified_ns: int) -> None:
         kind = next((kind for kind in InputKind if path.name.lower().startswith(kind)), None)
         try:
             if kind is None:
                 raise InputError(f"{path}: the name must begin with one of {', '.join(InputKind)}")
-            self._site.accept_input(kind, str(path), _read_input(path))
+            await self._site.save_input(kind, str(path), _read_input(path))
         except InputError as error:
             # One name per kind, so that a faulty sender cannot fill the disk.
             path.replace(self._refused / (kind or "unknown"))

@@ -12,8 +12,8 @@ from gridquorum.site.live.site import LiveSite
 
 
 def create_application(site: LiveSite, token: str) -> web.Application:
-    inputs = {kind.value: partial(site.accept_input, kind) for kind in InputKind}
-    outputs = {"set-points": lambda: site.set_points, "status": site.get_status}
+    inputs = {kind.value: partial(site.save_input, kind) for kind in InputKind}
+    outputs = {"set-points": lambda: site.saved_set_points, "status": site.get_status}
     return create_local_application(token, inputs, outputs, MAX_INPUT_BYTES)
 
 

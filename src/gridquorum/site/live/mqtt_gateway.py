@@ -14,7 +14,7 @@ class MqttGateway:
         self._site, self._changed, setup = site, site.subscribe(), site.setup
         inputs = {
             kind.value: MqttInput(
-                partial(site.accept_input, kind),
+                partial(site.save_input, kind),
                 partial(site.accepts_old_input, kind),
                 kind is not InputKind.OVERRIDE,
             )
@@ -32,6 +32,6 @@ class MqttGateway:
                 self._session.set_outputs(self._collect_outputs())
 
     def _collect_outputs(self) -> dict[str, object]:
-        set_points = self._site.set_points
+        set_points = self._site.saved_set_points
         outputs: dict[str, object] = {f"set-points/{name}": item for name, item in set_points.devices.items()}
         return outputs | {"schedule": set_points.schedule, "status": self._site.get_status()}

@@ -3,6 +3,7 @@
 from contextlib import closing
 
 from gridquorum.client import DistrictMonitor, Verifier
+from gridquorum.common.runtime import tune_runtime
 from gridquorum.config.durable_files import lock_directory, sync_directory
 from gridquorum.config.roster_file import write_roster_file
 from gridquorum.config.secret_files import ensure_token
@@ -53,6 +54,7 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         monitor = DistrictMonitor(Verifier(setup.genesis), setup.key, clock, directory / CLOCK_FILE_NAME)
         await monitor.poll_validators()
         with closing(LiveSite(setup, store, monitor, monitor)) as site:
+            tune_runtime()
             await _run_tasks(site, monitor)
 
 

@@ -1,4 +1,4 @@
-"""Joins a site's inputs, its controller and its agent. Gateways call `accept_input` and read the outputs."""
+"""Joins a site's inputs, its controller and its agent. Gateways call `save_input` and read the outputs."""
 
 import asyncio
 import logging
@@ -8,6 +8,7 @@ from typing import Final
 from gridquorum.client import DistrictMonitor, VerifiedRow, Verifier
 from gridquorum.config.times import format_time
 from gridquorum.health.problems import format_problems
+from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
@@ -18,7 +19,7 @@ from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
-from gridquorum.site.control.records import read_site_record, write_site_record
+from gridquorum.site.control.records import prepare_record_write, read_site_record
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.deviation_monitor import DeviationMonitor
 from gridquorum.site.live.forecasts import ForecastStore
@@ -42,12 +43,14 @@ class LiveSite:
     ) -> None:
         self.setup = setup
         self._monitor = monitor
-        self.set_points = SetPoints(setup.specification.id, {}, [])
+        # Gateways serve only the saved ones, which a restart cannot change.
+        self.set_points = self.saved_set_points = SetPoints(setup.specification.id, {}, [])
+        self._disk = DiskThread()
         self._solve_store, self._clock = solve_store, clock
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS)
         self.deviations = DeviationMonitor(setup)
         self._shedding_warnings: list[str] = []
-        self._readings = ReadingQueue(setup.state_directory)
+        self._readings = ReadingQueue(setup.state_directory, self._disk)
         self._optimizer: OptimizerThread | None = None
         if name := setup.config.optimizer:
             self._optimizer = OptimizerThread(partial(load_optimizer, setup, name), self._resume_planning)
@@ -72,8 +75,13 @@ class LiveSite:
         event.set()
         return event
 
+    async def save_input(self, kind: InputKind, source: str, data: bytes) -> None:
+        """Return once the input is durable and in force."""
+        self.accept_input(kind, source, data)
+        await self._disk.wait_until_saved()
+
     def accept_input(self, kind: InputKind, source: str, data: bytes) -> None:
-        """Return once the input is durable and in force. After an InputError nothing has changed."""
+        """Apply the input, and start saving it. After an InputError nothing has changed."""
         try:
             if len(data) > MAX_INPUT_BYTES:
                 raise InputError(f"{source}: the input exceeds {MAX_INPUT_BYTES >> 20} MiB")
@@ -131,6 +139,7 @@ class LiveSite:
     def close(self) -> None:
         if self._agent is not None:
             self._agent.close()
+        self._disk.close()
 
     def _apply_input(self, kind: InputKind, source: str, data: bytes, time_ms: int) -> None:
         if kind is InputKind.READING:
@@ -171,7 +180,7 @@ class LiveSite:
         self._save_change(controller)
 
     def _record_adoption(self, planner: SitePlanner, verified: VerifiedRow) -> None:
-        _log_adoption(verified)
+        self._disk.call_when_saved(partial(_log_adoption, verified))
         store_day_plan(self.setup, planner, verified)
 
     def _resume_planning(self) -> None:
@@ -183,13 +192,19 @@ class LiveSite:
             self._agent.poll()
         time_ms = self._clock.get_time_ms()
         if self._controller is not None and time_ms not in self._valid_times_ms:
-            self._refresh_set_points(self._controller)
+            self._save_change(self._controller)
         return time_ms
 
     def _save_change(self, controller: Controller) -> None:
         # Local control plans when its set-points are needed, and the record must have that plan.
         self._refresh_set_points(controller)
-        write_site_record(self.setup.state_directory, controller.update_record())
+        write_record = prepare_record_write(self.setup.state_directory, controller.update_record())
+        self._disk.start_operation(write_record)
+        self._disk.call_when_saved(partial(self._publish_set_points, self.set_points))
+
+    def _publish_set_points(self, set_points: SetPoints) -> None:
+        self.saved_set_points = set_points
+        self._notify_listeners()
 
     def _refresh_set_points(self, controller: Controller) -> None:
         time_ms, interval = self._clock.get_time_ms(), controller.interval
@@ -204,7 +219,6 @@ class LiveSite:
             _logger.warning(
                 "no schedule covers %s; local control applies", format_time(interval * INTERVAL_MS)
             )
-        self._notify_listeners()
 
     def _notify_listeners(self) -> None:
         for event in self._listeners:

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Final, cast
 
 from gridquorum import network
+from gridquorum.common.runtime import tune_runtime
 from gridquorum.health.problems import Problem
 from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.network import Clock, Connection
@@ -26,7 +27,6 @@ from gridquorum.validator.hosting.client_links import ClientLinks
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
-from gridquorum.validator.hosting.runtime import tune_runtime
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.workers import Workers, choose_worker_count
 from gridquorum.validator.messages import HistoryRequest, SyncRequest
