@@ -12,8 +12,8 @@ import typer
 from benchmarks.soak_verdict import DAY_MINUTES, SAMPLES_FILE_NAME, judge_soak
 from gridquorum.cli import simulate
 from gridquorum.config.process_settings import count_cores
+from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.launcher.options import RunOptions
@@ -28,7 +28,7 @@ from gridquorum.storage.inspection import measure_disk_usage
 
 FAULT_MODES = ("crash", "pause", "partition")
 # A fault begins during the solve of a full hour, and ends during the second roll after it.
-FAULT_DELAY_MINUTES = (MarketParameters().roll_delay_ms + 120) / MINUTE_MS
+FAULT_DELAY_MINUTES = (POWER_SPAN_MS + 200) / MINUTE_MS
 FAULT_DURATION_MINUTES = 30
 # A wiped validator fetches the whole history, which outlasts the skipped hours between two faults.
 FAULTS_PER_WIPE = 11

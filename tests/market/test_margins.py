@@ -40,7 +40,7 @@ def test_the_margin_covers_the_surveyed_losses(kind):
 @pytest.mark.parametrize("kind", LIMIT_KINDS)
 def test_a_margin_that_cannot_be_kept_gives_way(kind):
     district = start_district(kind, plant_kw=645, feeder_loss_fraction=0.02)
-    district.run_until(0.06)
+    district.run_until(0.11)
     assert all(end.is_retried for end in district.solve_ends if end.failure)
     assert [end.failure is None for end in district.solve_ends[-2:]] == [False, True]
     assert district.state.schedule.plan.margins == ()

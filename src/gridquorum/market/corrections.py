@@ -190,13 +190,13 @@ def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
     )
     own = project_limit_meters(topology, accounts.metering, interval)
     site_w = position.power_w + deviations_w
-    flows_w = limit_flows.confirm_flows(topology, own.flows_w, ~own.is_known, site_w, is_unknown)
+    own_w = own.flows_w
     if _is_reading_overdue(state, time_ms):
-        # The reading may be merely late, so the meters' tolerances do not count towards the excess.
-        sums_w = split_directions(sum_by_limit(topology, site_w))
-        flows_w = np.maximum(
-            flows_w, np.minimum(own.unchanged_w, sums_w), where=own.is_known[:, None, None], out=flows_w
+        # The reading may be merely late, so only the sites' deviations can have cancelled the correction.
+        own_w = np.minimum(
+            own.unchanged_w, own_w + split_directions(sum_by_limit(topology, deviations_w)).clip(0)
         )
+    flows_w = limit_flows.confirm_flows(topology, own_w, ~own.is_known, site_w, is_unknown)
     return _Projection(deviations_w, power_deviations_w, flows_w)
 
 

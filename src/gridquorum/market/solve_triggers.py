@@ -1,11 +1,18 @@
 """When the next solve starts: at once for a limit, drift or a site's request, or else at the next roll."""
 
+from typing import Final
+
 from gridquorum.market.block import BlockInput
 from gridquorum.market.corrections import find_due_correction
+from gridquorum.market.metering.drift_trigger import get_gathering_ms
+from gridquorum.market.metering.projection import MAX_READING_AGE_MS
 from gridquorum.market.solve_lifecycle import start_correction, start_shifted_solve
 from gridquorum.market.state import State
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import INTERVAL_MS
+
+# A meter signs 4 to 5 s after a boundary.
+FIRST_POWER_TIMEOUT_MS: Final = 6_000
 
 
 def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
@@ -14,10 +21,21 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     due_ms, trigger = state.accounts.metering.drift.trigger.due_ms, Trigger.DRIFT
     if state.is_solve_requested and (due_ms is None or due_ms > time_ms):
         due_ms, trigger = time_ms, Trigger.REQUEST
-    # After the boundary, the roll is at most `roll_delay_ms` away and serves the same purpose.
+    # After the boundary, the roll is only seconds away and serves the same purpose.
     if due_ms is not None and state.solve_count and max(due_ms, time_ms) < boundary_ms:
         return max(due_ms, time_ms), trigger
-    return boundary_ms + state.roster.parameters.roll_delay_ms, Trigger.ROLL
+    return _get_roll_time_ms(state, boundary_ms), Trigger.ROLL
+
+
+def _get_roll_time_ms(state: State, boundary_ms: int) -> int:
+    """A roll briefly awaits each meter's first power, or new forecast errors would open a second solve."""
+    metering, roll_ms = state.accounts.metering, boundary_ms + state.roster.parameters.roll_delay_ms
+    until_ms = metering.reported_until_ms
+    if ((until_ms > max(boundary_ms - MAX_READING_AGE_MS, 0)) & (until_ms <= boundary_ms)).any():
+        return max(
+            roll_ms, boundary_ms + FIRST_POWER_TIMEOUT_MS + 2 * get_gathering_ms(metering.drift.trigger)
+        )
+    return roll_ms
 
 
 def start_due_solve(state: State, block: BlockInput) -> State:

@@ -7,6 +7,8 @@ passes the threshold. An energy in quarter Wh is also the power in W that causes
 Each solve spends the allowance of the meters that caused it. A meter without allowance is left out of the sum
 until it has one again, which takes ALLOWANCE_PERIOD_MS at most. It therefore delays no other meter's solve.
 A meter with a backlog is left out in the same way, so that the backlog opens one solve and not one per block.
+
+In a large district the solve waits a moment for the other readings of the same step.
 """
 
 from typing import Annotated, Final
@@ -26,6 +28,9 @@ ALLOWANCE_BURST_COUNT: Final = 24
 ALLOWANCE_PERIOD_MS: Final = 45_000
 # A backlog counts at the second multiple of this after its last part, so that many count together.
 BACKLOG_PERIOD_MS: Final = 10_000
+# A small fraction of what a second solve would cost; 0 below 1,000 sites.
+GATHERING_MS_PER_THOUSAND_SITES: Final = 100
+MAX_GATHERING_MS: Final = 3_000
 
 SiteArray = Annotated[Int64Array, BY_SITE]
 
@@ -49,6 +54,10 @@ class DriftTrigger(Record, frozen=True):
 def create_trigger(site_count: int) -> DriftTrigger:
     zeros, times_ms = np.zeros((site_count, MARKET_COUNT), np.int64), np.zeros(site_count, np.int64)
     return DriftTrigger(zeros, zeros, zeros, times_ms, times_ms)
+
+
+def get_gathering_ms(trigger: DriftTrigger) -> int:
+    return min(len(trigger.power_w) // 1000 * GATHERING_MS_PER_THOUSAND_SITES, MAX_GATHERING_MS)
 
 
 def reset_trigger(trigger: DriftTrigger, thresholds_qwh: tuple[int, ...]) -> DriftTrigger:
@@ -132,4 +141,7 @@ def _find_due_ms(trigger: DriftTrigger, time_ms: int) -> int | None:
     is_due = (np.abs(totals_qwh) > trigger.thresholds_qwh).any(axis=1) & (
         np.diff(candidates_ms, append=0) != 0
     )
-    return int(candidates_ms[is_due][0]) if is_due.any() else None
+    if not is_due.any():
+        return None
+    gathered_ms = time_ms + get_gathering_ms(trigger)
+    return max(int(candidates_ms[is_due][0]), min(trigger.due_ms or gathered_ms, gathered_ms))
