@@ -17,6 +17,7 @@ from collections import defaultdict
 from hashlib import sha256
 
 import numpy as np
+from gridquorum.validator.hosting.runtime import tune_runtime
 from msgspec.structs import replace
 
 from gridquorum import market
@@ -24,12 +25,12 @@ from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.market.arrays import split_vectors
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard, SiteCard
 from gridquorum.protocol.payloads import Bid, Fallback, Reading
 from gridquorum.protocol.steps import expand_steps
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.validator.hosting.allocator import tune_allocator
-from gridquorum.validator.hosting.runtime import tune_runtime
 from tests.market.district import FIRST_INTERVAL, create_genesis
 
 INTERVAL_COUNT = 4
@@ -84,6 +85,7 @@ class TimedDistrict:
         self.height += 1
         self.time_ms += 50
         parent, is_timed = self.state, self.time_ms > (FIRST_INTERVAL + WARM_UP_INTERVAL_COUNT) * INTERVAL_MS
+        entries = EntryTable.from_entries(entries)
         block = market.BlockInput(
             self.height, 0, self.time_ms, parent.solve is not None, entries, frozenset(), accept_signatures
         )
@@ -163,8 +165,8 @@ class TimedDistrict:
             self.commit([], "empty")
 
 
-def accept_signatures(entries, district):
-    return [True] * len(entries)
+def accept_signatures(table, indexes, district):
+    return np.ones(len(indexes), bool)
 
 
 def name_block(parent, transition):

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from gridquorum.protocol.encoding import decode_power_vector, encode, encode_power_vector
 from gridquorum.protocol.entries import PAYLOAD_OFFSET, parse_entry, sign_entry
-from gridquorum.protocol.entry_scanner import IS_GUARANTEED, scan_entries
+from gridquorum.protocol.entry_scanner import scan_entries
 from gridquorum.protocol.entry_table import EntryTable, check_signatures
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
@@ -41,20 +41,20 @@ def check_table(entry_bytes):
     table = EntryTable.concatenate([EntryTable.parse(encode(part)) for part in parts])
     assert list(table) == entries
     bids, readings = table.read_bids(), table.read_readings()
+    power_w = np.empty((len(bids.indexes), 2, 96), np.int64)
+    table.copy_vectors(bids.indexes, power_w, np.arange(len(power_w)))
     for row, index in enumerate(bids.indexes):
         numbers = bids.sites[row], bids.solves[row], bids.rounds[row]
-        flags = bids.has_notice[row], table.rows[index, IS_GUARANTEED]
+        flags = bids.has_notice[row], bids.is_guaranteed[row]
         assert entries[index].payload == Bid(*numbers, entries[index].payload.power_w, *flags)
-        assert np.array_equal(bids.power_w[row], decode_power_vector(entries[index].payload.power_w))
+        assert np.array_equal(power_w[row], decode_power_vector(entries[index].payload.power_w))
     for row, index in enumerate(readings.indexes):
         numbers = readings.sequences[row], readings.times_ms[row], tuple(readings.registers_wh[row])
         assert entries[index].payload == Reading(*numbers, bytes(readings.previous_digests[row]))
         assert entries[index].digest == bytes(readings.digests[row])
     for columns in (bids, readings):
-        for index, key, signature in zip(
-            columns.indexes, columns.public_keys, columns.signatures, strict=True
-        ):
-            assert bytes(key) + bytes(signature) == entry_bytes[index][:PAYLOAD_OFFSET]
+        for index, key in zip(columns.indexes, columns.public_keys, strict=True):
+            assert bytes(key) == entries[index].public_key
     other_indexes = [i for i, entry in enumerate(entries) if not isinstance(entry.payload, Bid | Reading)]
     assert table.list_other_indexes().tolist() == other_indexes
     expected = [entry.is_signature_valid(DISTRICT) for entry in entries]

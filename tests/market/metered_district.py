@@ -5,10 +5,11 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 
+from gridquorum.market import BlockInput
 from gridquorum.market.credit.cases import list_changes
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Plan
-from gridquorum.market.settlement.account_entries import apply_account_entries
+from gridquorum.market.settlement.account_entries import apply_account_entries, apply_readings
 from gridquorum.market.settlement.accounts import (
     advance_drift_interval,
     book_plan,
@@ -19,6 +20,7 @@ from gridquorum.market.settlement.interval_end import settle_due_interval
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters, MeteringParameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, PRICE_SCALE, VECTOR_SHAPE
 from gridquorum.simulation.founding import found_district
@@ -83,6 +85,10 @@ class MeteredDistrict:
         accounts, rejections = apply_account_entries(
             topology, accounts, list(enumerate(entries)), self.time_ms, self.height
         )
+        block = BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(entries))
+        if len((readings := block.entries.read_readings()).indexes):
+            accounts, refusals = apply_readings(topology, accounts, block, readings)
+            rejections += refusals
         self.accounts, document = settle_due_interval(topology, accounts, self.time_ms, self.height)
         self.flags += list_changes(cases, self.accounts.cases)[0]
         if document is not None:

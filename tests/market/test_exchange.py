@@ -151,7 +151,7 @@ def test_convexity_check_matches_python_integers(bits):
     sites = np.arange(60)
     history = AnswerHistory(np.zeros(60, np.int64)).append(sites, earlier, is_checked)
     width_w = np.abs(answers.power_w.astype(np.int64) - earlier.power_w).max((1, 2))
-    assert history.find_violations(sites, answers, is_checked, width_w).tolist() == expected
+    assert history.find_violations(sites, sites, answers, width_w).tolist() == expected
 
 
 def test_history_keeps_each_sites_last_accepted_answers():
@@ -170,7 +170,7 @@ def test_history_keeps_each_sites_last_accepted_answers():
         probe = np.zeros((20, *VECTOR_SHAPE), np.int64)
         probe[:, 0, round_number] = 10**6
         answers = create_answers(3 * probe, probe // 4, probe * 0 + 20)
-        is_violation = history.find_violations(np.arange(20), answers, np.ones(20, bool), np.full(20, 10**7))
+        is_violation = history.find_violations(np.arange(20), np.arange(20), answers, np.full(20, 10**7))
         assert is_violation.tolist() == [
             round_number in rounds[-HISTORY_LENGTH:] for rounds in accepted_rounds
         ]

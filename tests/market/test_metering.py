@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.metering import usage as usage_rules
-from gridquorum.market.metering.metering import replace_meters
+from gridquorum.market.metering.meter_table import create_rows
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import ZERO_DIGEST
@@ -115,7 +115,7 @@ def test_resend_is_a_duplicate():
     bench.read(0, CLEAN_WH[0])
     first_entry = bench.entry
     bench.read_all(CLEAN_WH[1:5], 1)
-    assert bench.commit([bench.entry, first_entry]) == [Reason.REPLAY, Reason.DUPLICATE]
+    assert bench.commit([bench.entry, first_entry]) == [Reason.DUPLICATE, Reason.REPLAY]
     bench.read_all(CLEAN_WH[5:], 5)
     assert (bench.get_billed_wh(), bench.list_estimated(), bench.list_site_flags()) == (480_000, [], [])
 
@@ -220,7 +220,8 @@ def create_bench_with_absurd_rating():
     metering = bench.accounts.metering
     first, *others = metering.meters
     first = replace(first, card=replace(first.card, rating_w=((1 << 60) - 1,) * 2))
-    bench.accounts = replace(bench.accounts, metering=replace_meters(metering, (first, *others)))
+    metering = replace(metering, meters=(first, *others), table=create_rows((first, *others)))
+    bench.accounts = replace(bench.accounts, metering=metering)
     return bench
 
 

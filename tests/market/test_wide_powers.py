@@ -6,16 +6,19 @@ from msgspec.structs import replace
 from numpy.testing import assert_array_equal
 
 from gridquorum.market.arrays import split_vectors, stack_vectors
-from gridquorum.market.metering.readings import MAX_STEP_WH, Meter, apply_reading
+from gridquorum.market.metering.meter_table import Meter, create_rows
+from gridquorum.market.metering.readings import MAX_STEP_WH, judge_readings
 from gridquorum.market.settlement.positions import assess_trades, create_empty_position
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH
 from gridquorum.protocol.encoding import (
     VECTOR32_SIZE,
     decode_power_vector,
+    encode,
     encode_power_vector,
     encode_vector32,
-    hash_bytes,
 )
+from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
@@ -94,11 +97,12 @@ def test_register_step_suits_narrow_and_wide_registers(earlier_wh, later_wh, exp
 )
 @pytest.mark.parametrize("first_wh", [5, 2**40])
 def test_meter_of_20_gigawatts_is_believed_after_hours_of_silence(first_wh, hour_count, step_wh, is_believed):
-    meter, digest = Meter(MeterCard("grid", bytes(32), (25 * GIGAWATT_W, 0))), bytes(32)
+    table = create_rows((Meter(MeterCard("grid", bytes(32), (25 * GIGAWATT_W, 0))),))
+    digest = bytes(32)
     for sequence, (time_ms, register_wh) in enumerate(
         [(0, first_wh), (hour_count * HOUR_MS, first_wh + step_wh)]
     ):
-        reading, digest = Reading(sequence, time_ms, (0, register_wh, 0, 0), digest), hash_bytes(digest)
-        result = apply_reading(meter, reading, digest, 0, time_ms, sequence)
-        meter = result.meter
-    assert result.span == ((0, hour_count * HOUR_MS, 0, step_wh, 0, 0) if is_believed else None)
+        entry = parse_entry(bytes(96) + encode(Reading(sequence, time_ms, (0, register_wh, 0, 0), digest)))
+        readings, digest = EntryTable.from_entries([entry]).read_readings(), entry.digest
+        spans = judge_readings(table, np.zeros(1, np.int64), readings, 0, time_ms, sequence).spans
+    assert spans.tolist() == [[0, 0, hour_count * HOUR_MS, 0, step_wh, 0, 0]] * is_believed

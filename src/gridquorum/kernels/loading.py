@@ -8,6 +8,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from enum import EnumType
 from hashlib import sha256
 from pathlib import Path
 from types import FunctionType
@@ -145,5 +146,7 @@ def _describe_function(function: Any) -> Iterator[object]:
     for value in map(function.__globals__.get, code.co_names):
         if isinstance(value, FunctionType):
             yield from _describe_function(value)
+        elif isinstance(value, EnumType):
+            yield repr(list(value))
         else:
             yield value if isinstance(value, int | bytes | tuple) else getattr(value, "tolist", list)()

@@ -66,6 +66,13 @@ def find_out_of_bounds(power_w: Int64Array, lower_w: Int64Array, upper_w: Int64A
     return np.asarray(((power_w < lower_w) | (power_w > upper_w)).any((1, 2)))
 
 
+def find_rows(sorted_sites: Int64Array, sites: Int64Array) -> Int64Array:
+    """Return the index of each of `sites` in the distinct `sorted_sites`, or -1."""
+    rows = np.full(max(sorted_sites.max(initial=0), sites.max(initial=0)) + 1, -1)
+    rows[sorted_sites] = np.arange(len(sorted_sites))
+    return rows[sites]
+
+
 def clip_values(values: Int64Array, limit: int) -> Int64Array:
     """Clipping is rarely needed, and three times slower than finding the extremes."""
     if values.size and (values.max() > limit or values.min() < -limit):

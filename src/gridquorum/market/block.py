@@ -1,6 +1,7 @@
 """What the market sees of a block, and the findings that executing it collects."""
 
 from dataclasses import dataclass, field
+from itertools import repeat
 
 from gridquorum.protocol.changes import Handover
 from gridquorum.protocol.entries import Entry
@@ -36,6 +37,9 @@ class Findings:
 
     def reject(self, entry_index: int, site: int | None, reason: Reason) -> None:
         self.rejections.append(Rejection(entry_index, site, reason))
+
+    def reject_all(self, entry_indexes: list[int], sites: list[int], reason: Reason) -> None:
+        self.rejections += map(Rejection, entry_indexes, sites, repeat(reason))
 
     def flag(self, site: int, reason: Reason) -> None:
         self.flags.append(Flag(site, reason.name.lower()))

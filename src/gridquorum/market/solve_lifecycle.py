@@ -1,6 +1,5 @@
 """Opens a solve on the state, and turns an ended one into a schedule, a retry or a recorded failure."""
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -16,11 +15,12 @@ from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
 from gridquorum.market.schedule import Correction, amend_plan, compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
-from gridquorum.market.solve.admission import BidTable, Submission
+from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.failures import describe_failure, find_unbacked_sites
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
+from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
@@ -60,26 +60,18 @@ def start_correction(state: State, block: BlockInput, correction: CorrectionTask
     return _open_solve(state, block, task)
 
 
-def advance_solve(
-    state: State, block: BlockInput, submissions: Sequence[Submission], findings: Findings
-) -> State:
+def advance_solve(state: State, block: BlockInput, submissions: Submissions, findings: Findings) -> State:
     """Apply a block's time and bids to the open solve, if there is one."""
     solve = state.solve
     if solve is not None:
         solve = advance_time(solve, block, state.roster.parameters)
-    open_number = solve.number if solve is not None and not solve.has_ended else None
-    requires_guarantee, current = solve is not None and solve.task.unbacked_sites is not None, []
-    for submission in submissions:
-        if submission.bid.solve != open_number:
-            findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_SOLVE)
-        elif not block.closes_round:
-            findings.reject(submission.entry_index, submission.bid.site, Reason.WRONG_ROUND)
-        elif requires_guarantee and not submission.bid.is_guaranteed:
-            findings.reject(submission.entry_index, submission.bid.site, Reason.CONTAINED)
-        else:
-            current.append(submission)
+    open_number = solve.number if solve is not None and not solve.has_ended else -1
+    current = submissions.reject(submissions.solves != open_number, Reason.WRONG_SOLVE, findings)
+    current = current.reject(np.full(len(current), not block.closes_round), Reason.WRONG_ROUND, findings)
     if solve is None:
         return state
+    if solve.task.unbacked_sites is not None:
+        current = current.reject(~current.is_guaranteed, Reason.CONTAINED, findings)
     if block.closes_round and not solve.has_ended:
         solve = close_round(solve, current, state.roster, block.check_signatures, findings)
     if solve.has_ended:
@@ -113,7 +105,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             standing_w[..., 1:] = 0
             task = structs.replace(task, shift_w=task.shift_w * (np.arange(HORIZON) == 0))
         warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)
-    bids = BidTable.create(lower_w, upper_w, clip_to_range(standing_w, limits.held_w), limits)
+    bids = BidTable.create(bounds_w, clip_to_range(standing_w, limits.held_w), limits)
     grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
     solve = Solve(
         number=state.solve_count + 1,

@@ -17,6 +17,7 @@ from gridquorum.market.schedule import confirm_schedule
 from gridquorum.market.settlement.account_entries import (
     ACCOUNT_PAYLOAD_TYPES,
     apply_account_entries,
+    apply_readings,
     is_account_entry_pending,
 )
 from gridquorum.market.settlement.accounts import (
@@ -27,13 +28,14 @@ from gridquorum.market.settlement.accounts import (
     record_bid_flags,
 )
 from gridquorum.market.settlement.interval_end import get_settlement_due_ms, settle_due_interval
-from gridquorum.market.solve.admission import Submission
+from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve_lifecycle import advance_solve
 from gridquorum.market.solve_triggers import get_next_solve, start_due_solve
 from gridquorum.market.state import State, compute_checkpoint_root, encode_state
 from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.outcome import DocumentKind, Outcome, Reason
 from gridquorum.protocol.payloads import Bid, RoundId
@@ -60,15 +62,24 @@ class OpenRound(NamedTuple):
     awaited_sites: frozenset[int]
 
 
+class _SortedEntries(NamedTuple):
+    """A block's correctly signed entries."""
+
+    bids: Submissions
+    readings: ReadingColumns
+    declarations: list[IndexedEntry]
+    account_entries: list[IndexedEntry]
+
+
 def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings = Findings()
     parent_cases = state.accounts.cases
     state = _confirm_schedule(state, block.time_ms)
-    submissions, declarations, account_entries = _sort_entries(state.roster, block, findings)
-    state = apply_declarations(state, declarations, findings, block.time_ms)
-    state = advance_solve(state, block, submissions, findings)
-    state = structs.replace(state, accounts=_advance_accounts(state, block, account_entries, findings))
+    entries = _sort_entries(state.roster, block, findings)
+    state = apply_declarations(state, entries.declarations, findings, block.time_ms)
+    state = advance_solve(state, block, entries.bids, findings)
+    state = structs.replace(state, accounts=_advance_accounts(state, block, entries, findings))
     if state.solve is None and findings.solve_end is None:
         state = apply_changes(state, block, findings)
         if not _borders_upgrade(state, findings):
@@ -152,12 +163,17 @@ def _confirm_schedule(state: State, time_ms: int) -> State:
 
 
 def _advance_accounts(
-    state: State, block: BlockInput, entries: list[IndexedEntry], findings: Findings
+    state: State, block: BlockInput, entries: _SortedEntries, findings: Findings
 ) -> Accounts:
     topology = state.roster.topology
     accounts = advance_drift_interval(topology, state.accounts, block.time_ms)
-    accounts, rejections = apply_account_entries(topology, accounts, entries, block.time_ms, block.height)
+    accounts, rejections = apply_account_entries(
+        topology, accounts, entries.account_entries, block.time_ms, block.height
+    )
     findings.rejections += rejections
+    if len(entries.readings.indexes):
+        accounts, rejections = apply_readings(topology, accounts, block, entries.readings)
+        findings.rejections += rejections
     if findings.flags:
         accounts = record_bid_flags(topology, accounts, findings.flags, block.time_ms, block.height)
     # Bills can wait for the solve, whose rounds are the critical path.
@@ -168,25 +184,24 @@ def _advance_accounts(
     return accounts
 
 
-def _sort_entries(
-    roster: Roster, block: BlockInput, findings: Findings
-) -> tuple[list[Submission], list[IndexedEntry], list[IndexedEntry]]:
-    submissions = []
-    declarations: list[IndexedEntry] = []
-    account_entries: list[IndexedEntry] = []
-    for index, entry in enumerate(block.entries):
-        payload = entry.payload
-        if index in block.forged_indexes:
-            findings.reject(index, roster.get_site(entry.public_key), Reason.BAD_SIGNATURE)
-        elif not isinstance(payload, Bid):
-            (account_entries if isinstance(payload, ACCOUNT_PAYLOAD_TYPES) else declarations).append(
-                (index, entry)
-            )
-        elif roster.is_bidding_key(payload.site, entry.public_key):
-            submissions.append(Submission(index, entry, payload))
-        else:
-            findings.reject(index, roster.get_site(entry.public_key), Reason.WRONG_KEY)
-    return submissions, declarations, account_entries
+def _sort_entries(roster: Roster, block: BlockInput, findings: Findings) -> _SortedEntries:
+    table, is_signed = block.entries, np.ones(len(block.entries), np.bool_)
+    is_signed[list(block.forged_indexes)] = False
+    bids, readings, others = table.read_bids(), table.read_readings(), table.list_other_indexes()
+    has_key = roster.match_bidding_keys(bids.sites, bids.public_keys)
+    for index in (*block.forged_indexes, *bids.indexes[is_signed[bids.indexes] & ~has_key].tolist()):
+        reason = Reason.WRONG_KEY if is_signed[index] else Reason.BAD_SIGNATURE
+        findings.reject(index, roster.get_site(table[index].public_key), reason)
+    submissions = Submissions(
+        table, bids.indexes, bids.sites, bids.solves, bids.rounds, bids.has_notice, bids.is_guaranteed
+    )
+    if block.forged_indexes:
+        readings = readings.select(is_signed[readings.indexes])
+    entries = _SortedEntries(submissions.select(is_signed[bids.indexes] & has_key), readings, [], [])
+    for index in others[is_signed[others]].tolist():
+        is_account_entry = isinstance((entry := table[index]).payload, ACCOUNT_PAYLOAD_TYPES)
+        (entries.account_entries if is_account_entry else entries.declarations).append((index, entry))
+    return entries
 
 
 def _seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:

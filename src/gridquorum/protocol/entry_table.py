@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Raw
 from numpy.typing import NDArray
 
-from gridquorum.kernels import Input, Output, Sum, call_function, get_address, kernel
+from gridquorum.kernels import Indexes, Input, Output, Sum, call_function, get_address, kernel
 from gridquorum.protocol.encoding import DIGEST_SIZE, VECTOR32_SIZE, Digest, decode_power_vector, encode
 from gridquorum.protocol.entries import (
     MAX_ENTRY_SIZE,
@@ -23,7 +23,7 @@ from gridquorum.protocol.entry_scanner import (
     FIELD_OFFSET,
     FIELD_SIZE,
     FIRST_NUMBER,
-    HAS_NOTICE,
+    IS_GUARANTEED,
     KIND,
     READING,
     SITE,
@@ -34,10 +34,10 @@ from gridquorum.protocol.entry_scanner import (
     EntryData,
     scan_entries,
 )
-from gridquorum.protocol.keys import SIGNATURE_SIZE, Purpose
+from gridquorum.protocol.keys import Purpose
 from gridquorum.protocol.native_functions import get_sodium_address
 from gridquorum.protocol.payloads import Bid, Reading
-from gridquorum.protocol.units import VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
 BoolArray = NDArray[np.bool_]
 EntryRows = Annotated[Int64Array, Input(np.int64, "row", COLUMN_COUNT)]
@@ -51,10 +51,8 @@ class BidColumns(NamedTuple):
     solves: Int64Array
     rounds: Int64Array
     has_notice: BoolArray
+    is_guaranteed: BoolArray
     public_keys: ByteArray
-    signatures: ByteArray
-    # Of VECTOR_SHAPE per row; int32, unless a vector is wider.
-    power_w: NDArray[np.signedinteger[Any]]
 
 
 class ReadingColumns(NamedTuple):
@@ -65,9 +63,12 @@ class ReadingColumns(NamedTuple):
     times_ms: Int64Array
     registers_wh: Int64Array
     public_keys: ByteArray
-    signatures: ByteArray
     previous_digests: ByteArray
     digests: ByteArray
+
+    def select(self, rows: BoolArray) -> "ReadingColumns":
+        columns: list[Any] = [column[rows] for column in self]
+        return ReadingColumns(*columns)
 
 
 @dataclass(frozen=True, eq=False, slots=True)
@@ -137,15 +138,17 @@ class EntryTable(Sequence[Entry]):
 
     def read_bids(self) -> BidColumns:
         rows = self.rows[indexes := self.find_kind(BID)]
-        starts = rows[:, START] + rows[:, FIELD_OFFSET]
-        power_w: Any = self._gather_bytes(starts, VECTOR32_SIZE).view("<i4").reshape(-1, *VECTOR_SHAPE)
-        if wide_rows := np.flatnonzero(rows[:, FIELD_SIZE] > VECTOR32_SIZE).tolist():
-            power_w = power_w.astype(np.int64)
-            for row in wide_rows:
-                vector = self.data[starts[row] : starts[row] + rows[row, FIELD_SIZE]]
-                power_w[row] = decode_power_vector(vector.tobytes())
-        sites, solves, rounds, notices = rows[:, SITE : HAS_NOTICE + 1].T.copy()
-        return BidColumns(indexes, sites, solves, rounds, notices > 0, *self._gather_signers(rows), power_w)
+        sites, solves, rounds, notices, guarantees = rows[:, SITE : IS_GUARANTEED + 1].T.copy()
+        keys = self._gather_bytes(rows[:, START], SIGNATURE_OFFSET)
+        return BidColumns(indexes, sites, solves, rounds, notices > 0, guarantees > 0, keys)
+
+    def copy_vectors(self, indexes: Int64Array, power_w: Int64Array, target_rows: Int64Array) -> None:
+        """Decode the vectors of the bids at `indexes` into the distinct `target_rows` of `power_w`."""
+        rows = self.rows.take(indexes, 0)
+        starts, sizes = rows[:, START] + rows[:, FIELD_OFFSET], rows[:, FIELD_SIZE]
+        _copy_low_words(0, len(rows), self.data, starts, target_rows, power_w)
+        for row in np.flatnonzero(sizes > VECTOR32_SIZE).tolist():
+            power_w[target_rows[row]] = decode_power_vector(self.data[starts[row] :][: sizes[row]].tobytes())
 
     def read_readings(self) -> ReadingColumns:
         rows = self.rows[indexes := self.find_kind(READING)]
@@ -154,16 +157,10 @@ class EntryTable(Sequence[Entry]):
             rows[:, FIRST_NUMBER].copy(),
             rows[:, FIRST_NUMBER + 1].copy(),
             rows[:, FIRST_NUMBER + 2 :].copy(),
-            *self._gather_signers(rows),
+            self._gather_bytes(rows[:, START], SIGNATURE_OFFSET),
             self._gather_bytes(rows[:, START] + rows[:, FIELD_OFFSET], DIGEST_SIZE),
             np.frombuffer(self.digests, np.uint8).reshape(-1, DIGEST_SIZE)[indexes],
         )
-
-    def _gather_signers(self, rows: Int64Array) -> tuple[ByteArray, ByteArray]:
-        """Return the public keys and the signatures."""
-        starts = rows[:, START]
-        signatures = self._gather_bytes(starts + SIGNATURE_OFFSET, SIGNATURE_SIZE)
-        return self._gather_bytes(starts, SIGNATURE_OFFSET), signatures
 
     def _gather_bytes(self, starts: Int64Array, size: int) -> ByteArray:
         """Return a row of `size` bytes for each of `starts`."""
@@ -171,6 +168,27 @@ class EntryTable(Sequence[Entry]):
         count = max(len(self.data) - size + 1, 0)
         windows = np.ndarray((count,), f"V{size}", self.data, strides=(1,))
         return windows[starts].view(np.uint8).reshape(-1, size)
+
+
+@kernel
+def _copy_low_words(
+    start: int,
+    stop: int,
+    data: EntryData,
+    offsets: Annotated[Int64Array, Indexes("row", "byte")],
+    target_rows: Annotated[Int64Array, Indexes("row", "target")],
+    power_w: Annotated[Int64Array, Output(np.int64, "target", *VECTOR_SHAPE)],
+) -> None:
+    for row in range(start, stop):
+        vector, target = data[offsets[row] :], power_w[target_rows[row]]
+        if len(vector) >= VECTOR32_SIZE:
+            for market in range(MARKET_COUNT):
+                for interval in range(HORIZON):
+                    byte = 4 * (market * HORIZON + interval)
+                    word = (
+                        vector[byte] | vector[byte + 1] << 8 | vector[byte + 2] << 16 | vector[byte + 3] << 24
+                    )
+                    target[market, interval] = np.int32(word)
 
 
 def _fill_row(row: Int64Array, entry: Entry) -> None:

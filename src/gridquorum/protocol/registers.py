@@ -12,15 +12,15 @@ _HALF: Final = NARROW_REGISTER_MODULUS // 2
 
 
 def compute_steps_wh(earlier_wh: Sequence[int], later_wh: Sequence[int], rating_w: int = 0) -> list[int]:
-    """Return each register's advance, which is negative if it fell.
+    return [compute_step_wh(*pair, rating_w) for pair in zip(earlier_wh, later_wh, strict=True)]
+
+
+def compute_step_wh(old_wh: int, new_wh: int, rating_w: int) -> int:
+    """Return a register's advance, which is negative if it fell.
 
     A value below NARROW_REGISTER_MODULUS may be that of a 32-bit register, so it advances modulo 2^32, and
     over half of that is a fall. But under a `rating_w` above MAX_NARROW_RATING_W, any increase counts whole.
     """
-    is_wide = rating_w > MAX_NARROW_RATING_W
-    return [
-        new_wh - old_wh
-        if old_wh >= NARROW_REGISTER_MODULUS or (is_wide and new_wh >= old_wh)
-        else (new_wh - old_wh + _HALF) % NARROW_REGISTER_MODULUS - _HALF
-        for old_wh, new_wh in zip(earlier_wh, later_wh, strict=True)
-    ]
+    if old_wh >= NARROW_REGISTER_MODULUS or (rating_w > MAX_NARROW_RATING_W and new_wh >= old_wh):
+        return new_wh - old_wh
+    return (new_wh - old_wh + _HALF) % NARROW_REGISTER_MODULUS - _HALF

@@ -16,6 +16,7 @@ from gridquorum.market.metering.gap_checks import (
     RULE_FEEDER_GAP,
     Finding,
 )
+from gridquorum.market.metering.meter_table import BASE, HEIGHT
 from gridquorum.market.metering.metering import Metering, create_meter_flag
 from gridquorum.market.metering.readings import Violation
 from gridquorum.protocol.outcome import Clearance
@@ -43,8 +44,7 @@ def _flag_silent_meters(topology: Topology, cases: Cases, metering: Metering, he
     for index in np.flatnonzero(counts >= MAX_INCOMPLETE_INTERVAL_COUNT).tolist():
         if topology.get_meter_site(index) not in flagged_sites:
             numbers = (("meter", index), ("incomplete_interval_count", int(counts[index])))
-            base = metering.meters[index].base
-            violation = Violation(RULE_SILENT_METER, base.height if base else 0, numbers)
+            violation = Violation(RULE_SILENT_METER, int(metering.table[index, BASE + HEIGHT]), numbers)
             flag = create_meter_flag(topology, index, violation, height, Clearance.COMPLETE_READINGS)
             cases = case_rules.open_case(cases, flag)
     return cases

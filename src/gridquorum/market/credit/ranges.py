@@ -68,11 +68,11 @@ class BidRanges(Struct, frozen=True, dict=True):
         undeclared_w = np.where(self.is_new[:, None, None], self.allowed_w, self.metered_w)
         return list(map(SiteLimits, _list_bounds(self.allowed_w), _list_bounds(undeclared_w)))
 
-    def find_violations(self, sites: Int64Array, power_w: Int64Array, has_notice: Mask) -> tuple[Mask, Mask]:
-        """Return the vectors that exceed their allowed range, and those with an undeclared excess."""
-        range_w = measure_range(power_w)
-        is_undeclared = ~(has_notice | self.is_new[sites]) & (range_w > self.metered_w[sites]).any((1, 2))
-        return np.asarray((range_w > self.allowed_w[sites]).any((1, 2))), is_undeclared
+    def find_violations(self, sites: Int64Array, range_w: Int64Array, has_notice: Mask) -> tuple[Mask, Mask]:
+        """Return the bids whose ranges exceed the allowed ones, and those with an undeclared excess."""
+        has_excess = find_excesses(range_w, self.metered_w.take(sites, 0))
+        is_undeclared = has_excess & ~(has_notice | self.is_new[sites])
+        return find_excesses(range_w, self.allowed_w.take(sites, 0)), is_undeclared
 
 
 def create_credit(collateral_micros: Int64Array) -> Credit:
@@ -146,6 +146,12 @@ def find_suspended_sites(credit: Credit, interval: int) -> Mask:
 def measure_range(power_w: Int64Array) -> Int64Array:
     """Return the range of vectors whose last axis is the interval."""
     return np.stack((-power_w.min(-1), power_w.max(-1)), -1).clip(0)
+
+
+def find_excesses(range_w: Int64Array, limits_w: Int64Array) -> Mask:
+    """Return the ranges that exceed their limits. Four flags in one word are quicker than `any`."""
+    is_exceeded: Mask = np.ascontiguousarray(range_w > limits_w).reshape(-1, 4).view(np.uint32)[:, 0] > 0
+    return is_exceeded
 
 
 def add_margin(topology: Topology, range_w: Int64Array) -> Int64Array:

@@ -14,20 +14,17 @@ from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64
 
 
 def read_answers(
-    answers: Answers,
-    rows: Int64Array,
-    requests: Requests,
-    request_rows: Int64Array,
-    zones: Zones,
-    extremes_w: Int64Array,
-) -> None:
-    """Complete the distinct `rows` of new `answers` from their vectors, and those of `extremes_w`.
+    answers: Answers, rows: Int64Array, requests: Requests, request_rows: Int64Array, zones: Zones
+) -> Int64Array:
+    """Complete the distinct `rows` of new `answers` from their vectors.
 
-    That has each market's minimum and maximum, which meet any limit exactly if the whole vector does.
+    Returns the vectors' ranges: by market, the largest supply and the largest draw.
     """
+    range_w = np.empty((len(rows), MARKET_COUNT, 2), np.int64)
     inputs = answers.power_w, requests.reference_w, requests.step_bits, requests.zone_prices
-    outputs = answers.gradient, answers.step_bits, answers.max_gradient, extremes_w
+    outputs = answers.gradient, answers.step_bits, answers.max_gradient, range_w
     _read_answers(0, len(rows), rows, request_rows, zones.site_zones, *inputs, *outputs)
+    return range_w
 
 
 @kernel
@@ -44,13 +41,13 @@ def _read_answers(
     gradient: Annotated[Int64Array, Output(np.int64, "answer", *VECTOR_SHAPE)],
     step_bits: Annotated[StepBits, Output(np.uint8, "answer", *VECTOR_SHAPE)],
     max_gradient: Annotated[Int64Array, Output(np.int64, "answer")],
-    extremes_w: Annotated[Int64Array, Output(np.int64, "answer", MARKET_COUNT, 2)],
+    range_w: Annotated[Int64Array, Output(np.int64, "row", MARKET_COUNT, 2)],
 ) -> None:
     for bid in range(start, stop):
         row, request_row, largest = rows[bid], request_rows[bid], 0
         zone = zones[row]
         for market in range(MARKET_COUNT):
-            min_w = max_w = power_w[row, market, 0]
+            min_w = max_w = 0
             for interval in range(HORIZON):
                 index, request_index = (row, market, interval), (request_row, market, interval)
                 value_w, bits = power_w[index], request_step_bits[request_index]
@@ -59,5 +56,5 @@ def _read_answers(
                 )
                 gradient[index], step_bits[index] = cost, bits
                 min_w, max_w, largest = min(min_w, value_w), max(max_w, value_w), max(largest, abs(cost))
-            extremes_w[row, market, 0], extremes_w[row, market, 1] = min_w, max_w
+            range_w[bid, market, 0], range_w[bid, market, 1] = -min_w, max_w
         max_gradient[row] = largest

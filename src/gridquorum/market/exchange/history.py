@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.kernels import Indexes, Input, kernel
-from gridquorum.market.arrays import Mask, NewRowValues
+from gridquorum.market.arrays import Mask, NewRowValues, find_rows
 from gridquorum.market.exchange.convexity import HISTORY_LENGTH, MAX_TERM, Answers, find_non_convex
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
 
@@ -33,17 +33,16 @@ class AnswerHistory(Struct, frozen=True):
     layers: tuple[_Layer, ...] = ()
 
     def find_violations(
-        self, sites: Int64Array, answers: Answers, is_checked: Mask, width_w: Int64Array
+        self, sites: Int64Array, rows: Int64Array, answers: Answers, width_w: Int64Array
     ) -> Mask:
-        """The arguments have a row for each of the sorted `sites`. Vectors differ by at most `width_w`."""
-        is_violation = np.zeros_like(is_checked)
+        """Check the `rows` of `answers`, which are those of `sites`. Vectors differ by at most `width_w`."""
+        is_violation, counts = np.zeros(len(sites), np.bool_), self.counts[sites]
+        max_gradients = MAX_TERM // (width_w + 4) - answers.max_gradient[rows]
         for layer in self.layers:
-            layer_rows = np.arange(len(sites))
-            if layer.sites is not sites:
-                layer_rows = np.searchsorted(layer.sites, sites).clip(0, len(layer.sites) - 1)
-            is_recent = (layer.sites[layer_rows] == sites) & layer.find_recent(self.counts)[layer_rows]
-            rows = np.flatnonzero(is_checked & is_recent)
-            is_violation[_find_violations(answers, rows, layer.answers, layer_rows[rows], width_w)] = True
+            layer_rows = find_rows(layer.sites, sites)
+            is_recent = (layer_rows >= 0) & (counts - layer.serials[layer_rows] < HISTORY_LENGTH)
+            pairs = rows[is_recent], layer.answers, layer_rows[is_recent]
+            is_violation[is_recent] |= _find_violations(answers, *pairs, max_gradients[is_recent])
         return is_violation
 
     def append(self, sites: Int64Array, answers: Answers, is_accepted: Mask) -> "AnswerHistory":
@@ -65,18 +64,19 @@ class AnswerHistory(Struct, frozen=True):
 
 
 def _find_violations(
-    answers: Answers, rows: Int64Array, earlier: Answers, earlier_rows: Int64Array, width_w: Int64Array
-) -> Int64Array:
-    """Return those of `rows` that contradict their `earlier_rows`. Few need the exact check."""
-    max_gradient = answers.max_gradient[rows] + earlier.max_gradient[earlier_rows]
-    is_suspect = max_gradient > MAX_TERM // (width_w[rows] + 4)
+    answers: Answers, rows: Int64Array, earlier: Answers, earlier_rows: Int64Array, max_gradients: Int64Array
+) -> Mask:
+    """Few pairs need the exact check. An earlier gradient above `max_gradients` does, as it may overflow."""
+    is_suspect: Mask = earlier.max_gradient[earlier_rows] > max_gradients
     pairs = rows[~is_suspect], earlier_rows[~is_suspect]
     products = np.empty(len(pairs[0]), np.int64)
     vectors = answers.power_w, answers.gradient, earlier.power_w, earlier.gradient
     _compute_lenient_products(0, len(products), *pairs, *vectors, products)
     is_suspect[~is_suspect] = products < 0
-    rows, earlier_rows = rows[is_suspect], earlier_rows[is_suspect]
-    return rows[find_non_convex(answers.select(rows), earlier.select(earlier_rows))] if len(rows) else rows
+    if is_suspect.any():
+        suspects = answers.select(rows[is_suspect]), earlier.select(earlier_rows[is_suspect])
+        is_suspect[is_suspect] = find_non_convex(*suspects)
+    return is_suspect
 
 
 @kernel

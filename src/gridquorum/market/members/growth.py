@@ -5,8 +5,8 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.market.columns import Axis, append_rows
 from gridquorum.market.metering.gap_checks import GapChecks, create_gap_checks
+from gridquorum.market.metering.meter_table import Meter, create_rows
 from gridquorum.market.metering.metering import replace_meters
-from gridquorum.market.metering.readings import Meter
 from gridquorum.market.metering.usage import METER, Usage, create_usage
 from gridquorum.market.settlement.accounts import update_clearing
 from gridquorum.market.settlement.clearing import post_opening_collateral
@@ -33,10 +33,10 @@ def add_feeder(state: State, metering_start_ms: int) -> State:
 def _insert_meter(state: State, index: int, start_ms: int) -> State:
     """Check meters follow the sites' meters, so a column by meter cannot simply grow at its end."""
     topology, accounts, metering = state.roster.topology, state.accounts, state.accounts.metering
-    meter = Meter(topology.meter_cards[index], last_time_ms=start_ms)
+    meter = Meter(topology.meter_cards[index])
     metering = replace(
         replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index:])),
-        reported_until_ms=np.insert(metering.reported_until_ms, index, start_ms),
+        table=np.insert(metering.table, index, create_rows((meter,), start_ms), 0),
         usage=_insert_usage(metering.usage, index, accounts.unsettled_interval),
         gap_checks=_extend_gap_checks(metering.gap_checks, create_gap_checks(topology), index),
     )

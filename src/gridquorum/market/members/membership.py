@@ -8,6 +8,7 @@ from gridquorum.market.credit.cases import is_quorum
 from gridquorum.market.members.growth import add_feeder, add_site
 from gridquorum.market.members.proposals import OpenProposal
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.metering.meter_table import LINK_COUNT
 from gridquorum.market.metering.metering import replace_meters
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.standing import SiteDeclarations
@@ -96,7 +97,7 @@ def _record_meter_exchanges(state: State, block: BlockInput) -> State:
 
 def _has_signed_reading(accounts: Accounts, key: PublicKey) -> bool:
     return key in accounts.metering.meter_by_key and bool(
-        accounts.metering.meters[accounts.metering.meter_by_key[key]].links
+        accounts.metering.table[accounts.metering.meter_by_key[key], LINK_COUNT]
     )
 
 

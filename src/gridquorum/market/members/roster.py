@@ -2,11 +2,16 @@
 
 from collections.abc import Iterable
 
+import numpy as np
+
+from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.changes import AppliedChange
-from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.encoding import ZERO_DIGEST, PublicKey
+from gridquorum.protocol.entry_scanner import ByteArray
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import Int64Array
 
 
 class Roster:
@@ -23,6 +28,10 @@ class Roster:
             None if site in members.final_intervals else card.bidding_key
             for site, card in enumerate(self.sites)
         )
+        # A last row, which no bid matches, stands for the sites that do not exist.
+        self._has_key = np.array([key is not None for key in (*self.bidding_keys, None)])
+        keys = b"".join([key or ZERO_DIGEST for key in (*self.bidding_keys, None)])
+        self._keys = np.frombuffer(keys, f"S{len(ZERO_DIGEST)}")
         self._sites_by_key = {
             key: site
             for site, card in enumerate(self.sites)
@@ -38,3 +47,11 @@ class Roster:
 
     def is_bidding_key(self, site: int, public_key: PublicKey) -> bool:
         return site < len(self.bidding_keys) and self.bidding_keys[site] == public_key
+
+    def match_bidding_keys(self, sites: Int64Array, public_keys: ByteArray) -> Mask:
+        """Like `is_bidding_key`, for a row of bytes per site."""
+        sites = np.minimum(sites, len(self.sites))
+        is_match: Mask = self._has_key[sites] & (
+            self._keys[sites] == public_keys.view(self._keys.dtype)[:, 0]
+        )
+        return is_match

@@ -31,6 +31,7 @@ class Topology:
         self.grid_sites = members.list_grid_sites()
         # The sites whose deviations are their own; the grid connection only absorbs them.
         self.member_sites = [index for index, site in enumerate(sites) if not site.is_grid_connection]
+        self.is_member_meter = np.isin(np.arange(len(self.meter_cards)), self.member_sites)
         # The meters that the grid connection's is compared with.
         self.district_meters = [
             *range(self.site_count, self.site_count + len(members.feeders)),
@@ -61,9 +62,6 @@ class Topology:
     def get_departed_sites(self, interval: int) -> set[int]:
         """Return the sites that have left, and whose meters no longer count in `interval`."""
         return {site for site, first in self.members.unmetered_intervals.items() if first <= interval}
-
-    def is_member_meter(self, meter: int) -> bool:
-        return meter < self.site_count and not self.members.sites[meter].is_grid_connection
 
     def get_owner_key(self, site: int | None, feeder: int | None) -> PublicKey | None:
         """Return the key of the site's owner or, without a site, of the feeder's."""

@@ -133,7 +133,7 @@ def count_drift(
     sites, reversed_indexes, rows = np.unique(spans[::-1, METER], return_index=True, return_inverse=True)
     last_indexes, rows = len(spans) - 1 - reversed_indexes, rows[::-1]
     deviations_qwh, last_spans = _compute_deviations_qwh(drift, spans, positions), spans[last_indexes]
-    is_believed = np.array([[site not in flagged_sites] for site in sites.tolist()])
+    is_believed = ~np.isin(sites, list(flagged_sites))[:, None]
     believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
 
     drift = _add_drift(topology, drift, positions, sites, believed_qwh, deviations_qwh.sum(axis=0))

@@ -1,6 +1,6 @@
 """The meters' part of the market's state, and how a block's readings and an interval's end change it."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -9,18 +9,27 @@ from msgspec.structs import replace
 from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
-from gridquorum.market.metering import gap_checks, readings
+from gridquorum.market.metering import gap_checks
 from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
 from gridquorum.market.metering.gap_checks import Finding, GapChecks
 from gridquorum.market.metering.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
-from gridquorum.market.metering.readings import Meter, Violation
+from gridquorum.market.metering.meter_table import (
+    BASE,
+    IS_SUSPENDED,
+    LAST_TIME_MS,
+    NO_SAMPLE_MS,
+    TIME_MS,
+    Meter,
+    create_rows,
+)
+from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings
 from gridquorum.market.metering.usage import METER, Deliveries, Usage, add_spans, create_usage, settle_usage
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_table import EntryTable, ReadingColumns
 from gridquorum.protocol.merkle import derive_salt
-from gridquorum.protocol.outcome import Clearance, Flag, Rejection
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 # The reported time of a suspended meter, for which no interval waits.
@@ -30,8 +39,8 @@ NEVER_MS: Final = (1 << 63) - 1
 class Metering(Record, frozen=True):
     meters: tuple[Meter, ...]
     meter_by_key: dict[PublicKey, int]
-    # By meter: the time of its latest reading.
-    reported_until_ms: Int64Array
+    # By meter, with the columns of `meter_table.py`.
+    table: Int64Array
     usage: Usage
     drift: Drift
     gap_checks: GapChecks
@@ -40,6 +49,11 @@ class Metering(Record, frozen=True):
     service_count: int = 0
     # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
     last_interval: tuple[Int64Array, Mask] | None = None
+
+    @property
+    def reported_until_ms(self) -> Int64Array:
+        """By meter: the time of its latest reading."""
+        return np.where(self.table[:, IS_SUSPENDED], NEVER_MS, self.table[:, LAST_TIME_MS])
 
 
 class MeasuredInterval(NamedTuple):
@@ -52,9 +66,9 @@ class MeasuredInterval(NamedTuple):
 def create_metering(topology: Topology) -> Metering:
     cards, interval = topology.meter_cards, topology.genesis.first_interval
     return Metering(
-        tuple(map(Meter, cards)),
+        meters := tuple(map(Meter, cards)),
         {card.key: index for index, card in enumerate(cards)},
-        np.zeros(len(cards), np.int64),
+        create_rows(meters),
         create_usage(len(cards), interval),
         drift_rules.create_drift(topology.site_count),
         gap_checks.create_gap_checks(topology),
@@ -65,49 +79,54 @@ def create_metering(topology: Topology) -> Metering:
 def apply_readings(
     topology: Topology,
     metering: Metering,
-    entries: Sequence[tuple[int, Entry, Reading]],
+    entries: EntryTable,
+    readings: ReadingColumns,
+    meters: Int64Array,
     positions: Positions,
     flagged_sites: Collection[int],
     unsettled_interval: int,
     time_ms: int,
     height: int,
 ) -> tuple[Metering, list[Rejection], list[Flag]]:
-    """Apply readings that installed meters have signed, each given with its index in the block."""
-    meters, reported_until_ms = list(metering.meters), metering.reported_until_ms.copy()
-    rejections, flags, rows = [], [], []
-    # Sorted, so that the leader's order of batches cannot make a reading stale.
-    for entry_index, entry, reading in sorted(entries, key=lambda item: item[2].sequence):
-        index = metering.meter_by_key[entry.public_key]
-        meter, reason, span, violation = readings.apply_reading(
-            meters[index], reading, entry.digest, unsettled_interval, time_ms, height
-        )
-        if reason is not None:
-            rejections.append(Rejection(entry_index, topology.get_meter_site(index), reason))
-        elif not meter.secret:
-            meter = replace(meter, secret=derive_salt(entry.data))
-        if violation:
-            flags.append(create_meter_flag(topology, index, violation, height))
-        if span:
-            rows.append((index, *span))
-        meters[index], reported_until_ms[index] = meter, get_reported_until_ms(meter)
-    drift, usage = metering.drift, add_spans(metering.usage, np.array(rows)) if rows else metering.usage
-    if member_rows := [row for row in rows if topology.is_member_meter(row[METER])]:
-        drift = drift_rules.count_drift(
-            topology, drift, np.array(member_rows), positions, flagged_sites, time_ms
-        )
-    metering = replace(metering, meters=tuple(meters), reported_until_ms=reported_until_ms)
-    return replace(metering, usage=usage, drift=drift), rejections, flags
+    """Apply the `readings` among a block's `entries`, which the keys of `meters` have signed."""
+    table, drift, usage = metering.table.copy(), metering.drift, metering.usage
+    reasons, spans, violations = judge_readings(table, meters, readings, unsettled_interval, time_ms, height)
+    is_accepted = reasons == ACCEPTED
+    refusals = (column[~is_accepted].tolist() for column in (readings.indexes, meters, reasons))
+    rejections = [
+        Rejection(index, topology.get_meter_site(meter), Reason(reason))
+        for index, meter, reason in zip(*refusals, strict=True)
+    ]
+    if len(spans):
+        usage = add_spans(usage, spans)
+    if len(member_spans := spans[topology.is_member_meter[spans[:, METER]]]):
+        drift = drift_rules.count_drift(topology, drift, member_spans, positions, flagged_sites, time_ms)
+    # A meter's first accepted reading gives it a base.
+    rows = np.flatnonzero(is_accepted & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))
+    rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
+    installed = _add_secrets(metering.meters, meters[rows], entries, readings.indexes[rows])
+    flags = [create_meter_flag(topology, meter, violation, height) for meter, violation in violations]
+    return replace(metering, meters=installed, table=table, usage=usage, drift=drift), rejections, flags
+
+
+def is_reading_pending(
+    metering: Metering, meter: int, entry: Entry, unsettled_interval: int, time_ms: int
+) -> bool:
+    row, reading = metering.table[[meter]], EntryTable.from_entries([entry]).read_readings()
+    judge_readings(row, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
+    return bool((row != metering.table[meter]).any())
 
 
 def apply_service(
     topology: Topology, metering: Metering, index: int, service: MeterService, height: int
 ) -> Metering:
-    meters, reported_until_ms = list(metering.meters), metering.reported_until_ms.copy()
-    meters[index] = readings.apply_service(meters[index], service, height)
-    reported_until_ms[index] = meters[index].last_time_ms
+    """Forget the base and the chain. The time from the old base to the new one stays estimated."""
+    old, table = metering.meters[index], metering.table.copy()
+    meter = Meter(service.card, old.service_count + 1, height, old.secret)
+    table[index] = create_rows((meter,), max(service.time_ms, table[index, LAST_TIME_MS]))
     return replace(
-        replace_meters(metering, tuple(meters)),
-        reported_until_ms=reported_until_ms,
+        replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
+        table=table,
         gap_checks=gap_checks.record_service(topology, metering.gap_checks, index),
         service_count=metering.service_count + 1,
     )
@@ -129,15 +148,14 @@ def measure_interval(
     topology: Topology, metering: Metering, interval: int, position: ScheduledInterval, height: int
 ) -> tuple[Metering, MeasuredInterval]:
     """Take the oldest unsettled interval's energy from the meters, and check it."""
-    meters, reported_until_ms = list(metering.meters), metering.reported_until_ms.copy()
-    is_present = np.ones(len(meters), np.bool_)
-    for site in topology.get_departed_sites(interval):
-        meters[site] = replace(meters[site], is_suspended=True)
-        reported_until_ms[site], is_present[site] = NEVER_MS, False
+    is_present = np.ones(len(metering.meters), np.bool_)
+    if departed_sites := list(topology.get_departed_sites(interval)):
+        metering = replace(metering, table=metering.table.copy())
+        metering.table[departed_sites, IS_SUSPENDED], is_present[departed_sites] = True, False
     scheduled_w = gap_checks.compute_feeder_flows(topology, position.power_w.astype(np.int64))
     prices = position.spread_prices(topology.meter_feeders)[0]
     usage, deliveries = settle_usage(metering.usage, interval, scheduled_w, prices, is_present)
-    is_incomplete, is_suspended = usage.incomplete_counts > 0, reported_until_ms == NEVER_MS
+    is_incomplete, is_suspended = usage.incomplete_counts > 0, metering.table[:, IS_SUSPENDED] > 0
     checks, findings, undecided_feeders = gap_checks.check_gaps(
         topology, metering.gap_checks, deliveries, scheduled_w, is_incomplete, is_suspended, height
     )
@@ -146,8 +164,6 @@ def measure_interval(
         errors_w = record_flow_errors(topology, errors_w, scheduled_w[: topology.site_count], deliveries)
     metering = replace(
         metering,
-        meters=tuple(meters),
-        reported_until_ms=reported_until_ms,
         usage=usage,
         drift=drift_rules.record_repayment(topology, metering.drift, position, deliveries.net_wh),
         gap_checks=checks,
@@ -157,13 +173,21 @@ def measure_interval(
     return metering, MeasuredInterval(deliveries, findings, undecided_feeders)
 
 
-def get_reported_until_ms(meter: Meter) -> int:
-    return NEVER_MS if meter.is_suspended else meter.last_time_ms
-
-
 def create_meter_flag(
     topology: Topology, meter: int, violation: Violation, height: int, clearance: Clearance = Clearance.RULING
 ) -> Flag:
     site, feeder = topology.get_meter_site(meter), topology.get_meter_feeder(meter)
     heights = (violation.first_height, height)
     return Flag(site, violation.rule, None, feeder, violation.numbers, heights, clearance)
+
+
+def _add_secrets(
+    installed: tuple[Meter, ...], meters: Int64Array, entries: EntryTable, indexes: Int64Array
+) -> tuple[Meter, ...]:
+    if not len(meters):
+        return installed
+    updated = list(installed)
+    for meter, index in zip(meters.tolist(), indexes.tolist(), strict=True):
+        if not updated[meter].secret:
+            updated[meter] = replace(updated[meter], secret=derive_salt(entries.get_entry_bytes(index)))
+    return tuple(updated)

@@ -18,12 +18,11 @@ from gridquorum.market.metering.limit_flows import (
     sum_by_limit,
 )
 from gridquorum.market.metering.metering import NEVER_MS, Metering
-from gridquorum.market.metering.readings import ROUNDING_ALLOWANCE_WH, get_last_span
+from gridquorum.market.metering.readings import ROUNDING_ALLOWANCE_WH, list_last_spans
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,
     METER,
-    SPAN_COLUMN_COUNT,
     START_MS,
     STEPS_WH,
     cut_spans,
@@ -56,10 +55,7 @@ def project_limit_meters(topology: Topology, metering: Metering, interval: int) 
         (interval + 1) * INTERVAL_MS,
         list_limit_meters(topology),
     )
-    no_span = (0,) * (SPAN_COLUMN_COUNT - 1)
-    last = np.array(
-        [(meter, *(get_last_span(metering.meters[meter]) or no_span)) for meter in meters], np.int64
-    )
+    last = list_last_spans(metering.table, np.array(meters, np.int64))
     is_known = (last[:, START_MS] >= start_ms - BOUNDARY_TOLERANCE_MS) & (last[:, END_MS] > start_ms)
     spans, meter_count = list_spans(metering.usage, meters), len(metering.meters)
     energy_wh = sum_rows(get_net_wh(cut_spans(spans, start_ms, end_ms)), spans[:, METER], meter_count)

@@ -17,20 +17,45 @@ them.
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
 """
 
-from typing import Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
-from msgspec.structs import astuple, replace
+import numpy as np
 
-from gridquorum.protocol.cases import MeterService
-from gridquorum.protocol.encoding import Digest, Record
-from gridquorum.protocol.genesis import MeterCard
+from gridquorum.kernels import Indexes, Input, Output, kernel
+from gridquorum.market.metering.meter_table import (
+    BASE,
+    COLUMN_COUNT,
+    DIGEST,
+    DIGEST_WORD_COUNT,
+    GLITCH_FALL_COUNT,
+    GLITCH_START_MS,
+    HEIGHT,
+    IS_SERVICED,
+    IS_SUSPENDED,
+    LAST_REFUSED,
+    LAST_TIME_MS,
+    LINK_COUNT,
+    LINK_HEIGHT,
+    LINK_SIZE,
+    LINKS,
+    NO_SAMPLE_MS,
+    PREVIOUS_BASE,
+    RATINGS_W,
+    RECENT_READING_COUNT,
+    REGISTER_COUNT,
+    REGISTERS_WH,
+    SAMPLE_SIZE,
+    SEQUENCE,
+    TIME_MS,
+)
+from gridquorum.market.metering.usage import END_MS, METER, SPAN_COLUMN_COUNT, START_MS
+from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
-from gridquorum.protocol.registers import compute_steps_wh
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_CLOCK_STEP_MS, MINUTE_MS
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
+from gridquorum.protocol.registers import compute_step_wh
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_CLOCK_STEP_MS, MINUTE_MS, Int64Array
 
 ROUNDING_ALLOWANCE_WH: Final = 2
-RECENT_READING_COUNT: Final = 4
 # Whatever its card says. An interval's energy at any price then fits int64.
 MAX_RATING_W: Final = 1 << 36
 # Between two believed readings: 27 hours at 20 GW. Times HOUR_MS, it fits int64.
@@ -41,41 +66,15 @@ MAX_GLITCH_FALL_COUNT: Final = 2
 RULE_ROLLBACK: Final = "meter_rollback"
 RULE_EQUIVOCATION: Final = "meter_equivocation"
 
-
-class Sample(Record, frozen=True):
-    time_ms: int
-    registers_wh: tuple[int, ...]
-    height: int
-
-
-class ChainLink(Record, frozen=True):
-    sequence: int
-    digest: Digest
-    height: int
-
-
-class Glitch(Record, frozen=True):
-    """The refused readings since the base."""
-
-    start_ms: int
-    last: Sample
-    # Consecutive readings, up to the last, in which a register fell.
-    fall_count: int
-
-
-class Meter(Record, frozen=True):
-    card: MeterCard
-    # The latest correctly signed readings, believed or not, and the time of the last.
-    links: tuple[ChainLink, ...] = ()
-    last_time_ms: int = 0
-    base: Sample | None = None
-    previous_base: Sample | None = None
-    glitch: Glitch | None = None
-    is_suspended: bool = False
-    service_count: int = 0
-    service_height: int = 0
-    # From its first accepted reading, whose signature other members cannot read. It salts the bills.
-    secret: bytes = b""
+# The columns of a reading: a sample, a link and the previous digest.
+_LINK, _PREVIOUS_DIGEST = SAMPLE_SIZE, SAMPLE_SIZE + LINK_SIZE
+_READING_SIZE: Final = _PREVIOUS_DIGEST + DIGEST_WORD_COUNT
+# The columns of a verdict: a span, whose end is 0 if there is none, the reason, and a violation.
+_REASON, _HAS_VIOLATION, _FIRST_HEIGHT, _NUMBERS = range(SPAN_COLUMN_COUNT, SPAN_COLUMN_COUNT + 4)
+_ROLLBACK_NUMBERS: Final = ("register", "base_wh", "refused_wh", "next_wh")
+_VERDICT_SIZE: Final = _NUMBERS + len(_ROLLBACK_NUMBERS)
+ACCEPTED: Final = -1
+_NO_REGISTER: Final = -1
 
 
 class Violation(NamedTuple):
@@ -84,131 +83,248 @@ class Violation(NamedTuple):
     numbers: tuple[tuple[str, int], ...]
 
 
-class ReadingResult(NamedTuple):
-    meter: Meter
-    reason: Reason | None = None
-    # The times of the previous base and the new one, and the registers' steps between them.
-    span: tuple[int, ...] | None = None
-    violation: Violation | None = None
+class Verdicts(NamedTuple):
+    # By reading: a Reason, or ACCEPTED.
+    reasons: Int64Array
+    # In the order in which the readings were judged. A violation follows its meter.
+    spans: Int64Array
+    violations: list[tuple[int, Violation]]
 
 
-def apply_reading(
-    meter: Meter, reading: Reading, digest: Digest, unsettled_interval: int, time_ms: int, height: int
-) -> ReadingResult:
-    """Judge a reading that the meter's key signed, in the block with `time_ms` and `height`."""
-    if any(link.digest == digest for link in meter.links):
-        return ReadingResult(meter, Reason.DUPLICATE)
-    if reading.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
-        return ReadingResult(meter, Reason.FUTURE_READING)
-    if link := _find_conflicting_link(meter, reading):
-        if meter.is_suspended:
-            return ReadingResult(meter, Reason.EQUIVOCATION)
-        violation = Violation(RULE_EQUIVOCATION, link.height, (("sequence", link.sequence),))
-        return ReadingResult(replace(meter, is_suspended=True), Reason.EQUIVOCATION, violation=violation)
-    if reading.time_ms < meter.last_time_ms or (meter.links and reading.sequence < meter.links[-1].sequence):
-        return ReadingResult(meter, Reason.REPLAY)
-    oldest_ms = min(unsettled_interval * INTERVAL_MS, time_ms) - INTERVAL_MS
-    if meter.base is None and reading.time_ms < oldest_ms:
-        return ReadingResult(meter, Reason.STALE_READING)
-    links = (*meter.links[1 - RECENT_READING_COUNT :], ChainLink(reading.sequence, digest, height))
-    meter = replace(meter, links=links, last_time_ms=reading.time_ms)
-    if meter.is_suspended:
-        return ReadingResult(meter, Reason.METER_SUSPENDED)
-    return _judge_registers(meter, Sample(reading.time_ms, reading.registers_wh, height))
+def judge_readings(
+    table: Int64Array,
+    meters: Int64Array,
+    columns: ReadingColumns,
+    unsettled_interval: int,
+    time_ms: int,
+    height: int,
+) -> Verdicts:
+    """Judge readings that the keys of `meters` signed, in the block with `time_ms` and `height`.
 
-
-def apply_service(meter: Meter, service: MeterService, height: int) -> Meter:
-    """Forget the base and the chain. The time from the old base to the new one stays estimated."""
-    return Meter(
-        service.card,
-        last_time_ms=max(service.time_ms, meter.last_time_ms),
-        service_count=meter.service_count + 1,
-        service_height=height,
-        secret=meter.secret,
+    Updates `table`, to which nothing else may refer yet.
+    """
+    heights = np.full(len(meters), height)
+    digests = columns.digests.view("<i8"), columns.previous_digests.view("<i8")
+    readings = np.column_stack(
+        (columns.times_ms, heights, columns.registers_wh, columns.sequences, heights, *digests)
     )
+    # By sequence number, so that the leader's order of batches cannot make a reading stale.
+    order = np.argsort(columns.sequences, kind="stable")
+    grouped = order[np.argsort(meters[order], kind="stable")]
+    starts = np.flatnonzero(np.diff(meters[grouped], prepend=-1))
+    groups = meters[grouped[starts]], starts, np.flatnonzero(np.diff(meters[grouped], append=-1))
+    verdicts = np.zeros((len(meters), _VERDICT_SIZE), np.int64)
+    limits_ms = min(unsettled_interval * INTERVAL_MS, time_ms) - INTERVAL_MS, time_ms + MAX_CLOCK_SKEW_MS
+    _judge_readings(0, len(starts), *groups, grouped, readings, *limits_ms, table, verdicts)
+    spans = verdicts[order[verdicts[order, END_MS] > 0], :SPAN_COLUMN_COUNT]
+    violations = map(_read_violation, verdicts[order[verdicts[order, _HAS_VIOLATION] > 0]].tolist())
+    return Verdicts(verdicts[:, _REASON], spans, list(violations))
 
 
-def get_last_span(meter: Meter) -> tuple[int, ...] | None:
-    """Return the span between the last two believed readings, unless a refused one has followed."""
-    earlier, later = meter.previous_base, meter.base
-    if earlier is None or later is None or meter.glitch or meter.is_suspended:
-        return None
-    return earlier.time_ms, later.time_ms, *_compute_steps_wh(meter.card, earlier, later)
+def list_last_spans(table: Int64Array, meters: Int64Array) -> Int64Array:
+    """Return each span between the last two believed readings, or zeros if a refused one has followed."""
+    spans = np.zeros((len(meters), SPAN_COLUMN_COUNT), np.int64)
+    _list_last_spans(0, len(meters), meters, table, spans)
+    return spans
 
 
-def _find_conflicting_link(meter: Meter, reading: Reading) -> ChainLink | None:
+def _read_violation(verdict: list[int]) -> tuple[int, Violation]:
+    if verdict[_REASON] == Reason.EQUIVOCATION:
+        rule, numbers = RULE_EQUIVOCATION, [("sequence", verdict[_NUMBERS])]
+    else:
+        rule, numbers = RULE_ROLLBACK, list(zip(_ROLLBACK_NUMBERS, verdict[_NUMBERS:], strict=True))
+    return verdict[METER], Violation(rule, verdict[_FIRST_HEIGHT], tuple(numbers))
+
+
+@kernel
+def _judge_readings(
+    start: int,
+    stop: int,
+    meters: Annotated[Int64Array, Indexes("row", "meter")],
+    first_positions: Annotated[Int64Array, Indexes("row", "reading")],
+    last_positions: Annotated[Int64Array, Indexes("row", "reading")],
+    grouped: Annotated[Int64Array, Indexes("reading", "reading")],
+    readings: Annotated[Int64Array, Input(np.int64, "reading", _READING_SIZE)],
+    oldest_ms: int,
+    latest_ms: int,
+    table: Annotated[Int64Array, Output(np.int64, "meter", COLUMN_COUNT)],
+    verdicts: Annotated[Int64Array, Output(np.int64, "reading", _VERDICT_SIZE)],
+) -> None:
+    for row in range(start, stop):
+        for position in range(first_positions[row], last_positions[row] + 1):
+            reading, verdict = readings[grouped[position]], verdicts[grouped[position]]
+            verdict[METER] = meters[row]
+            verdict[_REASON] = _judge_reading(table[meters[row]], reading, oldest_ms, latest_ms, verdict)
+
+
+@kernel
+def _list_last_spans(
+    start: int,
+    stop: int,
+    meters: Annotated[Int64Array, Indexes("row", "meter")],
+    table: Annotated[Int64Array, Input(np.int64, "meter", COLUMN_COUNT)],
+    spans: Annotated[Int64Array, Output(np.int64, "row", SPAN_COLUMN_COUNT)],
+) -> None:
+    for row in range(start, stop):
+        meter, spans[row, METER] = table[meters[row]], meters[row]
+        if _has_sample(meter, PREVIOUS_BASE) and not (
+            _has_sample(meter, LAST_REFUSED) or meter[IS_SUSPENDED]
+        ):
+            _write_span(meter, meter[PREVIOUS_BASE:], meter[BASE:], spans[row])
+
+
+def _judge_reading(
+    meter: Int64Array, reading: Int64Array, oldest_ms: int, latest_ms: int, verdict: Int64Array
+) -> int:
+    time_ms, sequence = reading[TIME_MS], reading[_LINK + SEQUENCE]
+    link_count = min(meter[LINK_COUNT], RECENT_READING_COUNT)
+    links_end = LINKS + link_count * LINK_SIZE
+    for link in range(LINKS, links_end, LINK_SIZE):
+        if _are_digests_equal(meter[link + DIGEST :], reading[_LINK + DIGEST :]):
+            return Reason.DUPLICATE.value
+    if time_ms > latest_ms:
+        return Reason.FUTURE_READING.value
     # A reading from before the last one's predecessors may be a replay from before a service record.
-    if reading.time_ms < meter.last_time_ms and meter.service_count:
-        return None
-    for link in meter.links:
-        is_predecessor = link.sequence + 1 == reading.sequence
-        if link.sequence == reading.sequence or (is_predecessor and link.digest != reading.previous_digest):
-            return link
-    return None
+    if time_ms >= meter[LAST_TIME_MS] or not meter[IS_SERVICED]:
+        for link in range(LINKS, links_end, LINK_SIZE):
+            if _conflicts_with_link(reading, meter[link:]):
+                verdict[_HAS_VIOLATION], meter[IS_SUSPENDED] = 1 - meter[IS_SUSPENDED], 1
+                verdict[_FIRST_HEIGHT], verdict[_NUMBERS] = meter[link + LINK_HEIGHT], meter[link + SEQUENCE]
+                return Reason.EQUIVOCATION.value
+    if time_ms < meter[LAST_TIME_MS] or (
+        link_count > 0 and sequence < meter[links_end - LINK_SIZE + SEQUENCE]
+    ):
+        return Reason.REPLAY.value
+    if not _has_sample(meter, BASE) and time_ms < oldest_ms:
+        return Reason.STALE_READING.value
+    if link_count == RECENT_READING_COUNT:
+        link_count -= 1
+        _copy_columns(meter[LINKS + LINK_SIZE :], meter[LINKS:], link_count * LINK_SIZE)
+    _copy_columns(reading[_LINK:], meter[LINKS + max(link_count, 0) * LINK_SIZE :], LINK_SIZE)
+    meter[LINK_COUNT], meter[LAST_TIME_MS] = link_count + 1, time_ms
+    if meter[IS_SUSPENDED]:
+        return Reason.METER_SUSPENDED.value
+    return ACCEPTED if _judge_registers(meter, reading, verdict) else Reason.IMPLAUSIBLE_REGISTER.value
 
 
-def _judge_registers(meter: Meter, sample: Sample) -> ReadingResult:
-    base, glitch = meter.base, meter.glitch
-    if base is None:
-        return ReadingResult(replace(meter, base=sample))
-    if implausible := _list_implausible_registers(meter.card, base, sample):
-        is_early = not _list_implausible_registers(meter.card, base, sample, MAX_CLOCK_STEP_MS)
-        if is_early or not any(sample.registers_wh[register] for register in implausible):
-            return ReadingResult(meter, Reason.IMPLAUSIBLE_REGISTER)
-        start_ms, last, fall_count = astuple(glitch or Glitch(sample.time_ms, base, 0))
-        fall_count = (fall_count + 1) * (min(_compute_steps_wh(meter.card, last, sample)) < 0)
-        if glitch and (fall_count > MAX_GLITCH_FALL_COUNT or sample.time_ms - start_ms > MAX_GLITCH_MS):
-            return _suspend_meter(meter, base, last, sample)
-        meter = replace(meter, glitch=Glitch(start_ms, sample, fall_count))
-        return ReadingResult(meter, Reason.IMPLAUSIBLE_REGISTER)
-    if glitch and _continues_glitch(meter, base, glitch.last, sample):
-        return _suspend_meter(meter, base, glitch.last, sample)
-    if sample.time_ms == base.time_ms:  # The next span will include this step.
-        return ReadingResult(meter)
-    span = (base.time_ms, sample.time_ms, *_compute_steps_wh(meter.card, base, sample))
-    return ReadingResult(replace(meter, base=sample, previous_base=base, glitch=None), span=span)
+def _conflicts_with_link(reading: Int64Array, link: Int64Array) -> bool:
+    if link[SEQUENCE] + 1 == reading[_LINK + SEQUENCE]:
+        return not _are_digests_equal(link[DIGEST:], reading[_PREVIOUS_DIGEST:])
+    return bool(link[SEQUENCE] == reading[_LINK + SEQUENCE])
 
 
-def _continues_glitch(meter: Meter, base: Sample, refused: Sample, sample: Sample) -> bool:
-    """`sample` is plausible after the base. If it also is after `refused`, the last power decides."""
-    if _list_implausible_registers(meter.card, refused, sample):
+def _judge_registers(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -> bool:
+    """Return whether `sample` is believed."""
+    base = meter[BASE:]
+    if _has_sample(meter, BASE):
+        if _find_implausible_register(meter, base, sample, 0, 0) != _NO_REGISTER:
+            is_early = _find_implausible_register(meter, base, sample, MAX_CLOCK_STEP_MS, 0) == _NO_REGISTER
+            if not is_early and _find_implausible_register(meter, base, sample, 0, 1) != _NO_REGISTER:
+                _extend_glitch(meter, sample, verdict)
+            return False
+        if _has_sample(meter, LAST_REFUSED) and _continues_glitch(meter, sample):
+            _suspend_meter(meter, sample, verdict)
+            return False
+        if sample[TIME_MS] == base[TIME_MS]:  # The next span will include this step.
+            return True
+        _write_span(meter, base, sample, verdict)
+        _copy_columns(base, meter[PREVIOUS_BASE:], SAMPLE_SIZE)
+        meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
+    _copy_columns(sample, base, SAMPLE_SIZE)
+    return True
+
+
+def _extend_glitch(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -> None:
+    has_glitch, has_fallen = _has_sample(meter, LAST_REFUSED), False
+    for register in range(REGISTER_COUNT):
+        has_fallen |= (
+            _compute_step_wh(meter, meter[LAST_REFUSED if has_glitch else BASE :], sample, register) < 0
+        )
+    fall_count = (meter[GLITCH_FALL_COUNT] * has_glitch + 1) * has_fallen
+    if not has_glitch:
+        meter[GLITCH_START_MS] = sample[TIME_MS]
+    if fall_count > MAX_GLITCH_FALL_COUNT or sample[TIME_MS] - meter[GLITCH_START_MS] > MAX_GLITCH_MS:
+        _suspend_meter(meter, sample, verdict)
+    else:
+        meter[GLITCH_FALL_COUNT] = fall_count
+        _copy_columns(sample, meter[LAST_REFUSED:], SAMPLE_SIZE)
+
+
+def _continues_glitch(meter: Int64Array, sample: Int64Array) -> bool:
+    """`sample` is plausible after the base. If it also is after the last refused one, the power decides."""
+    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    if _find_implausible_register(meter, refused, sample, 0, 0) != _NO_REGISTER:
         return False
-    if meter.previous_base is None:
+    if not _has_sample(meter, PREVIOUS_BASE):
         return True
-    register = _list_implausible_registers(meter.card, base, refused)[0]
-    last_w, from_base_w, from_refused_w = (
-        _compute_steps_wh(meter.card, earlier, later)[register]
-        * HOUR_MS
-        // max(later.time_ms - earlier.time_ms, 1)
-        for earlier, later in ((meter.previous_base, base), (base, sample), (refused, sample))
-    )
-    return abs(from_refused_w - last_w) < abs(from_base_w - last_w)
+    register = _find_refused_register(meter)
+    last_w = _compute_power_w(meter, meter[PREVIOUS_BASE:], base, register)
+    from_refused_w = _compute_power_w(meter, refused, sample, register)
+    return abs(from_refused_w - last_w) < abs(_compute_power_w(meter, base, sample, register) - last_w)
 
 
-def _suspend_meter(meter: Meter, base: Sample, refused: Sample, sample: Sample) -> ReadingResult:
-    register = _list_implausible_registers(meter.card, base, refused)[0]
-    numbers = (
-        ("register", register),
-        ("base_wh", base.registers_wh[register]),
-        ("refused_wh", refused.registers_wh[register]),
-        ("next_wh", sample.registers_wh[register]),
-    )
-    violation = Violation(RULE_ROLLBACK, base.height, numbers)
-    return ReadingResult(replace(meter, is_suspended=True), Reason.IMPLAUSIBLE_REGISTER, violation=violation)
+def _suspend_meter(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -> None:
+    register = _find_refused_register(meter)
+    column = REGISTERS_WH + register
+    meter[IS_SUSPENDED], verdict[_HAS_VIOLATION], verdict[_FIRST_HEIGHT] = 1, 1, meter[BASE + HEIGHT]
+    verdict[_NUMBERS], verdict[_NUMBERS + 1] = register, meter[BASE + column]
+    verdict[_NUMBERS + 2], verdict[_NUMBERS + 3] = meter[LAST_REFUSED + column], sample[column]
 
 
-def _compute_steps_wh(card: MeterCard, earlier: Sample, later: Sample) -> list[int]:
-    return compute_steps_wh(earlier.registers_wh, later.registers_wh, max(card.rating_w))
+def _find_refused_register(meter: Int64Array) -> int:
+    return max(_find_implausible_register(meter, meter[BASE:], meter[LAST_REFUSED:], 0, 0), 0)
 
 
-def _list_implausible_registers(
-    card: MeterCard, earlier: Sample, later: Sample, extra_ms: int = 0
-) -> list[int]:
-    elapsed_ms = later.time_ms - earlier.time_ms + extra_ms
-    return [
-        register
-        for register, step_wh in enumerate(_compute_steps_wh(card, earlier, later))
-        if not 0 <= step_wh <= MAX_STEP_WH
-        or step_wh - ROUNDING_ALLOWANCE_WH
-        > min(card.rating_w[register // 2], MAX_RATING_W) * elapsed_ms // HOUR_MS
-    ]
+def _find_implausible_register(
+    meter: Int64Array, earlier: Int64Array, later: Int64Array, extra_ms: int, min_value_wh: int
+) -> int:
+    """Return the first one among those that read at least `min_value_wh` in `later`."""
+    elapsed_ms = later[TIME_MS] - earlier[TIME_MS] + extra_ms
+    for register in range(REGISTER_COUNT):
+        step_wh = _compute_step_wh(meter, earlier, later, register)
+        rating_w = min(meter[RATINGS_W + register // 2], MAX_RATING_W)
+        if later[REGISTERS_WH + register] >= min_value_wh and not _is_plausible(
+            step_wh, rating_w, elapsed_ms
+        ):
+            return register
+    return _NO_REGISTER
+
+
+def _is_plausible(step_wh: int, rating_w: int, elapsed_ms: int) -> bool:
+    if step_wh < 0 or step_wh > MAX_STEP_WH:
+        return False
+    # The product of `rating_w` and `elapsed_ms` may exceed int64.
+    energy_w_ms = (step_wh - ROUNDING_ALLOWANCE_WH) * HOUR_MS
+    return energy_w_ms <= 0 or (rating_w > 0 and elapsed_ms > (energy_w_ms - 1) // rating_w)
+
+
+def _compute_power_w(meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int) -> int:
+    elapsed_ms: int = max(later[TIME_MS] - earlier[TIME_MS], 1)
+    return _compute_step_wh(meter, earlier, later, register) * HOUR_MS // elapsed_ms
+
+
+def _compute_step_wh(meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int) -> int:
+    rating_w = max(meter[RATINGS_W], meter[RATINGS_W + 1])
+    return compute_step_wh(earlier[REGISTERS_WH + register], later[REGISTERS_WH + register], rating_w)
+
+
+def _write_span(meter: Int64Array, earlier: Int64Array, later: Int64Array, span: Int64Array) -> None:
+    span[START_MS], span[END_MS] = earlier[TIME_MS], later[TIME_MS]
+    for register in range(REGISTER_COUNT):
+        span[END_MS + 1 + register] = _compute_step_wh(meter, earlier, later, register)
+
+
+def _has_sample(meter: Int64Array, column: int) -> bool:
+    return bool(meter[column + TIME_MS] != NO_SAMPLE_MS)
+
+
+def _are_digests_equal(first: Int64Array, second: Int64Array) -> bool:
+    difference = 0
+    for word in range(DIGEST_WORD_COUNT):
+        difference |= first[word] ^ second[word]
+    return difference == 0
+
+
+def _copy_columns(source: Int64Array, target: Int64Array, count: int) -> None:
+    for column in range(count):
+        target[column] = source[column]

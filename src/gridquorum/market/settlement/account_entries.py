@@ -1,16 +1,21 @@
 """Applies a block's readings, service records, disputes, rulings, approvals, payments and tariffs."""
 
 from collections.abc import Sequence
+from itertools import repeat
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.arrays import split_rows
+from gridquorum.market.block import BlockInput
 from gridquorum.market.credit import cases as case_rules
+from gridquorum.market.credit.cases import Cases
 from gridquorum.market.members.proposals import approve_proposal
 from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering import metering as metering_rules
 from gridquorum.market.metering.gap_checks import record_ruling
-from gridquorum.market.metering.metering import apply_readings, apply_service, create_meter_flag
-from gridquorum.market.metering.readings import Violation, apply_reading
+from gridquorum.market.metering.readings import Violation
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.market.settlement.rent import apply_tariff
@@ -18,6 +23,7 @@ from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason, Rejection
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 from gridquorum.protocol.payments import PaymentBatch, Tariff
@@ -31,14 +37,12 @@ MAX_OWNER_SERVICE_COUNT: Final = 32
 def apply_account_entries(
     topology: Topology, accounts: Accounts, entries: Sequence[tuple[int, Entry]], time_ms: int, height: int
 ) -> tuple[Accounts, list[Rejection]]:
-    """Apply correctly signed entries of ACCOUNT_PAYLOAD_TYPES, each given with its index in the block."""
-    rejections, readings = [], []
+    """Apply correctly signed entries of ACCOUNT_PAYLOAD_TYPES but readings, each with its index."""
+    rejections = []
     for index, entry in entries:
         payload, signer = entry.payload, entry.public_key
         result: Accounts | Reason = accounts
-        if isinstance(payload, Reading):
-            readings.append((index, entry, payload))
-        elif isinstance(payload, MeterService):
+        if isinstance(payload, MeterService):
             result = _apply_service(topology, accounts, signer, payload, time_ms, height)
         elif isinstance(payload, Dispute | Ruling):
             result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
@@ -57,8 +61,6 @@ def apply_account_entries(
             rejections.append(Rejection(index, topology.site_by_key.get(signer), result))
         else:
             accounts = result
-    if readings:
-        accounts = _apply_readings(topology, accounts, readings, time_ms, height, rejections)
     return accounts, rejections
 
 
@@ -67,49 +69,58 @@ def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entr
     payload = entry.payload
     if isinstance(payload, Reading | MeterService):
         time_ms = max(time_ms, payload.time_ms)
-    if (
-        isinstance(payload, Reading)
-        and (index := accounts.metering.meter_by_key.get(entry.public_key)) is not None
-    ):
-        meter = accounts.metering.meters[index]
-        return (
-            apply_reading(meter, payload, entry.digest, accounts.unsettled_interval, time_ms, 0).meter
-            is not meter
+    if isinstance(payload, Reading):
+        if (meter := accounts.metering.meter_by_key.get(entry.public_key)) is None:
+            return _is_forgery(topology, accounts.cases, entry.public_key, payload.time_ms, time_ms) and (
+                _flag_forgery(topology, accounts.cases, entry.public_key, 0, 0) is not accounts.cases
+            )
+        return metering_rules.is_reading_pending(
+            accounts.metering, meter, entry, accounts.unsettled_interval, time_ms
         )
     changed, rejections = apply_account_entries(topology, accounts, [(0, entry)], time_ms, 0)
     return not rejections or changed.cases is not accounts.cases
 
 
-def _apply_readings(
-    topology: Topology,
-    accounts: Accounts,
-    readings: list[tuple[int, Entry, Reading]],
-    time_ms: int,
-    height: int,
-    rejections: list[Rejection],
-) -> Accounts:
-    cases, installed = accounts.cases, []
-    for index, entry, reading in readings:
-        if entry.public_key in accounts.metering.meter_by_key:
-            installed.append((index, entry, reading))
-            continue
-        site = topology.site_by_key.get(entry.public_key)
-        rejections.append(Rejection(index, site, Reason.WRONG_KEY))
-        # The time limits make it fresh: anyone can replay an old forgery.
-        if (
-            site is not None
-            and cases.cleared_ms.get(site, 0) < reading.time_ms <= time_ms + MAX_CLOCK_SKEW_MS
-        ):
-            forgery = Violation(RULE_FORGERY, height, (("entry_index", index),))
-            cases = case_rules.open_case(cases, create_meter_flag(topology, site, forgery, height))
-    flagged_sites, interval = case_rules.get_flagged_sites(cases), accounts.unsettled_interval
-    metering, refusals, flags = apply_readings(
-        topology, accounts.metering, installed, accounts.positions, flagged_sites, interval, time_ms, height
+def apply_readings(
+    topology: Topology, accounts: Accounts, block: BlockInput, readings: ReadingColumns
+) -> tuple[Accounts, list[Rejection]]:
+    """Apply the block's correctly signed `readings`."""
+    keys, cases, rejections = split_rows(readings.public_keys), accounts.cases, []
+    meters = np.fromiter(map(accounts.metering.meter_by_key.get, keys, repeat(-1)), np.int64, len(keys))
+    if unknown_rows := np.flatnonzero(meters < 0).tolist():
+        for row in unknown_rows:
+            index, key = int(readings.indexes[row]), keys[row]
+            rejections.append(Rejection(index, topology.site_by_key.get(key), Reason.WRONG_KEY))
+            if _is_forgery(topology, cases, key, readings.times_ms[row], block.time_ms):
+                cases = _flag_forgery(topology, cases, key, index, block.height)
+        readings, meters = readings.select(meters >= 0), meters[meters >= 0]
+    metering, refusals, flags = metering_rules.apply_readings(
+        topology,
+        accounts.metering,
+        block.entries,
+        readings,
+        meters,
+        accounts.positions,
+        case_rules.get_flagged_sites(cases),
+        accounts.unsettled_interval,
+        block.time_ms,
+        block.height,
     )
-    rejections += refusals
     for flag in flags:
         cases = case_rules.open_case(cases, flag)
-    return replace(accounts, metering=metering, cases=cases)
+    return replace(accounts, metering=metering, cases=cases), rejections + refusals
+
+
+def _is_forgery(topology: Topology, cases: Cases, key: PublicKey, reading_ms: int, time_ms: int) -> bool:
+    """Whether a site's own key has signed a fresh reading. Anyone can replay an old forgery."""
+    site = topology.site_by_key.get(key)
+    return site is not None and cases.cleared_ms.get(site, 0) < reading_ms <= time_ms + MAX_CLOCK_SKEW_MS
+
+
+def _flag_forgery(topology: Topology, cases: Cases, key: PublicKey, entry_index: int, height: int) -> Cases:
+    forgery = Violation(RULE_FORGERY, height, (("entry_index", entry_index),))
+    flag = metering_rules.create_meter_flag(topology, topology.site_by_key[key], forgery, height)
+    return case_rules.open_case(cases, flag)
 
 
 def _apply_service(
@@ -153,7 +164,7 @@ def _apply_service(
         return replace(accounts, services={**accounts.services, number: approvals})
     return replace(
         accounts,
-        metering=apply_service(topology, accounts.metering, index, service, height),
+        metering=metering_rules.apply_service(topology, accounts.metering, index, service, height),
         services={other: pending for other, pending in accounts.services.items() if other != number},
     )
 

@@ -8,9 +8,7 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import clip_to_range
 from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.market.solve.solve import Solve
-from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import FailureCause, SolveFailure
-from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
@@ -27,8 +25,7 @@ def find_unbacked_sites(solve: Solve, is_suspended: Mask, tolerance_w: int) -> l
     signs = np.sign(excess_w)
     added_w = bids.answers.power_w - clip_to_range(bids.held_w, bids.limits.metered_w)
     is_adding = (added_w * solve.exchange.zones.spread_signs(signs)).max((1, 2)) > tolerance_w
-    is_guaranteed = np.array(list(map(_is_guaranteed, bids.entries)), np.bool_)
-    is_unbacked = ~is_guaranteed | (is_suspended & is_adding)
+    is_unbacked = ~bids.entries.find_guaranteed() | (is_suspended & is_adding)
     exceeds_shift = signs[1:].any() or ((excess_w[0] + solve.task.shift_w) * signs[0] > tolerance_w).any()
     if not (exceeds_shift and (is_unbacked & is_adding).any()):
         return None
@@ -54,10 +51,6 @@ def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> 
         () if is_interrupted else _rank_sites(solve, standing_w, tolerance_w),
         solve.exchange.zones.feeders[zone - 1] if zone else None,
     )
-
-
-def _is_guaranteed(entry: Entry | None) -> bool:
-    return entry is not None and isinstance(entry.payload, Bid) and entry.payload.is_guaranteed
 
 
 def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:

@@ -35,7 +35,6 @@ The error covers the last answer of every responsive site, whether or not the bl
 is heard, published prices agree with the marginal costs that those sites have signed.
 """
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -53,7 +52,7 @@ from gridquorum.market.exchange.update import Observation, observe_round, update
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
-from gridquorum.market.solve.admission import Admission, Submission, find_forgers, reject_forgeries
+from gridquorum.market.solve.admission import Admission, find_forgers, reject_forgeries
 from gridquorum.market.solve.participation import (
     CONNECTING_GRACE_FACTOR,
     MAX_LATE_ROUND_COUNT,
@@ -61,6 +60,7 @@ from gridquorum.market.solve.participation import (
     start_grace,
 )
 from gridquorum.market.solve.solve import Phase, Progress, Solve
+from gridquorum.market.solve.submissions import Submissions
 from gridquorum.protocol.entry_table import SignatureChecker
 from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.parameters import MarketParameters
@@ -105,7 +105,7 @@ def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) 
 
 def close_round(
     solve: Solve,
-    submissions: Sequence[Submission],
+    submissions: Submissions,
     roster: Roster,
     check: SignatureChecker,
     findings: Findings,
@@ -235,7 +235,7 @@ def _advance_progress(
 
 def _admit_bids(
     solve: Solve,
-    submissions: Sequence[Submission],
+    submissions: Submissions,
     roster: Roster,
     check: SignatureChecker,
     findings: Findings,

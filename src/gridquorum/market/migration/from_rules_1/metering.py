@@ -5,23 +5,24 @@ from msgspec.structs import astuple, replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR, unpack_array
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.metering import meter_table
 from gridquorum.market.metering.drift import Drift, create_drift
 from gridquorum.market.metering.gap_checks import create_gap_checks
 from gridquorum.market.metering.limit_flows import create_flow_errors
-from gridquorum.market.metering.metering import Metering, get_reported_until_ms
-from gridquorum.market.metering.readings import Glitch, Meter, Sample
+from gridquorum.market.metering.meter_table import Meter
+from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT, Usage
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_1 import layout
-from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT
+from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 
 def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
-    meters = tuple(map(_migrate_meter, old.accounts.meters))
+    meters = tuple(copy_record(meter, Meter) for meter in old.accounts.meters)
     metering = Metering(
         meters,
         old.accounts.meter_by_key,
-        np.array(list(map(get_reported_until_ms, meters)), np.int64),
+        np.concatenate(list(map(_migrate_readings, old.accounts.meters, meters))),
         _migrate_usage(old.accounts),
         _migrate_drift(old.accounts.drift, len(roster.sites)),
         create_gap_checks(roster.topology),
@@ -32,9 +33,19 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
     return {"metering": metering, "settlement_deadline_ms": None}
 
 
-def _migrate_meter(old: layout.Meter) -> Meter:
-    glitch = old.suspect and Glitch(old.suspect.time_ms, copy_record(old.suspect, Sample), 1)
-    return copy_record(old, Meter, glitch=glitch)
+def _migrate_readings(old: layout.Meter, meter: Meter) -> Int64Array:
+    (row,) = rows = meter_table.create_rows((meter,), old.last_time_ms)
+    row[meter_table.IS_SUSPENDED], row[meter_table.LINK_COUNT] = old.is_suspended, len(old.links)
+    for column, sample in ((meter_table.BASE, old.base), (meter_table.LAST_REFUSED, old.suspect)):
+        if sample is not None:
+            row[column:][: meter_table.SAMPLE_SIZE] = sample.time_ms, sample.height, *sample.registers_wh
+    if old.suspect is not None:
+        row[meter_table.GLITCH_START_MS], row[meter_table.GLITCH_FALL_COUNT] = old.suspect.time_ms, 1
+    for link, columns in zip(
+        old.links, row[meter_table.LINKS :].reshape(-1, meter_table.LINK_SIZE), strict=False
+    ):
+        columns[:] = link.sequence, link.height, *np.frombuffer(link.digest, "<i8")
+    return rows
 
 
 def _migrate_usage(old: layout.Accounts) -> Usage:

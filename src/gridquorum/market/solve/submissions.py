@@ -1,0 +1,92 @@
+"""A block's bids as columns, and the entries that a solve keeps of them."""
+
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import astuple
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.block import Findings
+from gridquorum.protocol.encoding import VECTOR32_SIZE
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entry_scanner import IS_GUARANTEED
+from gridquorum.protocol.entry_table import EntryTable
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import Int64Array
+
+# A block's entries are kept as they are while the bids that are still needed fill this share of them.
+_MIN_USED_SHARE_DIVISOR: Final = 4
+
+
+class Submissions(Struct, frozen=True):
+    """Bids with their sites' keys, in the block's order."""
+
+    table: EntryTable
+    indexes: Int64Array
+    sites: Int64Array
+    solves: Int64Array
+    rounds: Int64Array
+    has_notice: Mask
+    is_guaranteed: Mask
+
+    def __len__(self) -> int:
+        return len(self.indexes)
+
+    def get_entry(self, row: int) -> Entry:
+        return self.table[int(self.indexes[row])]
+
+    def select(self, rows: Mask | Int64Array) -> "Submissions":
+        return Submissions(self.table, *(column[rows] for column in astuple(self)[1:]))
+
+    def reject(self, is_rejected: Mask, reason: Reason, findings: Findings) -> "Submissions":
+        """Return the others."""
+        if not is_rejected.any():
+            return self
+        findings.reject_all(self.indexes[is_rejected].tolist(), self.sites[is_rejected].tolist(), reason)
+        return self.select(~is_rejected)
+
+
+class SiteEntries(Struct, frozen=True):
+    """At most one entry of each site. They stay in their blocks' tables, so that a round copies none."""
+
+    tables: tuple[EntryTable, ...]
+    # By site: 1 plus the index of its table, or 0 for none, and the entry's index in it.
+    table_numbers: Int64Array
+    indexes: Int64Array
+
+    @classmethod
+    def create(cls, site_count: int) -> "SiteEntries":
+        zeros = np.zeros(site_count, np.int64)
+        return cls((), zeros, zeros)
+
+    def get_entry(self, site: int) -> Entry:
+        return self.tables[int(self.table_numbers[site]) - 1][int(self.indexes[site])]
+
+    def iterate_tables(self) -> Iterator[tuple[EntryTable, Int64Array]]:
+        """Yield each table with the sites whose entries it has."""
+        for number, table in enumerate(self.tables, 1):
+            yield table, np.flatnonzero(self.table_numbers == number)
+
+    def find_guaranteed(self) -> Mask:
+        is_guaranteed = np.zeros(len(self.indexes), np.bool_)
+        for table, sites in self.iterate_tables():
+            is_guaranteed[sites] = table.rows[self.indexes[sites], IS_GUARANTEED]
+        return is_guaranteed
+
+    def add(self, submissions: Submissions) -> "SiteEntries":
+        """The sites of `submissions` are distinct. Their earlier entries are replaced."""
+        numbers, indexes = self.table_numbers.copy(), self.indexes.copy()
+        numbers[submissions.sites], indexes[submissions.sites] = len(self.tables) + 1, submissions.indexes
+        tables = [*self.tables, submissions.table]
+        counts = np.bincount(numbers, minlength=len(tables) + 1)[1:]
+        for index, count in enumerate(counts.tolist()):
+            if 0 < _MIN_USED_SHARE_DIVISOR * VECTOR32_SIZE * count < len(tables[index].data):
+                sites = np.flatnonzero(numbers == index + 1)
+                tables[index], indexes[sites] = tables[index].select(indexes[sites]), np.arange(count)
+        kept_tables = tuple(table for table, count in zip(tables, counts, strict=True) if count)
+        return SiteEntries(kept_tables, np.append(0, np.cumsum(counts > 0))[numbers], indexes)
+
+    def discard(self, is_discarded: Mask) -> "SiteEntries":
+        return SiteEntries(self.tables, self.table_numbers * ~is_discarded, self.indexes)
