@@ -85,7 +85,7 @@ def measure_rounds(site_count, repeat_count, directory):
             dissemination.receive(relay, message, 0, 100 * number)
         batches = tuple(pooled.batch for pooled in dissemination.predict_batches())
         received_s = time.thread_time()
-        store.stage_batches(batches)
+        store.stage_batches(batches)()
         times_ms.append((1000 * (received_s - start_s), 1000 * (time.thread_time() - received_s)))
         if dissemination.collection.missing_sites:
             raise RuntimeError(f"bids of round {number} were not authenticated")

@@ -37,7 +37,7 @@ def run_validator(directory, variant, round_count, barrier, results):
         barrier.wait()
         times = [time.perf_counter()]
         if variant.startswith("staged"):
-            store.stage_batches(batches)
+            store.stage_batches(batches)()
         times.append(time.perf_counter())
         for record, pause_seconds in ((block, EXECUTION_SECONDS), (certificate, VOTE_EXCHANGE_SECONDS)):
             time.sleep(pause_seconds)

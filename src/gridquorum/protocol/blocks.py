@@ -35,9 +35,13 @@ class Batch(Record, frozen=True, dict=True):
     forged_indexes: Annotated[tuple[Index, ...], Meta(max_length=MAX_BATCH_ENTRY_COUNT)] = ()
 
     @cached_property
+    def encoded_entries(self) -> bytes:
+        return encode(self.entry_bytes)
+
+    @cached_property
     def table(self) -> EntryTable:
         """Raises DecodeError if an entry is malformed."""
-        return EntryTable.parse(encode(self.entry_bytes))
+        return EntryTable.parse(self.encoded_entries)
 
     @cached_property
     def entries(self) -> tuple[Entry, ...]:
@@ -148,6 +152,16 @@ class FinalizedBlock(Record, frozen=True):
         """Raises DecodeError if an entry is malformed."""
         roots = tuple(Document(leaves).root for leaves in self.documents)
         return self.block.matches_header() and roots == self.block.header.document_roots
+
+
+def list_encoding_parts(batches: tuple[Batch, ...]) -> list[bytes]:
+    """Return `encode(batches)` in parts, without another copy of the entries."""
+    # None takes one byte.
+    parts = [encode((None,) * len(batches))[: -len(batches) or None]]
+    for batch in batches:
+        start = encode((batch.relay, batch.sequence, None, None))[:-2]
+        parts += (start, batch.encoded_entries, encode(batch.forged_indexes))
+    return parts
 
 
 def hash_batches(batches: tuple[Batch, ...]) -> Digest:

@@ -27,6 +27,8 @@ _PREFIX: Final = struct.Struct(f"<{SALT_SIZE}sI")
 # The kind, the payload's size, and the position up to which the log was durable before this write.
 _FIELDS: Final = struct.Struct("<BIQ")
 FRAME_OVERHEAD_BYTES: Final = _PREFIX.size + _FIELDS.size
+# A piece stays in the processor's cache from its copy to its write.
+_PIECE_BYTES: Final = 1 << 20
 
 
 class FrameKind(IntEnum):
@@ -74,6 +76,22 @@ def list_segments(disk: Disk) -> list[Segment]:
 def encode_frame(segment: Segment, kind: FrameKind, synced_position: int, payload: bytes) -> bytes:
     fields = _FIELDS.pack(kind, len(payload), synced_position)
     return b"".join((_PREFIX.pack(segment.salt, crc32(payload, crc32(fields))), fields, payload))
+
+
+def split_frame(
+    segment: Segment, kind: FrameKind, synced_position: int, parts: Sequence[bytes]
+) -> Iterator[tuple[int, bytes]]:
+    """Yield the frame whose payload is `parts` in pieces, each with its offset. The checksum comes last."""
+    fields = _FIELDS.pack(kind, sum(map(len, parts)), synced_position)
+    checksum, offset, first, size = crc32(fields), FRAME_OVERHEAD_BYTES, 0, 0
+    for end, part in enumerate(parts, 1):
+        size += len(part)
+        if size >= _PIECE_BYTES or end == len(parts):
+            piece = b"".join(parts[first:end])
+            checksum = crc32(piece, checksum)
+            yield offset, piece
+            offset, first, size = offset + size, end, 0
+    yield 0, _PREFIX.pack(segment.salt, checksum) + fields
 
 
 def scan_frames(segment: Segment, data: bytes) -> Iterator[Frame]:

@@ -2,18 +2,42 @@
 
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Final
 
 from gridquorum.protocol.encoding import Digest
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.envelope import wrap_payload
-from gridquorum.storage.frames import SALT_SIZE, FrameKind, Location, Segment, encode_frame, list_segments
+from gridquorum.storage.frames import (
+    FRAME_OVERHEAD_BYTES,
+    SALT_SIZE,
+    FrameKind,
+    Location,
+    Segment,
+    encode_frame,
+    list_segments,
+    split_frame,
+)
 
 # Dropped segments are overwritten instead of deleted: a sync of allocated blocks needs no journal commit.
 MAX_SPARE_COUNT: Final = 4
 SPARE_NAMES: Final = tuple(f"spare-{index}" for index in range(MAX_SPARE_COUNT))
+
+
+class _ReservedFrame:
+    """A frame that has its position, and is written by the first thread that needs it."""
+
+    def __init__(self, disk: Disk, name: str, offset: int, pieces: Iterator[tuple[int, bytes]]) -> None:
+        self._disk, self._name, self._offset, self._pieces = disk, name, offset, pieces
+        self._lock = threading.Lock()
+
+    def write(self) -> None:
+        with self._lock:
+            for offset, piece in self._pieces:
+                self._disk.write(self._name, self._offset + offset, piece)
+                if offset:
+                    self._disk.start_writeback(self._name, self._offset + offset, len(piece))
 
 
 class Log:
@@ -31,19 +55,30 @@ class Log:
         self.syncing_position: int | None = None
         self._sync_lock = threading.Lock()
         self._is_dirty = False
+        self._reserved: _ReservedFrame | None = None
         self._start_segment()
 
     def append(self, kind: FrameKind, payload: bytes) -> Location:
-        if self.position - self.segments[-1].start >= self._segment_bytes:
-            self._sync_segment(self.segments[-1].name)
-            self._start_segment()
-        self._is_dirty = True
+        self._prepare_append()
         return self._write_frame(kind, payload)
 
-    def start_writeback(self, location: Location) -> None:
-        """For the frame that was appended last."""
-        segment = self.segments[-1]
-        self._disk.start_writeback(segment.name, location.position - segment.start, location.size)
+    def reserve(self, kind: FrameKind, parts: Sequence[bytes]) -> Location:
+        """Append a frame that `write_reserved` writes. Until then it reads as the start of a torn tail."""
+        self.write_reserved()
+        self._prepare_append()
+        segment, location = (
+            self.segments[-1],
+            Location(self.position, FRAME_OVERHEAD_BYTES + sum(map(len, parts))),
+        )
+        pieces = split_frame(segment, kind, self.synced_position, parts)
+        self._reserved = _ReservedFrame(self._disk, segment.name, self.position - segment.start, pieces)
+        self.position += location.size
+        return location
+
+    def write_reserved(self) -> None:
+        """Safe on any thread."""
+        if self._reserved:
+            self._reserved.write()
 
     def sync(self) -> None:
         if self._is_dirty or self.syncing_position is not None:
@@ -75,7 +110,14 @@ class Log:
             elif segment.start < log_start:
                 self._disk.remove(segment.name)
 
+    def _prepare_append(self) -> None:
+        if self.position - self.segments[-1].start >= self._segment_bytes:
+            self._sync_segment(self.segments[-1].name)
+            self._start_segment()
+        self._is_dirty = True
+
     def _sync_segment(self, name: str) -> None:
+        self.write_reserved()
         # Of two concurrent syncs of one file, Linux reports a write error to only one.
         with self._sync_lock:
             self._disk.sync(name)

@@ -12,7 +12,7 @@ from typing import Final
 
 from msgspec import structs
 
-from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header
+from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header, list_encoding_parts
 from gridquorum.protocol.encoding import Digest, encode
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.proofs import Proof
@@ -97,12 +97,10 @@ class Store:
     def set_voting_floor(self, view: int | None) -> None:
         self._save_manifest(structs.replace(self._manifest, voting_floor=view))
 
-    def stage_batches(self, batches: tuple[Batch, ...]) -> None:
-        """Start writing the body of a block that is about to be appended, without waiting for the disk."""
-        location = self._append_batches(batches)
-        self._staged = (batches, location)
-        if batches and location.position >= self._log.segments[-1].start:
-            self._log.start_writeback(location)
+    def stage_batches(self, batches: tuple[Batch, ...]) -> Callable[[], None]:
+        """Return the write of the body of a block that is about to be appended. It may run on any thread."""
+        self._staged = (batches, self._reserve_batches(batches))
+        return self._log.write_reserved
 
     def append(self, record: Vote | Certificate | Block) -> None:
         if isinstance(record, Block):
@@ -252,13 +250,14 @@ class Store:
                 records.append(record)
         return records
 
-    def _append_batches(self, batches: tuple[Batch, ...]) -> Location:
+    def _reserve_batches(self, batches: tuple[Batch, ...]) -> Location:
         if self._staged is not None and self._staged[0] == batches:
             return self._staged[1]
-        return self._log.append(FrameKind.BATCHES, encode(batches))
+        return self._log.reserve(FrameKind.BATCHES, list_encoding_parts(batches))
 
     def _append_block(self, block: Block) -> tuple[Location, BlockRecord]:
-        record = BlockRecord(block.header, self._append_batches(block.batches))
+        record = BlockRecord(block.header, self._reserve_batches(block.batches))
+        self._log.write_reserved()
         # A body is never shared, or a run of empty blocks would pin one old segment for ever.
         self._staged = None
         return self._log.append(FrameKind.BLOCK, encode(record)), record

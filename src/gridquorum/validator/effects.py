@@ -22,6 +22,7 @@ class Client(Protocol):
 
 
 class JobKind(Enum):
+    WRITE = auto()
     SYNC = auto()
     EXECUTION = auto()
     SIGNATURES = auto()

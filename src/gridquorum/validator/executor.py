@@ -63,7 +63,7 @@ class Executor:
             callback(executed)
 
         # The disk writes the batches during the execution.
-        self._store.stage_batches(batches)
+        self._outbox.start_job(JobKind.WRITE, self._store.stage_batches(batches), lambda _: None)
         self._outbox.start_job(
             JobKind.EXECUTION, partial(self._chain.execute, parent, context, batches), finish_job
         )
