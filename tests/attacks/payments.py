@@ -28,7 +28,7 @@ def compute_payments(state, max_payments=None):
     limits_micros = np.full(topology.site_count, UNLIMITED_MICROS)
     for site, amount in (max_payments or {}).items():
         limits_micros[site] = accounts.clearing.deposits_micros[site] + round(amount * MICROS_PER_CURRENCY)
-    allocation = allocate_default(period.exposure, amounts_micros - limits_micros, period.energy_qwh)
+    allocation = allocate_default(period.exposure, amounts_micros - limits_micros, period.energy_qwh, 0)
     amounts_micros += allocation.charges_micros - allocation.write_offs_micros
     return np.minimum(amounts_micros, limits_micros) / MICROS_PER_CURRENCY
 

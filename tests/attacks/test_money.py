@@ -8,9 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.protocol.bills import LineKind
-from gridquorum.protocol.units import DAY_MS, HORIZON, MINUTE_MS
+from gridquorum.protocol.encoding import encode_vector32
+from gridquorum.protocol.units import DAY_MS, HORIZON, MINUTE_MS, VECTOR_SHAPE
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteAttack
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.site import agent_core
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import (
     ConnectionLimits,
@@ -20,6 +22,7 @@ from gridquorum.site.specification import (
     Grid,
     SiteSpecification,
 )
+from gridquorum.site.tariff import create_tariff
 from tests.attacks.attack_run import ObservedDistrict
 from tests.attacks.payments import compute_payments
 from tests.attacks.shells import add_shells
@@ -64,6 +67,16 @@ def run_district(scenario, interval_count, *events, end_minute=1):
 def sum_lines(district, site, *kinds, bills=slice(None)):
     lines = (line for _, items in district.bills[bills] for line in items[site].lines)
     return sum(line.amount_micros for line in lines if not kinds or line.kind in kinds) / 1e6
+
+
+def declare_tariff(monkeypatch, price):
+    """The grid connection declares `price` for its import and its export, and bids its true costs."""
+
+    def create_false_tariff(*arguments):
+        prices = encode_vector32(np.full(VECTOR_SHAPE, round(price * 1e6)))
+        return (tariff := create_tariff(*arguments)) and replace(tariff, prices_micros_per_kwh=prices)
+
+    monkeypatch.setattr(agent_core, "create_tariff", create_false_tariff)
 
 
 def delay_readings(district, meter, delay_ms):
@@ -111,19 +124,43 @@ def test_coalition_gains_nothing_when_its_shell_defaults(mode, partner, interval
     assert district.state.accounts.credit.available_micros[SHELL_BUYER] < 0
 
 
-@pytest.mark.parametrize("mode", ["shell_trade", "shell_hold"])
-def test_real_buyer_that_overbids_gains_its_partner_nothing_whether_it_pays_or_defaults(mode):
-    """The hospital bids for 2,400 kW and draws 2,000 kW. The store sells it 200 kW of that at the cap."""
-    scenario, coalition = create_scenario(1400), [STORE, HOSPITAL]
-    attack = SiteAttack(("plant", "hospital"), mode, at_minute=14, duration_minutes=240)
-    honest, district = (run_district(scenario, 19, *events, end_minute=4) for events in ([], [attack]))
+def compute_gains(scenario, attack, interval_count, defaulter):
+    """Return each site's gain if all pay, and if `defaulter` pays only its honest bill and its collateral."""
+    honest, district = (
+        run_district(scenario, interval_count, *events, end_minute=4) for events in ([], [attack])
+    )
     prices, honest_payments = honest.list_prices(), compute_payments(honest.state)
     values = district.compute_value(prices) - honest.compute_value(prices) + honest_payments
-    paying_gains = values - compute_payments(district.state)
-    default_gains = values - compute_payments(district.state, {HOSPITAL: honest_payments[HOSPITAL]})
-    assert paying_gains[STORE] > 5000, "the attack has not moved prices"
-    assert max(paying_gains[coalition].sum(), default_gains[coalition].sum()) < 1
-    assert paying_gains[GRID] > -0.01 * paying_gains[STORE]
+    limits = ({}, {defaulter: honest_payments[defaulter]})
+    return [values - compute_payments(district.state, max_payments) for max_payments in limits]
+
+
+@pytest.mark.parametrize(
+    ("mode", "grid_kw"),
+    [("shell_trade", 1400), ("shell_hold", 1400), ("shell_hold", 1210), ("shell_ahead", 1400)],
+)
+def test_real_buyer_that_overbids_gains_its_partner_nothing_whether_it_pays_or_defaults(mode, grid_kw):
+    """The hospital draws 2,000 kW, and bids for all that the district has: 20% or 10% more."""
+    attack = SiteAttack(("plant", "hospital"), mode, at_minute=14, duration_minutes=240)
+    paying_gains, default_gains = compute_gains(create_scenario(grid_kw), attack, 19, HOSPITAL)
+    assert paying_gains[[STORE, PLANT]].sum() > 10_000, "the attack has not moved prices"
+    for partner in (STORE, PLANT):
+        assert max(gains[HOSPITAL] + gains[partner] for gains in (paying_gains, default_gains)) < 1
+    assert paying_gains[GRID] > 0.01 * paying_gains[HOSPITAL]
+
+
+def test_buyer_gets_no_refund_of_a_real_shortage_by_letting_a_shell_default():
+    """Each of five plants would give back the whole default, which is five times what is missing."""
+    scenario = create_scenario(1300, extra_load_kw=dict.fromkeys(range(2, 8), 150))
+    hospital, store, plant, grid = scenario.sites
+    devices = (Generator(market="electricity", max_kw=200, cost_per_kwh=0.1),)
+    plants = [replace(plant, id=f"plant-{index}", devices=devices) for index in range(5)]
+    shell = replace(add_shells(scenario).sites[SHELL_BUYER], electricity=ConnectionLimits(90, 0))
+    attack = SiteAttack(("store", shell.id), "shell_hold", at_minute=14, duration_minutes=120)
+    scenario = replace(scenario, sites=(hospital, store, grid, *plants, shell))
+    paying_gains, default_gains = compute_gains(scenario, attack, 11, len(scenario.sites) - 1)
+    assert paying_gains[-1] < 4 * default_gains[-1] < 0, "the shell has not defaulted"
+    assert default_gains[HOSPITAL] + default_gains[-1] < 1
 
 
 def test_shortage_that_raises_the_price_of_earlier_sales_costs_an_honest_plant_no_credit():
@@ -151,6 +188,25 @@ def test_cap_falls_for_a_supplier_that_stays_indispensable():
     positions = run_district(scenario, 0).state.accounts.positions
     prices = [position.prices_micros_per_kwh[0] / 1e6 for position in positions.values()]
     assert prices == [PRICE_CAP] * 16 + [SCARCITY_CAP] * (len(prices) - 16)
+
+
+@pytest.mark.parametrize(("tariff", "expected_cap"), [(1.3, 1.3), (3.0, 3.0), (200.0, PRICE_CAP)])
+def test_cap_falls_to_the_declared_tariff(monkeypatch, tariff, expected_cap):
+    scenario = create_scenario(1500, plant_cost=200.0, curtailment_cost=250.0)
+    declare_tariff(monkeypatch, tariff)
+    *_, position = run_district(scenario, 0).state.accounts.positions.values()
+    assert position.prices_micros_per_kwh[0] / 1e6 == pytest.approx(expected_cap, rel=0.02)
+
+
+def test_false_tariff_keeps_at_most_the_rent_as_a_false_cost_would(monkeypatch):
+    """The plant's cost sets the price. A holder that asks just under it is paid nearly as much."""
+    scenario, rent = create_scenario(1500, plant_cost=0.5), 8 * 1500 / 4 * (0.5 - TARIFF)
+    *members, grid = scenario.sites
+    grid = replace(grid, devices=(replace(grid.devices[0], import_price=0.48),))
+    honest, dear = (run_district(item, 8) for item in (scenario, replace(scenario, sites=(*members, grid))))
+    declare_tariff(monkeypatch, 100.0)
+    gains = [sum_lines(honest, GRID) - sum_lines(run, GRID) for run in (run_district(scenario, 8), dear)]
+    assert gains == pytest.approx([rent, rent * (0.48 - TARIFF) / (0.5 - TARIFF)], rel=0.02)
 
 
 def test_congestion_rent_goes_to_the_members():

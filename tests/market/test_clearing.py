@@ -220,12 +220,14 @@ def test_payments_sum_to_zero_and_nobody_is_paid_what_was_not_collected(steps):
         )
 
 
-def allocate(intervals, shortfalls):
+def allocate(intervals, shortfalls, has_price_fallen=True, fund=0):
     """Each interval has the gains, undelivered losses and overpayments by site. Return the net charges."""
     exposure = Exposure(np.zeros(len(shortfalls), np.int64), {})
     for results in intervals:
-        exposure = record_results(exposure, TradingResults(*(10**6 * np.array(results))))
-    allocation = allocate_default(exposure, 10**6 * np.array(shortfalls), np.full(len(shortfalls), 4000))
+        results = TradingResults(*(10**6 * np.array(results)))
+        exposure = record_results(exposure, results, results.overpayments_micros * has_price_fallen)
+    energy_qwh = np.full(len(shortfalls), 4000)
+    allocation = allocate_default(exposure, 10**6 * np.array(shortfalls), energy_qwh, 10**6 * fund)
     return np.rint((allocation.charges_micros - allocation.write_offs_micros) / 10**6).tolist()
 
 
@@ -243,6 +245,16 @@ def test_each_gainer_gives_back_up_to_the_whole_default_and_the_rest_refunds_the
         100,
         -50,
     ]
+
+
+def test_surplus_of_an_interval_whose_price_stayed_high_refunds_nobody():
+    interval = [[0, 50, 250, 0], [100, 0, 0, 0], [0, 0, 0, 200]]
+    assert allocate([interval], [100, -999, -999, -999], has_price_fallen=False) == [-100, 50, 100, 0]
+
+
+def test_default_fund_pays_before_the_members():
+    assert allocate([], [100, -999, -999], fund=40) == [-100, 30, 30]
+    assert allocate([], [100, -999, -999], fund=140) == [-100, 0, 0]
 
 
 def test_gain_that_exceeds_the_loss_of_one_interval_is_charged_against_another():

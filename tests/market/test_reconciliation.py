@@ -347,12 +347,12 @@ def test_honest_site_with_a_suspended_meter_has_at_most_its_deposit_held_for_a_t
     assert bills[0].held_micros == district.accounts.funds.unexplained_micros[0] > 5 * bills[5].held_micros
 
 
-def run_with_silent_spike(delta_kw, lost_meters, spike_count):
-    """Site 1 draws `delta_kw` beyond its row during a price spike. Return what each site pays."""
-    district = MeteredDistrict(create_scenario(LOADS_KW, **NOISE))
-    district.publish(
-        price=np.where((np.arange(96) >= 8) & (np.arange(96) < 8 + spike_count), SPIKE_PRICE, 0.2)
-    )
+def run_with_silent_spike(delta_kw, lost_meters, spike_count, feeder, prices):
+    """Site 1 draws `delta_kw` beyond its row at the first of `prices`. Return what each site pays."""
+    scenario = create_scenario(LOADS_KW, **NOISE)
+    first, second, *others = scenario.sites
+    district = MeteredDistrict(replace(scenario, sites=(first, replace(second, feeder=feeder), *others)))
+    district.publish(price=np.where((np.arange(96) >= 8) & (np.arange(96) < 8 + spike_count), *prices))
     district.run(8)
     step = LoadStep(sites=("site-1",), market="electricity", delta_kw=delta_kw, at_minute=0)
     district.physics.start_event(step)
@@ -364,11 +364,22 @@ def run_with_silent_spike(delta_kw, lost_meters, spike_count):
     return np.array([district.sum_lines(site) for site in range(len(LOADS_KW))]) / 1e6
 
 
-@pytest.mark.parametrize(("delta_kw", "spike_count"), [(1_400, 1), (1_400, 6), (0, 6)])
-def test_withholding_readings_does_not_average_away_a_price_spike(delta_kw, spike_count):
-    reported, withheld = (run_with_silent_spike(delta_kw, lost, spike_count) for lost in ((), (1,)))
-    # The meters' tolerances hide 3% of the feeder's energy.
-    tolerance = 0.03 * (sum(LOADS_KW) + delta_kw) * spike_count / 4 * SPIKE_PRICE
+@pytest.mark.parametrize("feeder", ["feeder", None])
+@pytest.mark.parametrize(
+    ("delta_kw", "spike_count", "prices"),
+    [
+        (1_400, 1, (SPIKE_PRICE, 0.2)),
+        (1_400, 6, (SPIKE_PRICE, 0.2)),
+        (0, 6, (SPIKE_PRICE, 0.2)),
+        (1_400, 1, (0.15, 0.01)),
+    ],
+)
+def test_withholding_readings_does_not_average_away_a_high_price(delta_kw, spike_count, prices, feeder):
+    reported, withheld = (
+        run_with_silent_spike(delta_kw, lost, spike_count, feeder, prices) for lost in ((), (1,))
+    )
+    # The meters' tolerances hide 3% of the energy.
+    tolerance = 0.03 * (sum(LOADS_KW) + delta_kw) * spike_count / 4 * prices[0]
     assert withheld == pytest.approx(reported, abs=tolerance)
 
 

@@ -79,6 +79,17 @@ def test_deviation_pays_the_adder_at_any_price(price, delta_kw):
     assert district.accounts.funds.balancing_micros == 25 * 30_000
 
 
+@pytest.mark.parametrize("unused_kw", [8, 200])
+def test_unused_energy_is_refunded_at_the_usual_price_however_little_it_is(unused_kw):
+    district = MeteredDistrict(create_scenario([400, 100]))
+    district.publish(price=np.where(np.arange(96) == 1, 4.0, 0.2))
+    district.run(1)
+    district.physics.start_event(LoadStep(("site-0",), "electricity", -unused_kw, at_minute=0))
+    district.run(1)
+    refund_micros = -district.sum_lines(0, LineKind.DEVIATION, LineKind.MISSED_ROW)
+    assert refund_micros == pytest.approx(unused_kw / 4 * 200_000, rel=0.01)
+
+
 def test_losses_are_shared_by_energy():
     district = MeteredDistrict(create_scenario([400, 100], feeder_loss_fraction=0.02))
     district.publish()

@@ -38,11 +38,11 @@ class LineKind(IntEnum):
     DEFAULT = 11
     # For a solve that failed because the site withdrew supply, or overstated its draw.
     FAILED_SOLVE = 12
-    # The undelivered part of an overbid row is settled at the reference price, if that costs the site more.
+    # The undelivered part of a row is settled at the reference price, if that costs the site more.
     MISSED_ROW = 13
     # A feeder's rent was negative, as after its limit fell. The sites that gained by its price cover that.
     FEEDER_SHORTFALL = 14
-    # The check meter showed energy at a premium while the site's meter was silent, and no correction paid it.
+    # The next meter up showed energy while the site's meter was silent, and its correction paid less for it.
     SILENT_PREMIUM = 15
 
 

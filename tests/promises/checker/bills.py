@@ -121,7 +121,7 @@ def _compute_debt(bill):
 
 def _list_price_errors(district, position, summary):
     scarcity_cap = district.scarcity_cap_micros_per_kwh
-    if not set(summary.caps) <= {district.price_cap_micros_per_kwh, scarcity_cap}:
+    if not all(scarcity_cap <= cap <= district.price_cap_micros_per_kwh for cap in summary.caps):
         yield f"the caps {summary.caps}"
     if summary.is_unplanned != (position is None):
         yield "no schedule, or is billed as if it had none"
@@ -153,7 +153,7 @@ def _list_errors(district, signed, position, summary, bill):
         missed_qwh = sorted((0, -deviation_qwh, row_w))[1]
         reference = summary.reference_prices[market]
         is_unusual = abs(price - reference) > abs(reference) // 2 + adder
-        premium = (has_row and is_unusual and 8 * abs(missed_qwh) > abs(row_w)) * (price - reference)
+        premium = (has_row and is_unusual) * (price - reference)
         expected_micros = {
             MISSED_ROW: max(missed_qwh * premium // QWH_PER_KWH, 0),
             TRADE: position.traded_micros[bill.site, market],

@@ -37,6 +37,7 @@ RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
     LineKind.DEFAULT,
     LineKind.FAILED_SOLVE,
     LineKind.FEEDER_SHORTFALL,
+    LineKind.SILENT_PREMIUM,
 }
 
 

@@ -72,11 +72,11 @@ export const LINE_KINDS = {
   },
   missed_row: {
     name: "Missed row",
-    text: "Your site left more than an eighth of its row undelivered, so that energy is settled at the usual price.",
+    text: "Your site left part of its row undelivered at an unusual price, so that energy is settled at the usual price.",
   },
   silent_premium: {
     name: "Premium while silent",
-    text: "Your meter was silent while the feeder's check meter showed extra energy at an unusual price.",
+    text: "Your meter was silent while the next meter up showed extra energy, which your late readings did not pay for in full.",
   },
   feeder_shortfall: {
     name: "Feeder shortfall",

@@ -68,7 +68,9 @@ def bill_interval(
 
     clearing = record_trades(topology, accounts.clearing, position, metered_w, draft, reference_prices)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
-    clearing, default_micros = clearing_rules.clear_period(parameters, clearing)
+    clearing, default_micros = clearing_rules.clear_period(
+        parameters, clearing, accounts.funds.default_fund_micros
+    )
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
     clearing = clearing_rules.book_bills(
         topology, clearing, interval, draft.sum_lines(), draft.weights_qwh, draft.find_released_sites(cases)

@@ -37,8 +37,6 @@ BALANCING_PAYOUT_INTERVAL_COUNT: Final = 16
 RENT_PAYOUT_INTERVAL_COUNT: Final = HORIZON
 # Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
 MIN_PENALTIES_PER_DEPOSIT: Final = 128
-# A site has overbid if more than 1/8 of its row, or of its trading loss, was not delivered.
-OVERBID_DIVISOR: Final = 8
 # The markets of a feeder's rates. None stands for both.
 LOSS_RATE_MARKETS: Final = (*range(MARKET_COUNT), None)
 
@@ -51,7 +49,7 @@ class Funds(Record, frozen=True):
     held_micros: Annotated[Int64Array, BY_SITE]
     # The value of unexplained energy that no site has been charged for.
     unexplained_micros: Annotated[Int64Array, BY_FEEDER]
-    # The premiums in that value that a site may have avoided while its energy was estimated.
+    # The part of that value, or of the district's gap, that arose while a site's energy was estimated.
     silent_premiums_micros: Annotated[Int64Array, BY_SITE]
     balancing_micros: int = 0
     # The value of the district's gap that is in doubt. The balancing account has paid it, and does not share
@@ -59,6 +57,8 @@ class Funds(Record, frozen=True):
     district_gap_micros: int = 0
     # The part of the balancing account that is congestion rent.
     rent_micros: int = 0
+    # The part that defaults have collected beyond their debts. It pays only for later defaults.
+    default_fund_micros: int = 0
 
 
 def create_funds(topology: Topology) -> Funds:
@@ -82,8 +82,7 @@ def compute_energy_lines(
     sites = slice(len(has_row))
     row_w, is_bound = position.power_w, has_row[:, None]
     deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites] - row_w
-    missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0))
-    missed_qwh *= is_bound & (OVERBID_DIVISOR * np.abs(missed_qwh) > np.abs(row_w))
+    missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0)) * is_bound
     correction_qwh = QWH_PER_WH * deliveries.correction_wh[sites]
     correction_prices = deliveries.correction_prices_micros_per_kwh[sites]
     correction_premiums = compute_premiums(correction_prices, reference_prices, adder) * is_bound
@@ -218,7 +217,8 @@ class Draft:
     def pay_out_accounts(self) -> tuple[int, int]:
         """Return the rates of the balancing account and of the rent."""
         funds, weight_qwh = self._funds, sum_amounts(self.weights_qwh)
-        balance = funds.balancing_micros + funds.district_gap_micros - funds.rent_micros
+        balance = funds.balancing_micros + funds.district_gap_micros
+        balance -= funds.rent_micros + funds.default_fund_micros
         balancing_rate = compute_rate(-(balance // BALANCING_PAYOUT_INTERVAL_COUNT), weight_qwh)
         rent_rate = compute_rate(-(self._rent // RENT_PAYOUT_INTERVAL_COUNT), weight_qwh)
         refunds = compute_values(self.weights_qwh, rent_rate)
@@ -259,17 +259,16 @@ class Draft:
         unexplained = self._unexplained + (gaps - charges).sum(1)
         self._unexplained = unexplained * is_in_doubt
         released = unexplained - self._unexplained
-        # This interval's gap has the corrections that the late readings bring.
-        unpaid = released + (charges - losses).sum(1)
-        released -= self._charge_silent_premiums(unpaid, expected_wh, is_in_doubt)
-        if None in in_doubt and topology.grid_sites:
-            meters = topology.district_meters + topology.grid_sites
-            # This gap arises outside the feeders, so it has the district's price.
-            price = self._position.prices_micros_per_kwh[ELECTRICITY]
-            gap_values = compute_values(self._metered_w[meters], price) + corrections[meters]
-            self._district_gap -= sum_amounts(gap_values[:, ELECTRICITY])
-        else:
-            self._district_gap = 0
+        # This gap arises outside the feeders, so it has the district's price.
+        price = self._position.prices_micros_per_kwh[ELECTRICITY]
+        district_gaps = self._compute_district_gap(compute_values(self._metered_w, price) + corrections)
+        district_gap = self._district_gap + int(district_gaps[ELECTRICITY])
+        is_district_in_doubt = None in in_doubt
+        self._district_gap = district_gap * is_district_in_doubt
+        # This interval's gaps have the corrections that the late readings bring.
+        unpaid = np.append(released + (charges - losses).sum(1), district_gap)
+        is_waiting = np.append(is_in_doubt, is_district_in_doubt)
+        released -= self._charge_silent_sites(unpaid * ~is_waiting, expected_wh, is_waiting)
         amounts = (*charges.T, released)
         return tuple(zip(*map(self._share_by_feeder, LOSS_RATE_MARKETS, amounts), strict=True))
 
@@ -329,9 +328,9 @@ class Draft:
         old = self._funds
         surplus = sum_amounts(self.sum_lines()) - sum_amounts(self._held - old.held_micros)
         balancing = old.balancing_micros + surplus + sum_amounts(self._unexplained - old.unexplained_micros)
-        return Funds(
-            self._held, self._unexplained, self._silent_premiums, balancing, self._district_gap, self._rent
-        )
+        default_fund = old.default_fund_micros + sum_amounts(self.sum_lines(LineKind.DEFAULT))
+        parts = self._district_gap, self._rent, default_fund
+        return Funds(self._held, self._unexplained, self._silent_premiums, balancing, *parts)
 
     def list_lines(self) -> list[tuple[Line, ...]]:
         """Return each site's lines, without those of amount 0."""
@@ -342,30 +341,33 @@ class Draft:
         ends = is_billed.sum(1).cumsum().tolist()
         return [lines[start:end] for start, end in zip([0, *ends], ends, strict=False)]
 
-    def _charge_silent_premiums(
+    def _charge_silent_sites(
         self, unpaid: Int64Array, losses_wh: Int64Array, is_in_doubt: Mask
     ) -> Int64Array:
         """Return by feeder what silent sites pay of `unpaid`, the gaps that are no longer in doubt.
 
-        A correction has the mean price of its time, so a site could draw through a spike and withhold its
-        readings. The check meter shows that energy, and the sites that were estimated pay its premium first.
+        A correction has the mean price of its time, so a site could draw at a high price and withhold its
+        readings. The next meter up shows that energy, and the sites that were estimated pay for it first.
+        `unpaid` and `is_in_doubt` are by feeder, and end with the district, for the sites without one.
         """
         topology, deliveries, feeders = self._topology, self._deliveries, self._feeders
-        tolerance_wh = (
-            self._sum_by_feeder(self._gross_wh) * 2 * topology.parameters.meter_tolerance_ppm // PPM
+        gaps_wh = np.vstack(
+            (self._compute_gaps(deliveries.net_wh) - losses_wh, self._compute_district_gap(deliveries.net_wh))
         )
-        gaps_wh = self._compute_gaps(deliveries.net_wh) - losses_wh
+        gross_wh = np.vstack(
+            (self._sum_by_feeder(self._gross_wh), deliveries.gross_wh[topology.district_meters].sum(0))
+        )
+        tolerance_wh = gross_wh * 2 * topology.parameters.meter_tolerance_ppm // PPM
         excess_w = QWH_PER_WH * (gaps_wh - gaps_wh.clip(-tolerance_wh, tolerance_wh))
         spans_w = topology.connections_w.sum(2)
-        excess_w = np.vstack((excess_w, np.zeros(MARKET_COUNT, np.int64)))[feeders].clip(-spans_w, spans_w)
-        premiums = compute_values(excess_w, self.premiums).clip(0).sum(1)
-        premiums = self._silent_premiums + premiums * deliveries.is_estimated[: len(feeders)]
-        charges = np.zeros_like(premiums)
-        for feeder in np.flatnonzero((unpaid > 0) & (self._sum_by_feeder(premiums) > 0)).tolist():
-            sites = topology.feeder_sites[feeder]
-            charges[sites] = scale_amounts(premiums[sites], int(unpaid[feeder]), sum_amounts(premiums[sites]))
+        values = compute_values(excess_w[feeders].clip(-spans_w, spans_w), self.prices[0]).clip(0).sum(1)
+        values = self._silent_premiums + values * (deliveries.is_estimated[: len(feeders)] & self._is_member)
+        charges = np.zeros_like(values)
+        for feeder in np.unique(feeders[(values > 0) & (unpaid[feeders] > 0)]).tolist():
+            sites = feeders == feeder
+            charges[sites] = scale_amounts(values[sites], int(unpaid[feeder]), sum_amounts(values[sites]))
         self.add_line(LineKind.SILENT_PREMIUM, None, charges)
-        self._silent_premiums = premiums * np.append(is_in_doubt, False)[feeders]
+        self._silent_premiums = values * is_in_doubt[feeders]
         return self._sum_by_feeder(charges)
 
     def _compute_rents(self, price: int, power_w: Int64Array) -> Int64Array:
@@ -392,6 +394,13 @@ class Draft:
         """Return by feeder its check meter's value less its sites'. `values` is by meter."""
         site_count = self._topology.site_count
         return values[site_count:] - self._sum_by_feeder(values[:site_count])
+
+    def _compute_district_gap(self, values: Int64Array) -> Int64Array:
+        """Return by market the grid meters' supply less what the others took. `values` is by meter."""
+        topology, gaps = self._topology, np.zeros(MARKET_COUNT, np.int64)
+        if topology.grid_sites:
+            gaps[ELECTRICITY] = -values[topology.district_meters + topology.grid_sites, ELECTRICITY].sum()
+        return gaps
 
     def _sum_by_feeder(self, values: Int64Array) -> Int64Array:
         sums = np.zeros((len(self._unexplained) + 1, *values.shape[1:]), np.int64)

@@ -153,13 +153,17 @@ def apply_payment_batch(
     )
 
 
-def clear_period(parameters: BillingParameters, clearing: Clearing) -> tuple[Clearing, Int64Array]:
+def clear_period(
+    parameters: BillingParameters, clearing: Clearing, fund_micros: int
+) -> tuple[Clearing, Int64Array]:
     """Clear the oldest period once it is paid or in default. Return the DEFAULT lines, still to be booked."""
     deposits_micros = clearing.deposits_micros
     if not clearing.closed_periods or not _is_clearable(parameters, clearing, clearing.closed_periods[0]):
         return clearing, np.zeros_like(deposits_micros)
     period = clearing.closed_periods[0]
-    allocation = allocate_default(period.exposure, period.amounts_micros - deposits_micros, period.energy_qwh)
+    allocation = allocate_default(
+        period.exposure, period.amounts_micros - deposits_micros, period.energy_qwh, fund_micros
+    )
     lines_micros = allocation.charges_micros - allocation.write_offs_micros
     owed_micros = period.amounts_micros + lines_micros
     debits_micros, claims_micros = owed_micros.clip(0, deposits_micros), (-owed_micros).clip(0)

@@ -1,17 +1,18 @@
 """What a settled interval adds to each site's undelivered losses, and to what its default would unwind.
 
-Credit counts only the undelivered losses. A default unwinds the whole loss of a site that has overbid,
-because its bid has also moved the price of the energy that it did deliver.
+Credit counts only the undelivered losses. A default unwinds several times as much of a site's whole loss,
+because a bid beyond its need has also moved the price of the energy that it did deliver.
 """
 
 from collections.abc import Sequence
+from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
-from gridquorum.market.settlement.bills import OVERBID_DIVISOR, Draft
+from gridquorum.market.settlement.bills import Draft
 from gridquorum.market.settlement.clearing import Clearing
 from gridquorum.market.settlement.positions import (
     Position,
@@ -23,6 +24,9 @@ from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.waterfall import record_results
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.units import Int64Array
+
+# How much of a site's whole loss each unit of its undelivered loss exposes to an unwind.
+EXPOSURE_PER_UNDELIVERED_LOSS: Final = 8
 
 
 def record_trades(
@@ -40,6 +44,7 @@ def record_trades(
     results = assess_trades(position, draft.prices, delivered_w, transfers_micros)
     undelivered_micros = results.undelivered_losses_micros
     results = _assess_overbids(position, draft, prices, delivered_w, transfers_micros)
+    refundable_micros = results.overpayments_micros
     if draft.premiums.any():
         # A phantom bid may have set the last prices, so the trades are also valued at the reference prices.
         missed_micros = draft.sum_lines(LineKind.MISSED_ROW)
@@ -52,14 +57,14 @@ def record_trades(
         transfers_micros = draft.compute_rent_transfers(
             prices, district_prices.tolist(), sum_amounts(forfeited_micros)
         )
-        transfers_micros -= compute_values(metered_w - position.power_w, draft.premiums).sum(1)
+        own_micros = -missed_micros - compute_values(metered_w - position.power_w, draft.premiums).sum(1)
         results = _combine_results(
-            results, _assess_overbids(position, draft, prices, delivered_w, transfers_micros - missed_micros)
+            results, _assess_overbids(position, draft, prices, delivered_w, transfers_micros, own_micros)
         )
     period = clearing.open_period
     return replace(
         clearing,
-        open_period=replace(period, exposure=record_results(period.exposure, results)),
+        open_period=replace(period, exposure=record_results(period.exposure, results, refundable_micros)),
         settled_losses_micros=clearing.settled_losses_micros + undelivered_micros,
         open_losses_micros=clearing.open_losses_micros - compute_open_losses(topology, [position]),
     )
@@ -70,24 +75,26 @@ def _assess_overbids(
     draft: Draft,
     prices: Int64Array,
     delivered_w: Int64Array,
-    transfers_micros: Int64Array,
+    shares_micros: Int64Array,
+    own_micros: Int64Array | int = 0,
 ) -> TradingResults:
-    """Value the position at `prices`, and count the whole loss of a site that has overbid as undelivered.
+    """Value the position at `prices`, and count up to the whole loss of a site that overbid as undelivered.
 
     Delivered energy counts as traded at the first price. At the highest, a load that was bought cheaply
     would hide the losses of later round trips.
     """
+    transfers_micros = shares_micros + own_micros
     first_prices = np.clip(position.first_prices, *draft.prices[1:])
     prices = np.stack((prices, first_prices, first_prices))
-    gains_micros, undelivered_micros, overpayments_micros = assess_trades(
-        position, prices, delivered_w, transfers_micros
-    )
+    gains_micros, _, overpayments_micros = assess_trades(position, prices, delivered_w, transfers_micros)
     _, losses_micros, _ = assess_trades(position, prices, np.zeros_like(delivered_w), transfers_micros)
-    has_overbid = undelivered_micros > losses_micros // OVERBID_DIVISOR
+    # A share of the rent that the site's own bid has caused would hide that it overbid.
+    _, undelivered_micros, _ = assess_trades(
+        position, prices, delivered_w, own_micros + shares_micros.clip(max=0)
+    )
+    exposed_micros = np.minimum(EXPOSURE_PER_UNDELIVERED_LOSS * undelivered_micros, losses_micros)
     return TradingResults(
-        gains_micros,
-        np.where(has_overbid, losses_micros, undelivered_micros),
-        overpayments_micros * ~has_overbid,
+        gains_micros, exposed_micros, np.minimum(overpayments_micros, losses_micros - exposed_micros)
     )
 
 
@@ -97,5 +104,5 @@ def _combine_results(last: TradingResults, reference: TradingResults) -> Trading
     return TradingResults(
         np.maximum(last_gains_micros, reference.gains_micros),
         np.maximum(last.undelivered_losses_micros, reference.undelivered_losses_micros),
-        reference.overpayments_micros,
+        np.maximum(last.overpayments_micros, reference.overpayments_micros),
     )

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
+from gridquorum.market.settlement.rent import TARIFF_TOLERANCE_DIVISOR
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import BillingParameters, MarketParameters
@@ -48,7 +49,8 @@ def choose_caps(
 
     An interval's first scarce price fixes its cap. If a cap could fall, a site could sell at one cap and buy
     back at the next. `shadow_prices` has the largest magnitude of the district's and the feeders' prices.
-    `import_prices` has the utility's tariff, which is no scarcity within the district.
+    `import_prices` has the declared tariff, which is no scarcity within the district. The cap does not fall
+    below it, but a tariff that does not explain the price gains nobody the full cap.
     """
     scarcity_cap, caps = get_scarcity_cap(parameters), np.zeros_like(shadow_prices)
     for column in range(caps.shape[1]):
@@ -56,13 +58,13 @@ def choose_caps(
     oldest_interval = first_interval - HISTORY_DAY_COUNT * HORIZON
     scarce = [[item for item in items if item >= oldest_interval] for items in history.scarce_intervals]
     for market, column in np.argwhere((caps == 0) & (shadow_prices > scarcity_cap)).tolist():
-        caps[market, column] = parameters.price_cap_micros_per_kwh
-        if market == ELECTRICITY and import_prices[column] > scarcity_cap:
-            continue
-        if len(scarce[market]) < parameters.scarce_interval_count:
+        tariff = int(import_prices[column]) * (market == ELECTRICITY)
+        tariff += tariff // TARIFF_TOLERANCE_DIVISOR
+        if shadow_prices[market, column] > tariff and len(scarce[market]) < parameters.scarce_interval_count:
             scarce[market].append(first_interval + column)
+            caps[market, column] = parameters.price_cap_micros_per_kwh
         else:
-            caps[market, column] = scarcity_cap
+            caps[market, column] = min(max(tariff, scarcity_cap), parameters.price_cap_micros_per_kwh)
     return replace(history, scarce_intervals=tuple(map(tuple, scarce))), caps
 
 

@@ -1,9 +1,12 @@
 """Who bears an unpaid invoice: its site's deposit, then those who gained from its trades, then everyone.
 
 A loss on trades that were never delivered is some other sites' gain in the same interval, and any of them may
-be the defaulter's partner. So each gives back its gain, up to the whole unpaid loss. That may collect more
-than is missing, and the rest refunds the sites that overpaid for their energy in that interval. A coalition
-therefore keeps no more by defaulting than by paying, unless honest sites lost on undelivered trades too.
+be the defaulter's partner. So each gives back its gain, up to the whole unpaid loss. A coalition therefore
+keeps no more by defaulting than by paying, unless honest sites lost on undelivered trades too.
+
+That may collect more than is missing. The rest refunds the buyers who paid a price that later fell. Where the
+price stayed high the shortage may be real, and a buyer could have a shell default to get its money back. So
+that surplus goes to nobody: it stays in a fund, which pays for later defaults before the members do.
 """
 
 from typing import Annotated, Final, NamedTuple
@@ -42,14 +45,14 @@ class Exposure(Record, frozen=True):
 
 
 class Allocation(NamedTuple):
-    """By site. The two have the same sum, apart from rounding."""
+    """By site. The default fund receives the difference of their sums, or pays it."""
 
     write_offs_micros: Int64Array
     charges_micros: Int64Array
 
 
-def record_results(exposure: Exposure, results: TradingResults) -> Exposure:
-    """Add one settled interval."""
+def record_results(exposure: Exposure, results: TradingResults, refundable_micros: Int64Array) -> Exposure:
+    """Add one settled interval. `refundable_micros` is the part of the overpayments above its last price."""
     losses_micros = results.undelivered_losses_micros
     if not (loss_micros := sum_amounts(losses_micros)):
         return exposure
@@ -57,10 +60,9 @@ def record_results(exposure: Exposure, results: TradingResults) -> Exposure:
     gain_micros, overpaid_micros = sum_amounts(gains_micros), sum_amounts(results.overpayments_micros)
     charges_micros = scale_amounts(gains_micros, loss_micros + overpaid_micros, gain_micros)
     if gain_micros > loss_micros:
-        refunds_micros = scale_amounts(
-            results.overpayments_micros, gain_micros - loss_micros, overpaid_micros
+        charges_micros = charges_micros - scale_amounts(
+            refundable_micros, gain_micros - loss_micros, overpaid_micros
         )
-        charges_micros = charges_micros - refunds_micros
     parts = {
         site: int(losses_micros[site]) for site in _select_tracked(exposure.losses_micros + losses_micros)
     }
@@ -87,7 +89,9 @@ def merge_exposures(first: Exposure, second: Exposure) -> Exposure:
     return Exposure(losses_micros, unwinds)
 
 
-def allocate_default(exposure: Exposure, shortfalls_micros: Int64Array, energy_qwh: Int64Array) -> Allocation:
+def allocate_default(
+    exposure: Exposure, shortfalls_micros: Int64Array, energy_qwh: Int64Array, fund_micros: int
+) -> Allocation:
     """`shortfalls_micros` is each invoice less its site's deposit. `energy_qwh` weighs the last step."""
     unwound_micros = charges_micros = np.zeros_like(shortfalls_micros)
     for _ in range(MAX_PASS_COUNT):
@@ -98,7 +102,7 @@ def allocate_default(exposure: Exposure, shortfalls_micros: Int64Array, energy_q
     # A site that covered its own invoice owes the rest of its charge with its next one.
     is_defaulter = shortfalls_micros > 0
     write_offs_micros = np.maximum((shortfalls_micros + charges_micros) * is_defaulter, unwound_micros)
-    rest_micros = sum_amounts(write_offs_micros) - sum_amounts(charges_micros)
+    rest_micros = max(sum_amounts(write_offs_micros) - sum_amounts(charges_micros) - max(fund_micros, 0), 0)
     return Allocation(
         write_offs_micros, charges_micros + share_amount(rest_micros, energy_qwh * ~is_defaulter)
     )
