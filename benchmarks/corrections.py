@@ -74,8 +74,8 @@ def add_steps(scenario, is_feeder_limit, interval_count, seed):
     index, grid = find_grid(scenario)
     connection, forecast = scenario.sites[index], scenario.forecast
     imports_kw = -solve_central(scenario).draw_kw[connection.id][0, :interval_count]
-    # The plants add a fifth to the import, and the limit leaves half of that to the sites' flexibility.
-    base_kw = round(0.2 * imports_kw.mean())
+    # Either limit is about the district's import, and is below what the plants need of it.
+    base_kw = round(imports_kw.mean() * (1 if is_feeder_limit else 0.2))
     limit_kw = round(0.9 * base_kw if is_feeder_limit else imports_kw.min() + base_kw / 2)
     events = create_steps(limit_kw, interval_count, seed)
     rating_kw = round(base_kw + 1.5 * sum(event.delta_kw for event in events) / interval_count)
@@ -93,6 +93,12 @@ def add_steps(scenario, is_feeder_limit, interval_count, seed):
     feeders = scenario.feeders
     if is_feeder_limit:
         feeders += (FeederSpecification(FEEDER, FlowLimits(limit_kw, rating_kw)),)
+        limits = connection.electricity
+        supply_kw = limits.max_supply_kw + base_kw
+        grid, connection = (
+            replace(grid, max_import_kw=supply_kw),
+            replace(connection, electricity=replace(limits, max_supply_kw=supply_kw)),
+        )
     else:
         length = scenario.end_interval - scenario.start_interval
         for name, value in (("max_import_kw", limit_kw), ("import_price", 0.01), ("export_price", 0)):

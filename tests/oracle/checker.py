@@ -144,14 +144,21 @@ class RunChecker:
             previous = self._read_solve(previous_solve) if previous_solve else None
             if previous:
                 inputs.previous_kw = align_rows(previous[0], schedule.first_interval)
+                for row_kw in (
+                    inputs.previous_kw.values() if inputs.correction and not _is_amendment(inputs) else ()
+                ):
+                    row_kw[:, 0] = np.nan  # The grid follows the meters, at no rescheduling cost.
             result.held_site_count = len(inputs.held_kw)
             if shard == 0:
                 self._check_balance(schedule, solve, result)
                 self._check_feeders(schedule, result)
                 self._check_margins(inputs, result)
             self._check_sites(sites, schedule, inputs, result)
-            if not inputs.is_correction:
+            if not inputs.correction:
                 self._check_states(sites, inputs, previous, result)
+            if _is_amendment(inputs):
+                self._check_amendment(sites, schedule, inputs, result)
+            else:
                 result.optimal_cost, result.absolute_cost = (
                     self._compute_dual_bound(sites, inputs, solve)
                     if self._uses_dual_bound
@@ -174,7 +181,11 @@ class RunChecker:
             if state["first_interval"] != schedule.first_interval:
                 raise RunFileError(f"{state_path}: first_interval differs from the schedule's")
             inputs.states, inputs.margins = state["sites"], state.get("margins", [])
-            inputs.is_correction = state.get("is_correction", False)
+            inputs.correction = state.get("correction")
+            for site in scenario.sites if inputs.correction else ():
+                inputs.first_flows_kw[site.feeder] = (
+                    inputs.first_flows_kw.get(site.feeder, 0) + schedule.rows_kw[site.id][:, 0]
+                )
             inputs.held_kw = {site_id: schedule.rows_kw[site_id] for site_id in state["held_sites"]}
             for site in scenario.sites:
                 if site.id not in inputs.held_kw and len(inputs.states.get(site.id) or ()) != len(
@@ -210,8 +221,7 @@ class RunChecker:
                 excess_kw = max(draw_kw.max() - limits.max_draw_kw, -draw_kw.min() - limits.max_supply_kw)
                 if excess_kw > ROUNDING_KW:
                     result.problems.append(f"{site.id} exceeds its {market} connection by {excess_kw:.3f} kW")
-            # The run's files do not have the set-points behind a correction's first values.
-            if site.id in inputs.held_kw or inputs.is_correction:
+            if site.id in inputs.held_kw or _is_amendment(inputs):
                 continue
             try:
                 fit = fit_site(site, self._scenario.forecast, inputs, row_kw)
@@ -221,6 +231,15 @@ class RunChecker:
             result.max_deviation_kw = max(result.max_deviation_kw, fit.deviation_kw)
             if fit.deviation_kw > MAX_DEVIATION_KW:
                 result.problems.append(f"{site.id}'s devices miss its row by {fit.deviation_kw:.4f} kW")
+
+    def _check_amendment(self, sites, schedule, inputs, result):
+        """It has no optimum, since its other intervals are infeasible. They must keep their rows."""
+        is_kept = np.arange(INTERVAL_COUNT) != inputs.correction["amended_interval"] - schedule.first_interval
+        for site in sites:
+            if not np.array_equal(
+                schedule.rows_kw[site.id][:, is_kept], inputs.previous_kw[site.id][:, is_kept]
+            ):
+                result.problems.append(f"a single-interval correction changes {site.id}'s other intervals")
 
     def _check_margins(self, inputs, result):
         scenario = self._scenario
@@ -280,7 +299,7 @@ class RunChecker:
         if previous is None:
             previous = (None, PlanInputs(scenario.start_interval))
         previous_schedule, previous_inputs = previous
-        if previous_inputs.is_correction:
+        if previous_inputs.correction:
             return
         elapsed_count = inputs.first_interval - previous_inputs.first_interval
         if elapsed_count < 0:
@@ -320,6 +339,10 @@ class RunChecker:
         return (
             self._scenario.forecast_error_fraction == 0 and faulty_count <= (self._validator_count - 1) // 3
         )
+
+
+def _is_amendment(inputs):
+    return bool(inputs.correction and inputs.correction["amended_interval"])
 
 
 def align_rows(schedule, first_interval):

@@ -27,10 +27,26 @@ class PlanInputs:
     """Site id to its row of the schedule in force, aligned with this plan; NaN where that has ended."""
     margins: list = field(default_factory=list)
     """As the state file lists them."""
-    is_correction: bool = False
+    correction: dict | None = None
+    """As the state file has it. The first interval has then begun, and its values are means."""
+    first_flows_kw: dict = field(default_factory=dict)
+    """In a correction, by feeder id and market: the schedule's flow in the first interval."""
 
     def subtract_margins(self, feeder, market, limits_kw):
         """`limits_kw` has the largest supply and draw by interval. The grid's `feeder` is None."""
+        limits_kw, first_kw = self._subtract_usual_margins(feeder, market, limits_kw).copy(), limits_kw[:, 0]
+        if self.correction and feeder is None:
+            limits_kw[:, 0] = first_kw - sum(
+                np.array(item["margins_kw"]) for item in self.correction["sites"].values()
+            )
+        elif self.correction:
+            # The ledger does not publish what a feeder's meter has shown, so the schedule tells the margin.
+            limits_kw[:, 0] = first_kw
+            if direction := self.correction["congestion"].get(feeder, (0, 0))[market]:
+                limits_kw[int(direction > 0), 0] = direction * self.first_flows_kw[feeder][market]
+        return limits_kw
+
+    def _subtract_usual_margins(self, feeder, market, limits_kw):
         for margin in self.margins:
             if (margin["feeder"], margin["market"]) == (feeder, MARKETS[market]):
                 margins_kw = np.minimum([[margin["supply_kw"]], [margin["draw_kw"]]], limits_kw / 10)
@@ -56,10 +72,16 @@ class SiteModel:
 
         states = inputs.states.get(site.id) or [{}] * len(site.devices)
         in_service = [index for index, state in enumerate(states) if not state.get("out_of_service")]
+        correction = inputs.correction["sites"][site.id] if inputs.correction else {}
+        # The share of each interval in which the set-points apply.
+        self._shares = np.r_[correction.get("fraction", 1.0), np.ones(INTERVAL_COUNT - 1)]
         for index in in_service:
             self._device_index = index
             getattr(self, f"_add_{site.devices[index].type_name}")(site.devices[index], states[index])
-        self.draw_kw = [sum_affines(self._draws[market], INTERVAL_COUNT) for market in MARKETS]
+        self.draw_kw = [sum_affines(self._draws[market], INTERVAL_COUNT) * self._shares for market in MARKETS]
+        if correction:
+            self._add_elapsed_part(site, correction["uncontrolled_kw"])
+        self.draw_kw[0] = sum_affines([self.draw_kw[0], *(draw for draw, _ in self._grids)], INTERVAL_COUNT)
         for index in in_service:
             if site.devices[index].type_name == "grid" and site.id in inputs.previous_kw:
                 self._device_index = index
@@ -67,8 +89,16 @@ class SiteModel:
                     site.devices[index], inputs.target_kw[0], inputs.previous_kw[site.id][0]
                 )
 
+    def _add_elapsed_part(self, site, uncontrolled_kw):
+        """The connection also limits the set-points' power in the rest of the first interval."""
+        for market, limits in enumerate((site.electricity, site.heat)):
+            if self.draw_kw[market].terms and not self._grids:
+                rest_kw = self.draw_kw[market][:1] * (1 / self._shares[0])
+                self._program.require_between(rest_kw, -limits.max_supply_kw, limits.max_draw_kw)
+            self.draw_kw[market] += np.r_[uncontrolled_kw[market], np.zeros(INTERVAL_COUNT - 1)]
+
     def add_grid_margins(self, site, inputs):
-        if not (self._grids and inputs.margins):
+        if not (self._grids and (inputs.margins or inputs.correction)):
             return
         connection_kw = np.array([[site.electricity.max_draw_kw], [site.electricity.max_supply_kw]])
         contract_kw = sum(limits_kw for _, limits_kw in self._grids)
@@ -115,13 +145,19 @@ class SiteModel:
             self._costs.append((self._device_index, vector, DT * cost_per_hour, DT * quadratic_cost))
         return vector
 
+    def _add_power(self, lower, upper, cost_per_kwh=0.0, quadratic_cost=0.0, scale=1.0):
+        """Add a set-point, whose cost counts for the time in which it applies."""
+        return self._add_variables(
+            lower, upper, cost_per_kwh * self._shares, quadratic_cost * self._shares, scale
+        )
+
     def _add_fixed_load(self, device, state):
         self._draws[device.market].append(Affine(device.scale_kw * self._get_series(device.profile)))
 
     def _add_curtailable_load(self, device, state):
         demand = device.scale_kw * self._get_series(device.profile)
         highest_shed = (1 - device.min_fraction) * demand
-        shed = self._add_variables(0, highest_shed, device.cost_per_kwh, device.quadratic_cost)
+        shed = self._add_power(0, highest_shed, device.cost_per_kwh, device.quadratic_cost)
         self._draws[device.market].append(Affine(demand) - shed)
 
     def _add_shiftable_load(self, device, state):
@@ -149,8 +185,10 @@ class SiteModel:
         power = self._add_variables(0, upper)
         for start, end, undelivered_kwh in windows:
             inside_count = min(end, INTERVAL_COUNT) - start
-            mean_kw = np.clip(undelivered_kwh / (end - start) / DT, 0, device.max_kw)
-            self._program.require_zero(power[start : start + inside_count] - mean_kw, is_summed=True)
+            elapsed_share = 1 - self._shares[start]
+            mean_kw = np.clip(undelivered_kwh / (end - start - elapsed_share) / DT, 0, device.max_kw)
+            errors_kw = (power - mean_kw) * self._shares
+            self._program.require_zero(errors_kw[start : start + inside_count], is_summed=True)
         self._windows[self._device_index] = (power, windows)
         self._draws[market].append(power)
 
@@ -175,19 +213,22 @@ class SiteModel:
 
     def _add_storage(self, device, state):
         stored_kwh = state.get("stored_kwh", device.initial_kwh)
-        retention = 1 - device.loss_per_hour * DT
+        retention = 1 - device.loss_per_hour * DT * self._shares
         reachable_kwh = stored_kwh
         lowest_kwh = np.zeros(INTERVAL_COUNT)
         for index in range(INTERVAL_COUNT):
-            reachable_kwh = reachable_kwh * retention + DT * device.efficiency * device.max_kw
+            reachable_kwh = (
+                reachable_kwh * retention[index]
+                + DT * self._shares[index] * device.efficiency * device.max_kw
+            )
             lowest_kwh[index] = min(device.min_kwh, reachable_kwh)
         lowest_kwh[-1] = min(max(device.initial_kwh, device.min_kwh), reachable_kwh)
-        charge = self._add_variables(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
-        discharge = self._add_variables(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
+        charge = self._add_power(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
+        discharge = self._add_power(0, np.inf, device.cost_per_kwh, scale=device.max_kw)
         energy = self._add_variables(lowest_kwh, device.capacity_kwh)
         self._program.require_between(charge + discharge, upper=device.max_kw)
         inflow = charge * (DT * device.efficiency) - discharge * (DT / device.efficiency)
-        self._program.require_zero(energy.delay(stored_kwh) * retention + inflow - energy)
+        self._program.require_zero(energy.delay(stored_kwh) * retention + inflow * self._shares - energy)
         self._trajectories[self._device_index] = ("stored_kwh", energy)
         self._draws[device.market].append(charge - discharge)
 
@@ -197,12 +238,13 @@ class SiteModel:
         if device.ramp_kw is not None and previous_kw is not None:
             # After an outage, the nearest feasible plan ramps up to `min_kw` at the full rate.
             lower = np.minimum(lower, previous_kw + device.ramp_kw * np.arange(1, INTERVAL_COUNT + 1))
-        power = self._add_variables(
-            lower, upper, self._get_series(device.cost_per_kwh), device.quadratic_cost
-        )
+        power = self._add_power(lower, upper, self._get_series(device.cost_per_kwh), device.quadratic_cost)
         if device.ramp_kw is not None:
             change = (power - power.delay(previous_kw or 0.0))[int(previous_kw is None) :]
             self._program.require_between(change, -device.ramp_kw, device.ramp_kw)
+            if "set_point_kw" in state:
+                reach_kw = device.ramp_kw * self._shares[0]
+                self._program.require_between(power[:1] - state["set_point_kw"], -reach_kw, reach_kw)
         self._trajectories[self._device_index] = ("output_kw", power)
         return power
 
@@ -228,21 +270,20 @@ class SiteModel:
         previous = temperature.delay(state.get("temperature_c", device.initial_c))
         exchange = (previous - self._get_series(device.ambient_c)) * device.conductance_kw_per_k
         stored_kw = (temperature - previous) * (device.capacitance_kwh_per_k / DT)
-        self._program.require_zero(power * device.gain - exchange - stored_kw)
+        self._program.require_zero((power * device.gain - exchange) * self._shares - stored_kw)
         self._program.require_between(temperature + violation, lower=min_c)
         self._program.require_between(temperature - violation, upper=max_c)
         self._trajectories[self._device_index] = ("temperature_c", temperature)
         self._draws[device.market].append(power)
 
     def _add_heat_dump(self, device, state):
-        self._draws["heat"].append(self._add_variables(0, device.max_kw, device.cost_per_kwh))
+        self._draws["heat"].append(self._add_power(0, device.max_kw, device.cost_per_kwh))
 
     def _add_grid(self, device, state):
         import_price = self._get_series(device.import_price)
         export_price = np.minimum(self._get_series(device.export_price), import_price)
         imported = self._add_variables(0, self._get_series(device.max_import_kw), import_price)
         exported = self._add_variables(0, self._get_series(device.max_export_kw), -export_price)
-        self._draws["electricity"].append(exported - imported)
         limits_kw = np.array(
             [self._get_series(item) for item in (device.max_export_kw, device.max_import_kw)]
         )

@@ -227,8 +227,19 @@ class Usage(Message, frozen=True):
 DeviceState = dict[str, float | bool | None]
 
 
+class CorrectionInputs(msgspec.Struct, frozen=True):
+    """What a site's first values depend on in a correction, besides its devices' states."""
+
+    # Of the first interval, the part that is planned, and by market the part of the mean that is fixed.
+    fraction: float
+    uncontrolled_kw: list[float]
+    # Only for the grid connection: what it keeps free of its export limit, and of its import limit.
+    margins_kw: list[float]
+
+
 class DeviceStates(Message, frozen=True):
     by_site: dict[int, list[DeviceState]]
+    corrections: dict[int, CorrectionInputs]
 
 
 class ProjectedStates(Message, frozen=True):

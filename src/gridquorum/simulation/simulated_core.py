@@ -8,11 +8,12 @@ from typing import Final
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.outcome import OpenSolve, Request
-from gridquorum.simulation.control import DeviceState
+from gridquorum.simulation.control import CorrectionInputs, DeviceState
 from gridquorum.simulation.events import DeviceOutage, Event, SiteAttack, SiteSilent, SiteSlow
 from gridquorum.simulation.site_attacks import Outgoing, create_adversary
 from gridquorum.site.agent_core import AgentCore
@@ -65,6 +66,7 @@ class SimulatedCore(AgentCore):
         self._plan_starts: BoundedMap[int, tuple[int, list[DeviceInput]]] = BoundedMap(
             MAX_RECORDED_SOLVE_COUNT
         )
+        self.correction_inputs: BoundedMap[int, CorrectionInputs] = BoundedMap(MAX_RECORDED_SOLVE_COUNT)
 
     def start_event(self, key: int, event: Event) -> None:
         if isinstance(event, DeviceOutage):
@@ -99,13 +101,22 @@ class SimulatedCore(AgentCore):
             {
                 **model.describe_state(self.planner.forecast, start[0], state),
                 **({"out_of_service": True} if outage_length else {}),
+                **({"set_point_kw": controls_kw[0]} if controls_kw else {}),
             }
-            for model, state, outage_length, _ in start[1]
+            for model, state, outage_length, controls_kw in start[1]
         ]
 
     def _create_problem(self, solve: OpenSolve, request: Request, header: Header) -> LocalProblem:
         problem = super()._create_problem(solve, request, header)
         self._plan_starts.put(solve.solve, (solve.first_interval, list(problem.devices)))
+        if problem.remainder is not None:
+            margins_w = decode_power_vector(request.margins_w)[:, 0].tolist() if request.margins_w else [0, 0]
+            inputs = (
+                problem.first_fraction,
+                problem.uncontrolled_kw.tolist(),
+                [item / 1000 for item in margins_w],
+            )
+            self.correction_inputs.put(solve.solve, CorrectionInputs(*inputs))
         return problem
 
     def _request_solve_if_held(self, header: Header) -> bool:

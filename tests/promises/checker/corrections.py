@@ -1,4 +1,4 @@
-"""A correction plans from its own interval, keeps the shifts, and holds a site between row and meter."""
+"""A correction answers a threat, keeps the shifts, and holds a site between its row and its meter."""
 
 import numpy as np
 from msgspec.msgpack import decode
@@ -12,7 +12,7 @@ MIN_REMAINING_MS = 10_000
 TOLERANCE_W = 2000
 
 
-def check_corrections(ledger, signed, timeline, verdict):
+def check_corrections(district, ledger, signed, timeline, verdict):
     shifts_w, rows_w = {}, {}
     for solve in ledger.solves.values():
         rows = ledger.list_planned_rows(solve) if solve.is_published else []
@@ -22,11 +22,13 @@ def check_corrections(ledger, signed, timeline, verdict):
         if solve.is_correction:
             verdict.count("corrected")
             _check_terms(ledger, solve, shifts_w, verdict)
+            if solve.first_height == solve.deadline_height:
+                _check_threat(district, solve, signed, verdict)
             # A liar may be held within its metered range instead.
             lying_sites, _ = timeline.find_liars(solve.first_height)
             for row, in_force_w in zip(rows, rows_w.get(solve.first_interval, ()), strict=False):
                 if not row.round and row.site not in lying_sites:
-                    _check_held_mean(solve, row, in_force_w, signed, verdict)
+                    _check_held_mean(district, solve, row, in_force_w, signed, verdict)
         for interval in list_traded_intervals(ledger, solve):
             column = interval - solve.first_interval
             shifts_w[interval], rows_w[interval] = (
@@ -48,6 +50,27 @@ def _check_terms(ledger, solve, shifts_w, verdict):
         targets_w.append(isolate_column(targets_w[0], 0))
     if not any(np.array_equal(wire.decode_vector(solve.shift), item) for item in targets_w):
         verdict.fail("corrected", f"solve {solve.number} does not keep the shifts in force")
+
+
+def _check_threat(district, solve, signed, verdict):
+    """Some limit's own meter must project a mean beyond it."""
+    # Each has the meter's key, the market, and the limits of what that meter counts as draw and as supply.
+    limits = [
+        (
+            district.check_meter_keys[feeder],
+            market,
+            signed.compute_feeder_limits_w(feeder, market, solve)[:, 0],
+        )
+        for feeder, market in district.feeder_limits_w
+    ]
+    for index, site in enumerate(district.sites):
+        if (contract_w := signed.find_contract_w(index, solve)) is not None:
+            limits.append((site.meter_key, 0, contract_w[::-1]))
+    for key, market, (max_draw_w, max_supply_w) in limits:
+        mean_w = signed.project_mean_w(key, solve)
+        if mean_w is None or not -max_supply_w <= mean_w[market] <= max_draw_w:
+            return
+    verdict.fail("corrected", f"solve {solve.number} began although no limit's meter showed a threat")
 
 
 def _check_amendment(ledger, solve, verdict):
@@ -79,8 +102,8 @@ def _tabulate_schedule(leaves):
     }
 
 
-def _check_held_mean(solve, row, in_force_w, signed, verdict):
-    if (metered_w := signed.project_mean_w(row.site, solve)) is None:
+def _check_held_mean(district, solve, row, in_force_w, signed, verdict):
+    if (metered_w := signed.project_mean_w(district.sites[row.site].meter_key, solve)) is None:
         return
     verdict.count("held in a correction")
     lowest_w, highest_w = np.sort([in_force_w, metered_w], axis=0)

@@ -23,7 +23,7 @@ class SignedEntries:
                 tag, site, *fields = decode(entry[96:])
                 if tag == wire.BID_TAG:
                     self._bids[site, *fields[:2]] = entry
-                elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG):
+                elif tag in (wire.FALLBACK_TAG, wire.BOUNDS_TAG, wire.TARIFF_TAG):
                     self._declarations.setdefault((tag, site), []).append((height, entry))
                 elif tag == wire.RESTRICTION_TAG and district.is_entry_signed_by(
                     entry, district.feeder_keys[site]
@@ -53,6 +53,13 @@ class SignedEntries:
         intervals = range(solve.first_interval, solve.first_interval + wire.HORIZON)
         return np.minimum([restricted_w.get(interval, approved_w) for interval in intervals], approved_w).T
 
+    def find_contract_w(self, site, solve):
+        """Return a grid connection's import and export limit in the solve's first interval, or None."""
+        if (tariff := self._find_declaration(wire.TARIFF_TAG, site, solve.first_height)) is None:
+            return None
+        column = solve.first_interval - tariff[3]
+        return tariff[6] if column == -1 else wire.decode_vector(tariff[5])[:, column % wire.HORIZON]
+
     def compute_held_w(self, row, previous_row, height):
         """The last schedule where it reaches, and beyond it the fallback or else its own daily repeat."""
         intervals = row.first_interval + np.arange(wire.HORIZON)
@@ -74,9 +81,9 @@ class SignedEntries:
         steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
         return (steps_wh[::2] - steps_wh[1::2]).tolist()
 
-    def project_mean_w(self, site, solve):
-        """Return the mean of the solve's first interval at the site's latest power; None if it is unknown."""
-        key, end_ms = self._district.sites[site].meter_key, (solve.first_interval + 1) * wire.INTERVAL_MS
+    def project_mean_w(self, key, solve):
+        """Return the mean of the solve's first interval at a meter's latest power; None if it is unknown."""
+        end_ms = (solve.first_interval + 1) * wire.INTERVAL_MS
         readings = sorted(
             (item[1:] for item in self._readings.get(key, ()) if item[0] <= solve.first_height),
             key=lambda item: item[0],

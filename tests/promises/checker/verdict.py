@@ -105,7 +105,7 @@ def judge_history(history, outages_ms=(), create_ledger=Ledger):
     bills.check_bills(district, signed, positions, documents, timeline, verdict)
     bills.check_deposits(documents, verdict)
     bills.check_settlement_order(district, ledger, verdict)
-    corrections.check_corrections(ledger, signed, timeline, verdict)
+    corrections.check_corrections(district, ledger, signed, timeline, verdict)
     drift.check_shifts(ledger, verdict)
     drift.check_accounts(ledger, positions, verdict)
     tampering.check_accepted_bids(district, ledger, signed, verdict)

@@ -13,6 +13,7 @@ from msgspec.msgpack import decode, encode
 HEADER_QUERY, BLOCK_QUERY, SCHEDULE_QUERY = range(3)
 READ_FAILURE_TAG, BLOCK_TAG = 4, 3
 BID_TAG, FALLBACK_TAG, BOUNDS_TAG, READING_TAG, RESTRICTION_TAG = 1, 2, 3, 5, 8
+TARIFF_TAG = 31
 FINALIZE = 1
 INFEASIBLE, TIMEOUT, INTERRUPTED, UNCONVERGED = range(4)
 CORRECTION = 3
@@ -130,6 +131,7 @@ class District:
         self.validator_keys = [card[2] for card in genesis[2]]
         feeders = {card[0]: index for index, card in enumerate(genesis[4])}
         self.feeder_keys = [card[1] for card in genesis[4]]
+        self.check_meter_keys = [card[2][1] for card in genesis[4]]
         self.sites = [
             Site(card[0], card[2], card[3][1], feeders.get(card[4]), *card[5:7]) for card in genesis[3]
         ]

@@ -6,6 +6,7 @@ from typing import Final
 from zoneinfo import ZoneInfo
 
 import msgspec
+import numpy as np
 
 from gridquorum.client import Schedule
 from gridquorum.config.csv_files import write_csv
@@ -14,13 +15,13 @@ from gridquorum.config.genesis_file import GENESIS_FILE_NAME, write_genesis_file
 from gridquorum.config.identifiers import DEMAND_RESPONSE_SITE_ID
 from gridquorum.config.key_files import KeyRole, encode_key_file
 from gridquorum.config.times import format_offset_time
-from gridquorum.protocol.encoding import decode_power_vector
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS
 from gridquorum.simulation.account_unit import choose_account_unit
-from gridquorum.simulation.control import DeviceState
+from gridquorum.simulation.control import CorrectionInputs, DeviceState
 from gridquorum.simulation.founding import DistrictKeys, list_feeder_ids
 from gridquorum.simulation.report import MemberSavings, Report
 from gridquorum.simulation.scenario import Scenario
@@ -142,10 +143,13 @@ class Output:
             self._write_csv(kind, summary.solve, rows)
 
     def write_states(
-        self, schedule: Schedule, states: Mapping[int, list[DeviceState]], is_correction: bool
+        self,
+        schedule: Schedule,
+        states: Mapping[int, list[DeviceState]],
+        corrections: Mapping[int, CorrectionInputs],
     ) -> None:
         document = {
-            "is_correction": is_correction,
+            "correction": self._describe_correction(schedule, corrections) if corrections else None,
             "first_interval": schedule.summary.first_interval,
             "held_sites": [self._site_ids[row.site] for row in schedule.rows if row.is_held],
             "margins": [
@@ -162,6 +166,17 @@ class Output:
         get_solve_path(self._directory, STATES, schedule.summary.solve).write_bytes(
             msgspec.json.encode(document)
         )
+
+    def _describe_correction(self, schedule: Schedule, corrections: Mapping[int, CorrectionInputs]) -> object:
+        return {
+            "amended_interval": schedule.summary.amended_interval,
+            # By feeder and market: 1 if its draw binds in the first interval, and -1 if its supply does.
+            "congestion": {
+                self._feeder_ids[feeder]: np.sign(decode_vector64(premiums)[:, 0]).tolist()
+                for feeder, premiums in schedule.summary.premiums
+            },
+            "sites": {self._site_ids[site]: corrections[site] for site in sorted(corrections)},
+        }
 
     def _write_csv(self, kind: str, solve: int, rows: list[list[str]]) -> None:
         with get_solve_path(self._directory, kind, solve).open("w", encoding="utf-8", newline="") as file:

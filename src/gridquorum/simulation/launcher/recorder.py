@@ -10,7 +10,7 @@ from typing import Final
 from gridquorum.client import Reader, ReadError, Schedule
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.outcome import Flag, Reason, SolveEnd, Trigger
+from gridquorum.protocol.outcome import Flag, Reason, SolveEnd
 from gridquorum.protocol.units import MARKETS
 from gridquorum.simulation import control
 from gridquorum.simulation.clock import SimulatedClock
@@ -206,7 +206,8 @@ class Recorder:
         self.output.write_schedule(schedule)
         results = await self.fleet.ask_site_hosts(control.GetDeviceStates(report.solve), control.DeviceStates)
         states = {site: item for result in results.values() for site, item in result.by_site.items()}
-        self.output.write_states(schedule, states, report.trigger == Trigger.CORRECTION.name.lower())
+        corrections = {site: item for result in results.values() for site, item in result.corrections.items()}
+        self.output.write_states(schedule, states, corrections)
         return schedule
 
     async def _read_schedule(self, height: int) -> Schedule:

@@ -138,7 +138,11 @@ class SiteHost(ControlledProcess):
                 return measure_usage()
             case control.GetDeviceStates():
                 states = {core.site: core.describe_states(request.solve) for core in self._cores}
-                return control.DeviceStates({site: item for site, item in states.items() if item is not None})
+                inputs = {core.site: core.correction_inputs.get(request.solve) for core in self._cores}
+                return control.DeviceStates(
+                    {site: item for site, item in states.items() if item is not None},
+                    {site: item for site, item in inputs.items() if item is not None},
+                )
             case control.GetPlannerStates():
                 by_site = {core.site: core.planner.project_states(request.interval) for core in self._cores}
                 return control.ProjectedStates(by_site)

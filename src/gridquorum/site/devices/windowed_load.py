@@ -89,7 +89,7 @@ class WindowedLoadModel(DeviceModel[LoadT]):
     def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:
         """Return what the window in progress still needs, if there is one."""
         for window, energy_kwh in self.find_windows(forecast.timezone, interval, interval + 1):
-            if window.start < interval:
+            if window.start < interval or state:
                 counted_count = window.stop - max(window.start, self.start_interval)
                 return {
                     "remaining_kwh": energy_kwh * counted_count / len(window) - float(require_state(state))
