@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from unittest import mock
 
 from gridquorum.protocol.epochs import Epochs
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.store import DEFAULT_LIMITS, StoreLimits
@@ -42,6 +43,8 @@ class Settings:
     # By validator index, the Host class of each machine that runs its key.
     adversaries: dict = field(default_factory=dict)
     min_round_count: int = 0
+    # With 0, active sets are used at any size, and in forced rounds.
+    active_set_min_site_count: int = MarketParameters().active_set_min_site_count
     # It changes the district's fingerprint, and so which terms are sampled.
     district_name: str = "simulator"
     host_class: type = Host

@@ -48,6 +48,7 @@ def create_genesis(settings):
             MarketParameters(
                 checkpoint_block_count=settings.checkpoint_block_count,
                 min_round_count=settings.min_round_count,
+                active_set_min_site_count=settings.active_set_min_site_count,
             )
         ),
         term_length=settings.term_length,

@@ -153,6 +153,17 @@ def test_terms_of_down_leaders_need_one_complaint(create_cluster):
     assert cluster.get_leader().index == 4
 
 
+def test_bare_quorum_ends_a_term_at_once_if_one_of_them_has_voted_nullify(create_cluster):
+    cluster = create_cluster(validator_count=7, min_round_count=100)
+    for host in cluster.hosts[-2:]:
+        host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 4)
+    # Only this validator sees f + 1 complaints.
+    for index in (4, 5, 6):
+        cluster.hosts[1].node.simplex.set_complaint(index, range(1))
+    wait_until(cluster, "the next term", MIN_TIMEOUT_MS / 2, lambda: cluster.hosts[2].node.simplex.term == 1)
+
+
 def test_validator_is_never_silent_for_more_than_a_status_interval(create_cluster):
     """Its peers rely on that. Statuses are sparse while rounds advance, and these stop without warning."""
     cluster = create_cluster(validator_count=7, min_round_count=100)

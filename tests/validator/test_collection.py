@@ -51,8 +51,8 @@ def test_occasional_waits_keep_the_full_window():
 @pytest.mark.parametrize(("last_bid_ms", "expected_relays"), [(75.0, {0, 1}), (85.0, {0})])
 def test_only_bids_well_within_the_window_count_as_omitted(last_bid_ms, expected_relays):
     collection = collect_round(1, 1, None, last_bid_ms)
-    assert collection.find_omitted_relays([]) == expected_relays
-    assert not collection.find_omitted_relays([create_batch(collection, 2, SITES)])
+    assert collection.find_omitted_relays(SITES) == expected_relays
+    assert not collection.find_omitted_relays(collection.find_missing([create_batch(collection, 2, SITES)]))
 
 
 def test_batch_with_a_time_before_the_opening_leaves_the_slack():
@@ -67,3 +67,15 @@ def test_window_awaits_the_evenly_spread_bids_of_a_large_district():
         now_ms = 30.0 * (index + 1)
         assert now_ms < collection.window_end_ms
         collection.add(create_batch(collection, 0, range(400 * index, 400 * (index + 1))), now_ms)
+
+
+@pytest.mark.parametrize(
+    ("late_sites", "last_bid_ms", "expected"),
+    [(range(7, 10), 75.0, {1: True}), (range(7, 10), 65.0, {1: False}), (range(8, 10), 75.0, {})],
+    ids=["late", "timely", "two slow sites"],
+)
+def test_relay_is_slow_if_several_bids_are_late(late_sites, last_bid_ms, expected):
+    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=SITES), 0.0)
+    collection.add(create_batch(collection, 0, SITES - set(late_sites)), QUICK_MS)
+    collection.add(create_batch(collection, 1, late_sites), last_bid_ms)
+    assert collection.judge_relays() == {0: False} | expected

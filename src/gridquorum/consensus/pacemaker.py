@@ -12,6 +12,8 @@ stall that solve. Its first round ends that, since faulty validators can second 
 from math import inf
 from typing import Final
 
+from gridquorum.consensus.promptness import PromptnessMonitor
+
 MIN_TIMEOUT_MS: Final = 300.0
 MIN_PROBATION_TIMEOUT_MS: Final = 100.0
 MIN_ALLOWANCE_MS: Final = 10.0
@@ -43,6 +45,7 @@ class Pacemaker:
         self.round_trip_ms = 0.0
         self.is_quorum_bare = False
         self.lateness_ms = 0.0
+        self.promptness = PromptnessMonitor()
         self._max_faulty = max_faulty
         # The recent maximum, and that of rounds alone, which is kept from one solve to the next.
         self._work_ms = self._round_work_ms = self._pending_work_ms = 0.0
@@ -134,9 +137,10 @@ class Pacemaker:
             self._quick_block_count = 0
             self._scale = max(self._scale // 2, 1)
 
-    def end_probation(self) -> None:
-        """Call between solves: a delay matters less then, and the work per block varies more."""
+    def end_solve(self) -> None:
+        """Call between solves. A delay matters less then, and the work per block varies more."""
         self._is_on_probation = False
+        self.promptness.end_solve()
 
     def end_term(self, leader: int, now_ms: float) -> None:
         """A term that ends for any other cause than a timeout says nothing about the timeouts."""
@@ -147,6 +151,7 @@ class Pacemaker:
         self._due_ms = None
         self.lateness_ms = 0.0
         self._is_on_probation = True
+        self.promptness.end_term()
         # More than f different leaders include an honest one, so the timeouts were too short.
         if len(self._failed_leaders) > self._max_faulty:
             self._failed_leaders.clear()

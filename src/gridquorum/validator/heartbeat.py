@@ -42,6 +42,7 @@ class Heartbeat:
         self._clock = clock
         self._outbox = outbox
         self._complaint_terms = range(0)
+        self._late_view = 0
         self._deadline_ms = 0.0
         self._clock_offset_ms = clock.local.get_time_ms() - clock.get_monotonic_ms()
         self._period_count = 0
@@ -62,7 +63,9 @@ class Heartbeat:
         # A complaint about a past term needs no withdrawal.
         term, previous = self._simplex.term, self._complaint_terms
         is_changed = max(complaint_terms.stop, term) != max(previous.stop, term)
-        self._complaint_terms = complaint_terms
+        late_view = self._pacemaker.promptness.late_view
+        is_changed |= late_view > self._late_view
+        self._complaint_terms, self._late_view = complaint_terms, late_view
         # The median follows a step of all clocks as soon as the peers have reported theirs.
         offset_ms = self._clock.local.get_time_ms() - self._clock.get_monotonic_ms()
         is_changed |= abs(offset_ms - self._clock_offset_ms) > CLOCK_TOLERANCE_MS / 2
@@ -121,5 +124,6 @@ class Heartbeat:
             receiver.is_port_unreachable,
             len(self._chain.tip.state.roster.sites),
             max(len(self._complaint_terms) - 1, 0),
+            self._late_view,
         )
         self._outbox.send(peer, status)

@@ -54,6 +54,8 @@ class Status(Record, frozen=True, tag=11):
     site_count: Counter = 0
     # How many terms after `complaint_term` the complaint covers too.
     skipped_term_count: Annotated[int, Meta(ge=0, le=MAX_VALIDATOR_COUNT)] = 0
+    # The view whose proposal the sender reports as late, or 0; see consensus/promptness.py.
+    late_view: Counter = 0
 
     @property
     def complaint_terms(self) -> range:

@@ -319,7 +319,7 @@ class Node:
             self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
             self._backfill.step(timer)
-        self.clients.step(self.peers.find_silent(self._absence_cutoff_ms), timer)
+        self.clients.step(self.peers.find_failing_relays(self._absence_cutoff_ms), timer)
 
     def _follow_certificates(self) -> None:
         simplex = self.simplex
@@ -342,7 +342,7 @@ class Node:
             # A relay that has sent nothing during a whole round will not serve the next one either.
             if collection := self.dissemination.collection:
                 self._absence_cutoff_ms = collection.opened_ms
-            absent_peers = self.peers.find_silent(self._absence_cutoff_ms)
+            absent_peers = self.peers.find_failing_relays(self._absence_cutoff_ms)
             self.clients.announce(
                 blocks, finalization, absent_peers, now_ms, self.pacemaker.peak_allowance_ms
             )

@@ -1,5 +1,6 @@
 """What this validator knows of the others: whether they are up, how far away, and how far ahead."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Final
 
@@ -10,6 +11,8 @@ STATUS_INTERVAL_MS: Final = 200.0
 FORWARDING_MS: Final = 20_000.0
 # A key counts as duplicated for this long after the latest evidence.
 DUPLICATE_EXPIRY_MS: Final = 10_000.0
+# On a busy machine, any relay is slow in a round now and then.
+MIN_SLOW_ROUND_COUNT: Final = 2
 # A validator that runs takes a step in every status interval.
 _MIN_PAUSE_MS: Final = 3 * STATUS_INTERVAL_MS
 _ROUND_TRIP_WEIGHT: Final = 0.25
@@ -30,6 +33,8 @@ class Peer:
     round_trip_ms: float = 0.0
     # The view that it has entered according to its latest vote, which nothing has checked.
     voting_view: int = 0
+    # The latest rounds in a row in which it was a slow relay, of those that showed its pace.
+    slow_round_count: int = 0
     is_port_unreachable: bool = False
     # The process that the one in `status` has replaced. After a restart, that one never returns.
     previous_instance: int | None = None
@@ -45,6 +50,7 @@ class Peers:
         self.by_index = {peer: Peer() for peer in range(committee.size) if peer != index}
         # Disconnected, or silent since `_silence_cutoff_ms`.
         self.down_indexes: frozenset[int] = frozenset()
+        self._slow_relays: frozenset[int] = frozenset()
         # It never decreases, so a peer stays down until it is heard.
         self._silence_cutoff_ms = float("-inf")
         self._running_ms = self._resumed_ms = float("-inf")
@@ -68,7 +74,8 @@ class Peers:
             sample_ms = max(now_ms - status.echo_us / 1000, 0.0)
             # A pause of the peer yields huge samples, which must not stretch the timeouts for long.
             sample_ms = min(sample_ms, 4 * peer.round_trip_ms + STATUS_INTERVAL_MS)
-            peer.round_trip_ms += _ROUND_TRIP_WEIGHT * (sample_ms - peer.round_trip_ms)
+            weight = _ROUND_TRIP_WEIGHT if peer.round_trip_ms else 1.0
+            peer.round_trip_ms += weight * (sample_ms - peer.round_trip_ms)
 
     def record_vote(self, index: int, statement: Statement) -> None:
         self.by_index[index].voting_view = statement.view + (statement.kind == VoteKind.FINALIZE)
@@ -93,10 +100,27 @@ class Peers:
     def update_down_indexes(self, max_silence_ms: float, now_ms: float) -> None:
         self._detect_own_pause(now_ms)
         self._silence_cutoff_ms = max(self._silence_cutoff_ms, now_ms - max_silence_ms)
-        self.down_indexes = self.find_silent(self._silence_cutoff_ms)
+        self.down_indexes = self._find_silent(self._silence_cutoff_ms)
 
-    def find_silent(self, since_ms: float) -> frozenset[int]:
-        """Return the peers that are down or silent `since_ms`. A silent majority means a local fault."""
+    def record_relay_paces(self, is_slow_by_relay: Mapping[int, bool]) -> None:
+        """More than f slow relays mean an overload, to which copies of their bids would add."""
+        for relay in is_slow_by_relay.keys() & self.by_index.keys():
+            peer = self.by_index[relay]
+            peer.slow_round_count = peer.slow_round_count + 1 if is_slow_by_relay[relay] else 0
+        relays = [
+            index for index, peer in self.by_index.items() if peer.slow_round_count >= MIN_SLOW_ROUND_COUNT
+        ]
+        self._slow_relays = frozenset(relays if len(relays) <= self._committee.max_faulty else ())
+
+    def find_failing_relays(self, since_ms: float) -> frozenset[int]:
+        """Return the peers whose sites need a standby: those that are slow, down or silent `since_ms`."""
+        return self._slow_relays | self._find_silent(since_ms)
+
+    def count_late_reports(self, view: int) -> int:
+        return sum(peer.status.late_view == view for peer in self.by_index.values() if peer.status)
+
+    def _find_silent(self, since_ms: float) -> frozenset[int]:
+        """A silent majority means a local fault."""
         cutoff_ms = max(since_ms, self._silence_cutoff_ms)
         indexes = [
             index

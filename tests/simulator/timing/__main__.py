@@ -26,6 +26,7 @@ def describe_run(task):
             arguments.max_cost_factor,
             loss_share=arguments.loss_percent / 100,
             site_factor=arguments.sites / FITTED_SITE_COUNT,
+            **({"active_set_min_site_count": 0} if arguments.active_sets else {}),
         )
     except CheckError as error:
         return f"{mode:16}seed {seed}: {str(error).splitlines()[0]}", False
@@ -42,6 +43,7 @@ def main():
     parser.add_argument("--modes", nargs="+", choices=MODES, default=MODES)
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--rounds", type=int, default=12, help="the least number of rounds per solve")
+    parser.add_argument("--active-sets", action="store_true", help="instead of full rounds")
     parser.add_argument("--solves", type=int, default=2)
     parser.add_argument("--latency-ms", type=float, default=0.5, help="of one message")
     parser.add_argument("--loss-percent", type=float, default=0.0, help="of all messages")

@@ -22,6 +22,8 @@ class GreedyDelayer(Delayer):
     def get_paced_deadline_ms(self, collection):
         return float("inf")
 
+    get_prompt_deadline_ms = get_paced_deadline_ms
+
 
 class DelayingRelay(Delayer):
     """Leads promptly."""

@@ -32,7 +32,8 @@ class Colluder(MessageFault):
         message = decode_union(frame, PeerMessage)
         if isinstance(message, Status):
             term = None if self.is_colluder_leading else self.node.simplex.term
-            message = structs.replace(message, complaint_term=term, skipped_term_count=0)
+            late_view = 0 if self.is_colluder_leading else self.node.chain.tip.context.view
+            message = structs.replace(message, complaint_term=term, skipped_term_count=0, late_view=late_view)
         elif self._is_vote_against_colluder(message):
             return []
         return [encode(item) for item in self.rewrite_to_peer(peer, message)]

@@ -32,6 +32,7 @@ class Delayer(Colluder):
         node = self.node
         # From a proposal to its finalization.
         self._latency_ms = node.pacemaker.allowance_ms
+        self._work_ms = 0.0
         self._last_proposal: tuple[int, float] | None = None
         self._propose_honestly, self._relay_honestly = node.proposer.create_proposal, node.relay.take_batch
         self.override_method(node.proposer, "create_proposal", self._create_proposal)
@@ -56,6 +57,12 @@ class Delayer(Colluder):
         expected_ms = self.node.leader_monitor.get_expected_round_ms(collection)
         return collection.opened_ms + expected_ms + self._get_credit_ms()
 
+    def get_prompt_deadline_ms(self, collection: Collection) -> float:
+        """Return the latest proposal that the followers do not report. It needs half a round trip."""
+        pacemaker = self.node.pacemaker
+        tolerance_ms = pacemaker.promptness.get_tolerance_ms(pacemaker.round_trip_ms, self._work_ms)
+        return collection.end_ms + tolerance_ms - pacemaker.round_trip_ms / 2
+
     def _get_credit_ms(self) -> float:
         """Return the lateness that the next block may add."""
         pacemaker = self.node.pacemaker
@@ -63,6 +70,7 @@ class Delayer(Colluder):
 
     def _create_proposal(self, timer: Timer) -> BlockProposal | None:
         pacemaker = self.node.pacemaker
+        self._work_ms = self.node.stage_times.work_ms or self._work_ms
         if self._last_proposal and self.node.chain.tip.context.view >= self._last_proposal[0]:
             self._latency_ms += _LATENCY_WEIGHT * (timer.now_ms - self._last_proposal[1] - self._latency_ms)
             self._last_proposal = None
@@ -70,7 +78,9 @@ class Delayer(Colluder):
             due_ms = max(collection.due_ms, self.node.proposer.term_start_ms)
             latest_ms = due_ms + pacemaker.allowance_ms + self._get_credit_ms()
             deadline_ms = min(latest_ms, self.get_paced_deadline_ms(collection))
-            if not timer.has_passed(deadline_ms - self._latency_ms):
+            if not timer.has_passed(
+                min(deadline_ms - self._latency_ms, self.get_prompt_deadline_ms(collection))
+            ):
                 return None
         if proposal := self._propose_honestly(timer):
             self._last_proposal = (proposal.context.view, timer.now_ms)

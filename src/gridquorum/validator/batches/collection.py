@@ -5,7 +5,8 @@ just before it ends. They could still use all of it in every round. So the waits
 add up over a solve, and a long solve that exceeds their budget continues with that shorter window.
 """
 
-from collections.abc import Iterable
+from collections import Counter
+from collections.abc import Iterable, Set
 from typing import Final, NamedTuple
 
 from gridquorum import market
@@ -43,6 +44,9 @@ MAX_WINDOW_MS: Final = 2000.0
 MAX_WINDOW_MS_PER_SITE: Final = 0.1
 # A bid that reaches one validator within this share of its window reaches the others within theirs.
 TIMELY_WINDOW_SHARE: Final = 2 / 3
+# A relay is slow if most of its bids miss this window. Fewer late bids may all be those of slow sites.
+_RELAY_WINDOW_RULE: Final = _WindowRule(0.5, 0.5, SLACK_MS / 2)
+MIN_LATE_BID_COUNT: Final = 3
 
 
 class Collection:
@@ -63,6 +67,9 @@ class Collection:
         # Faulty relays can hold over half of the bids, but a quick minority must not set the others' pace.
         self._rules = (_WindowRule(0.25, 1.5, max_window_ms / 4), *_WINDOW_RULES)
         self._arrivals: list[_Arrival] = []
+        self._relay_end_ms = self._full_end_ms
+        # By relay, its bids for this round that came in time and late, with those that another has delivered.
+        self._timely_bid_counts, self._late_bid_counts = Counter[int](), Counter[int]()
 
     @property
     def window_end_ms(self) -> float:
@@ -84,10 +91,11 @@ class Collection:
         return min(self._get_completion_ms(), self.proposal_deadline_ms)
 
     def add(self, pooled: PooledBatch, now_ms: float) -> None:
-        if not (
-            pooled.is_authentic
-            and (sites := self.missing_sites.intersection(pooled.bidders.get(self.round_id, ())))
-        ):
+        if not (pooled.is_authentic and (bidders := pooled.bidders.get(self.round_id))):
+            return
+        counts = self._timely_bid_counts if now_ms <= self._relay_end_ms else self._late_bid_counts
+        counts[pooled.batch.relay] += len(bidders)
+        if not (sites := self.missing_sites.intersection(bidders)):
             return
         # A step that commits a block and then publishes a batch has read its clock before both.
         now_ms = max(now_ms, self.opened_ms)
@@ -95,6 +103,7 @@ class Collection:
         self._arrivals.append(_Arrival(now_ms, pooled.batch.relay, sites))
         for rule in self._rules:
             self._full_end_ms = self._apply_rule(rule, self._full_end_ms, now_ms)
+        self._relay_end_ms = self._apply_rule(_RELAY_WINDOW_RULE, self._relay_end_ms, now_ms)
         self._short_end_ms = min(
             self._apply_rule(_SHORT_WINDOW_RULE, self._short_end_ms, now_ms), self._full_end_ms
         )
@@ -105,9 +114,17 @@ class Collection:
             missing_sites.difference_update(pooled.bidders.get(self.round_id, ()))
         return missing_sites
 
-    def find_omitted_relays(self, batches: Iterable[PooledBatch]) -> set[int]:
-        """Return the relays that delivered a timely bid of a site which has none in `batches`."""
-        missing_sites = self.find_missing(batches)
+    def judge_relays(self) -> dict[int, bool]:
+        """Return whether a relay is slow, for those whose pace this round shows."""
+        timely_counts = self._timely_bid_counts
+        return dict.fromkeys(timely_counts, False) | {
+            relay: True
+            for relay, count in self._late_bid_counts.items()
+            if count >= MIN_LATE_BID_COUNT and count > timely_counts[relay]
+        }
+
+    def find_omitted_relays(self, missing_sites: Set[int]) -> set[int]:
+        """Return the relays that delivered a timely bid of one of the sites that a block lacks."""
         deadline_ms = self.opened_ms + TIMELY_WINDOW_SHARE * (self.window_end_ms - self.opened_ms)
         return {
             relay

@@ -86,23 +86,42 @@ class LeaderMonitor:
         charge_ms = -inf
         if collection and context.closes_round and is_current_term and len(blocks) == 1:
             self._pacemaker.postpone_block(collection.due_ms)
-            charge_ms = self._judge_round(blocks[0], collection, now_ms)
-        self._pacemaker.record_block(now_ms, work_ms, context.closes_round, charge_ms)
+            charge_ms = self._judge_round(blocks[0], collection, work_ms, now_ms)
+        if collection and context.closes_round and len(blocks) == 1:
+            self._peers.record_relay_paces(collection.judge_relays())
+        # A solve's last block checks every site's signature, so it says nothing about the next rounds.
+        is_round = context.closes_round and blocks[-1].header.outcome.solve_end is None
+        self._pacemaker.record_block(now_ms, work_ms, is_round, charge_ms)
 
-    def _judge_round(self, block: Block, collection: Collection, now_ms: float) -> float:
+    def _judge_round(self, block: Block, collection: Collection, work_ms: float, now_ms: float) -> float:
         """Return the round's lateness by the pace of a long solve, or for the bids that it has postponed."""
         pacemaker, pool, charge_ms = self._pacemaker, self._dissemination.pool.batches, -inf
         if pacemaker.is_quorum_bare:
             return charge_ms
+        # Any other batch never arrived here, or its faulty relay has evicted it.
+        missing_sites = collection.find_missing(
+            pool[item.digest] for item in block.batches if item.digest in pool
+        )
         if collection.opened_ms >= self._proposer.term_start_ms:
             duration_ms = now_ms - collection.opened_ms
             charge_ms = duration_ms - self.get_expected_round_ms(collection)
             self._get_pace(collection).record_round(RoundTiming(duration_ms, pacemaker.round_trip_ms))
-        # Any other batch never arrived here, or its faulty relay has evicted it.
-        batches = [pool[batch.digest] for batch in block.batches if batch.digest in pool]
-        if self._postponement.judge_round(collection.find_omitted_relays(batches)):
+            if block.header.outcome.solve_end is None and pacemaker.round_trip_ms:
+                # The leader may have lacked the missing bids, or their acknowledgements.
+                self._judge_proposal(
+                    collection.due_ms if missing_sites else collection.end_ms, work_ms, now_ms
+                )
+        if self._postponement.judge_round(collection.find_omitted_relays(missing_sites)):
             return max(charge_ms, POSTPONEMENT_CHARGE_SHARE * (pacemaker.timeout_ms - pacemaker.allowance_ms))
         return charge_ms
+
+    def _judge_proposal(self, ready_ms: float, work_ms: float, now_ms: float) -> None:
+        """A leader could be prompt for a few followers only, so its block's finalization counts too."""
+        pacemaker, promptness = self._pacemaker, self._pacemaker.promptness
+        pacemaker.record_pending_work(work_ms)
+        delay_ms = max(promptness.proposal_ms, now_ms - pacemaker.allowance_ms) - ready_ms
+        tolerance_ms = promptness.get_tolerance_ms(pacemaker.round_trip_ms, work_ms)
+        promptness.record_round(self._chain.tip.context.view, delay_ms, tolerance_ms)
 
     def get_expected_round_ms(self, collection: Collection) -> float:
         """An ordinary solve has no such limit, so that no site or relay can end an honest term in it."""
@@ -147,7 +166,12 @@ class LeaderMonitor:
             self._watch_progress(timer)
         # A complaint that few others share must not stand for a whole term.
         is_skipped = self._is_term_skipped and not self._is_term_healthy()
-        if is_skipped or simplex.term == self._rejoin_term or self._is_rotation_due():
+        if (
+            is_skipped
+            or simplex.term == self._rejoin_term
+            or self._is_rotation_due()
+            or self._is_term_stuck()
+        ):
             return True
         if is_leader:
             return False
@@ -155,7 +179,7 @@ class LeaderMonitor:
         is_dishonest = simplex.term == faulty_term or self._dissemination.is_leader_censoring
         # An honest leader can miss a long solve's pace, so that costs it no reputation.
         self._is_leader_failing = is_dishonest or (is_late and pacemaker.has_timed_out(timer.now_ms))
-        return is_dishonest or is_late or self._is_leader_down
+        return is_dishonest or is_late or self._is_leader_down or self._is_leader_reported
 
     def _end_term(self) -> None:
         simplex, collection = self._simplex, self._dissemination.collection
@@ -172,6 +196,11 @@ class LeaderMonitor:
     @property
     def _is_leader_down(self) -> bool:
         return self._leader in self._peers.down_indexes
+
+    @property
+    def _is_leader_reported(self) -> bool:
+        view = self._pacemaker.promptness.late_view
+        return view > 0 and 1 + self._peers.count_late_reports(view) >= self._simplex.committee.quorum
 
     @property
     def _is_disrupted(self) -> bool:
@@ -192,13 +221,18 @@ class LeaderMonitor:
             return True
         return self._reputation.is_skipped(committee.get_leader(committee.get_term_start(term)), term)
 
+    def _is_term_stuck(self) -> bool:
+        """A bare quorum needs every finalize vote, and a validator that has voted nullify casts none."""
+        nullifiers = self._simplex.tally.get_nullifiers(self._term)
+        return self._pacemaker.is_quorum_bare and not nullifiers <= self._peers.down_indexes
+
     def _is_term_healthy(self) -> bool:
         first_view = self._simplex.committee.get_term_start(self._term)
         return self._chain.tip.context.view >= first_view + HEALTHY_BLOCK_COUNT
 
     def _watch_progress(self, timer: Timer) -> None:
         if self._dissemination.collection is None:
-            self._pacemaker.end_probation()
+            self._pacemaker.end_solve()
             self._postponement.end_solve()
         idle_since_ms = self._proposer.get_idle_since_ms(timer)
         self._dissemination.report_omissions(idle_since_ms, self._pacemaker.timeout_ms, timer)

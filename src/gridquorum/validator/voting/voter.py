@@ -115,6 +115,8 @@ class Voter:
         candidates = self._candidates[sender]
         if context.view not in candidates:
             candidates.put(context.view, _Candidate(proposal, now_ms))
+            if sender == self._simplex.leader:
+                self._pacemaker.promptness.proposal_ms = now_ms
         elif candidates[context.view].proposal != proposal:
             self._reject(context.view)
 
