@@ -17,13 +17,12 @@ from collections import defaultdict
 from hashlib import sha256
 
 import numpy as np
-from gridquorum.validator.hosting.runtime import tune_runtime
 from msgspec.structs import replace
 
 from gridquorum import market
+from gridquorum.common.runtime import tune_runtime
 from gridquorum.kernels import load_kernels, set_thread_count
-from gridquorum.market.arrays import split_vectors
-from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.encoding import encode, encode_power_vector
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import Bounds, FeederCard, MeterCard, SiteCard
@@ -120,12 +119,12 @@ class TimedDistrict:
             entries = []
             for start in range(0, len(solve.bids.sites), CHUNK_SIZE):
                 sites, power_w = self.compute_answers(slice(start, start + CHUNK_SIZE))
-                for site, vector in zip(sites.tolist(), split_vectors(power_w), strict=True):
+                for site, vector in zip(sites.tolist(), map(encode_power_vector, power_w), strict=True):
                     entries.append(create_entry(Bid(site, solve.number, solve.round, vector), "bid", site))
             self.commit(entries)
 
     def declare_fallbacks(self):
-        (vector,) = split_vectors(np.zeros((1, *VECTOR_SHAPE), np.int64))
+        vector = encode_power_vector(np.zeros(VECTOR_SHAPE, np.int64))
         sites = range(len(self.sizes_w))
         self.commit([create_entry(Fallback(site, 0, 0, vector), "bid", site) for site in sites], "fallbacks")
 

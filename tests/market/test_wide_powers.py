@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 from numpy.testing import assert_array_equal
 
-from gridquorum.market.arrays import split_vectors, stack_vectors
+from gridquorum.market.arrays import stack_vectors
 from gridquorum.market.metering.meter_table import Meter, create_rows
 from gridquorum.market.metering.readings import MAX_STEP_WH, judge_readings
 from gridquorum.market.settlement.positions import assess_trades, create_empty_position
@@ -38,7 +38,7 @@ def test_vectors_of_mixed_widths_survive_encoding():
     power_w = np.zeros((4, *VECTOR_SHAPE), np.int64)
     power_w[1] = np.resize([-MAX_POWER_W, -(2**31) - 1, -(2**32), 2**31, 2**32, MAX_POWER_W], VECTOR_SHAPE)
     power_w[2, 0, 3], power_w[3] = 2**31, -7
-    vectors = split_vectors(power_w)
+    vectors = list(map(encode_power_vector, power_w))
     assert [len(vector) - VECTOR32_SIZE for vector in vectors] == [0, 192, 4, 0]
     assert_array_equal([decode_power_vector(vector) for vector in vectors], power_w)
     assert_array_equal(stack_vectors(vectors), power_w)

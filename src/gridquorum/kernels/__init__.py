@@ -12,7 +12,7 @@ It may call plain functions, but cannot allocate, raise or return. Its indexing 
 checks the arrays against the annotations. A long range is split among threads.
 
 Numba compiles all kernels in a child process, and the result is cached. Other processes need only llvmlite,
-which saves each of them 1.4 s and 90 MB (journal/kernels.md).
+which saves each of them 1.4 s and 70 MB (journal/kernels.md).
 """
 
 from gridquorum.kernels.arguments import Indexes, Input, Output, Sum

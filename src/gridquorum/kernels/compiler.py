@@ -1,9 +1,10 @@
-"""Compiles the kernels of the modules that the arguments name. Prints one object file per module, in hex.
+"""Compiles the kernels of the modules that the arguments name. Prints each one's file name and hex code.
 
 Numba lowers each kernel to a C function in LLVM's IR, which needs nothing of Numba's to run.
 """
 
 import importlib
+import multiprocessing
 import os
 import re
 import sys
@@ -20,12 +21,14 @@ os.environ["NUMBA_OPT"] = "0"
 import numba
 from llvmlite import binding as llvm
 from llvmlite import ir
+from numba.core.registry import cpu_target
 from numba.extending import intrinsic
 
 from gridquorum.kernels.arguments import Input, list_declarations
 from gridquorum.kernels.calls import call_function, get_address
-from gridquorum.kernels.loading import KERNELS, create_target_machine, get_symbol
+from gridquorum.kernels.loading import KERNELS, create_target_machine, get_file_name, get_symbol
 
+MAX_PROCESS_COUNT: Final = 4
 # Without reference counts, and without an exception for a division by zero.
 _OPTIONS: Final = {"_nrt": False, "error_model": "numpy", "no_cpython_wrapper": True}
 _WORD: Final = ir.IntType(64)
@@ -110,7 +113,6 @@ def _lower_kernel(function: Callable[..., None]) -> Any:
 
 
 def compile_module(name: str) -> bytes:
-    importlib.import_module(name)
     module, *others = map(_lower_kernel, KERNELS[name])
     for other in others:
         module.link_in(other)
@@ -130,5 +132,10 @@ def compile_module(name: str) -> bytes:
 
 
 if __name__ == "__main__":
-    for module_name in sys.argv[1:]:
-        print(compile_module(module_name).hex())
+    for module_name in (module_names := sys.argv[1:]):
+        importlib.import_module(module_name)
+    # Before the fork, since it takes a second.
+    cpu_target.target_context.refresh()
+    with multiprocessing.get_context("fork").Pool(min(len(module_names), MAX_PROCESS_COUNT)) as pool:
+        for module_name, code in zip(module_names, pool.map(compile_module, module_names, 1), strict=True):
+            print(get_file_name(module_name), code.hex())

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from enum import EnumType
 from hashlib import sha256
+from itertools import product
 from pathlib import Path
 from types import FunctionType
 from typing import Any, Final
@@ -47,7 +48,7 @@ def load_kernels(data_directory: Path | None = None) -> None:
     directories = [_PACKAGE_DIRECTORY / "__pycache__", *data_directories, user_directory]
     with _lock:
         if modules := [name for name, functions in KERNELS.items() if functions[-1] not in _entry_points]:
-            _link_code(modules, _get_code(modules, directories))
+            _link_code(modules, fetch_code(list(map(get_file_name, modules)), directories))
 
 
 def get_symbol(function: Callable[..., None]) -> str:
@@ -63,30 +64,38 @@ def create_target_machine() -> Any:
     return llvm.Target.from_default_triple().create_target_machine(cpu, features, opt=3, jit=True)
 
 
-def _get_code(modules: Sequence[str], directories: Sequence[Path]) -> list[bytes]:
-    names = [f"{module}-{_hash_module(module)}.o" for module in modules]
+def get_file_name(module: str) -> str:
+    """Cover all that the machine code depends on, including constants and functions of other modules."""
+    from llvmlite import binding as llvm
 
-    def read_files() -> list[bytes]:
-        return [next(filter(None, (_read_file(path / name) for path in directories)), b"") for name in names]
+    host = sys.version, llvm.llvm_version_info, llvm.get_host_cpu_name(), llvm.get_host_cpu_features()
+    functions = [list(_describe_function(function)) for function in KERNELS[module]]
+    compiler = (_PACKAGE_DIRECTORY / "compiler.py").read_bytes()
+    return f"{module}-{sha256(repr((host, functions)).encode() + compiler).hexdigest()[:32]}.o"
 
-    def compile_missing(code: list[bytes]) -> list[bytes]:
-        compiled = iter(_run_compiler([name for name, data in zip(modules, code, strict=True) if not data]))
-        return [data or next(compiled) for data in code]
 
-    if all(code := read_files()):
-        return code
+def fetch_code(names: Sequence[str], directories: Sequence[Path]) -> list[bytes]:
+    """Return the object files with these names, and compile those that no directory has."""
+    code: dict[str, bytes] = {}
+
+    def list_missing() -> list[str]:
+        for name, directory in product(names, directories):
+            code[name] = code.get(name) or _read_file(directory / name)
+        return [name for name in names if not code[name]]
+
     for directory in directories:
+        if not list_missing():
+            break
         with suppress(OSError):
             directory.mkdir(parents=True, exist_ok=True)
             with open(directory / "kernels.lock", "wb") as lock:
                 # Of the processes that start together, one compiles.
                 fcntl.flock(lock, fcntl.LOCK_EX)
-                if not all(code := code if all(code) else read_files()):
-                    code = compile_missing(code)
-                for name, data in zip(names, code, strict=True):
+                code.update(compiled := _run_compiler(list_missing()))
+                for name, data in compiled.items():
                     (directory / name).write_bytes(sha256(data).digest() + data)
-                return code
-    return compile_missing(code)
+    code |= _run_compiler(list_missing())
+    return [code[name] for name in names]
 
 
 def _read_file(path: Path) -> bytes:
@@ -99,9 +108,9 @@ def _read_file(path: Path) -> bytes:
     return code if sha256(code).digest() == digest else b""
 
 
-def _run_compiler(modules: Sequence[str]) -> list[bytes]:
-    if not modules:
-        return []
+def _run_compiler(names: Sequence[str]) -> dict[str, bytes]:
+    if not (modules := [name.split("-")[0] for name in names]):
+        return {}
     command = [sys.executable, "-P", "-m", "gridquorum.kernels.compiler", *modules]
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     result = subprocess.run(
@@ -109,7 +118,10 @@ def _run_compiler(modules: Sequence[str]) -> list[bytes]:
     )
     if result.returncode:
         raise RuntimeError(f"the kernels of {', '.join(modules)} did not compile:\n{result.stderr}")
-    return [bytes.fromhex(line) for line in result.stdout.split()]
+    code = {name: bytes.fromhex(data) for name, data in map(str.split, result.stdout.splitlines())}
+    if list(code) != list(names):
+        raise RuntimeError(f"the source of {', '.join(modules)} has changed since this process started")
+    return code
 
 
 def _link_code(modules: Sequence[str], code: Sequence[bytes]) -> None:
@@ -123,21 +135,6 @@ def _link_code(modules: Sequence[str], code: Sequence[bytes]) -> None:
     for module in modules:
         for function in KERNELS[module]:
             _entry_points[function] = _ENTRY_POINT_TYPE(engine.get_function_address(get_symbol(function)))
-
-
-def _hash_module(module: str) -> str:
-    """Cover all that the machine code depends on, including constants and functions of other modules."""
-    from llvmlite import binding as llvm
-
-    host = (
-        sys.version,
-        llvm.llvm_version_info,
-        llvm.get_host_cpu_name(),
-        llvm.get_host_cpu_features().flatten(),
-    )
-    functions = [list(_describe_function(function)) for function in KERNELS[module]]
-    compiler = (_PACKAGE_DIRECTORY / "compiler.py").read_bytes()
-    return sha256(repr((host, functions)).encode() + compiler).hexdigest()[:32]
 
 
 def _describe_function(function: Any) -> Iterator[object]:

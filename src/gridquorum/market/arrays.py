@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gridquorum.kernels import Indexes, Input, Output, Sum
-from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector, encode_power_vector
+from gridquorum.protocol.encoding import VECTOR32_SIZE, decode_power_vector
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.steps import StepBits
 from gridquorum.protocol.units import MARKET_COUNT, VECTOR_SHAPE, Int64Array
@@ -38,15 +38,6 @@ def stack_vectors(vectors: Sequence[bytes]) -> Int64Array:
     return power_w
 
 
-def split_vectors(power_w: Int64Array) -> list[bytes]:
-    """The inverse of `stack_vectors`."""
-    low_words = power_w.astype("<i4")
-    vectors = split_rows(low_words)
-    for index in np.flatnonzero((low_words != power_w).any((1, 2))).tolist():
-        vectors[index] = encode_power_vector(power_w[index])
-    return vectors
-
-
 def split_rows(array: NDArray[Any]) -> list[bytes]:
     """Return the bytes of each site's vector."""
     rows = np.ascontiguousarray(array).reshape(len(array), -1)
@@ -56,9 +47,8 @@ def split_rows(array: NDArray[Any]) -> list[bytes]:
 
 def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, Int64Array]:
     """Return the lower and upper limits in W, in a shape that broadcasts against stacked vectors."""
-    limits_w = np.array(
-        [[(-market.max_supply_w, market.max_draw_w) for market in site] for site in bounds], np.int64
-    ).reshape(-1, VECTOR_SHAPE[0], 2)
+    values_w = (value for site in bounds for item in site for value in (-item.max_supply_w, item.max_draw_w))
+    limits_w = np.fromiter(values_w, np.int64).reshape(-1, MARKET_COUNT, 2)
     return limits_w[:, :, :1], limits_w[:, :, 1:]
 
 

@@ -1,25 +1,24 @@
 """A published schedule, its document, and the vectors at which the next solve holds silent sites."""
 
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Final
 
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.arrays import split_vectors
+from gridquorum.market.arrays import stack_vectors
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange.zones import Premiums
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.standing import SiteDeclarations
+from gridquorum.protocol.column_encoding import Encoded, Numbers, PowerVectors, hash_leaves, join_columns
 from gridquorum.protocol.encoding import (
     Record,
-    Vector64,
-    decode_power_vector,
     encode,
     encode_power_vector,
     encode_vector64,
 )
-from gridquorum.protocol.merkle import Document
+from gridquorum.protocol.merkle import Document, hash_leaf
 from gridquorum.protocol.outcome import (
     Margin,
     ScheduleReference,
@@ -28,6 +27,9 @@ from gridquorum.protocol.outcome import (
     ScheduleTotals,
 )
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64Array
+
+# The vectors of this many sites fit a core's own cache.
+_CHUNK_SITE_COUNT: Final = 400
 
 
 class Correction(Record, frozen=True):
@@ -78,8 +80,9 @@ class Schedule(Record, frozen=True):
 
 def compute_draw_w(power_w: Int64Array, grid_sites: Sequence[int]) -> Int64Array:
     """Sum `power_w`, which begins with the site, over the sites that draw, without the grid connection."""
-    draw_w = np.maximum(power_w, 0)
-    total_w: Int64Array = draw_w.sum(0) - draw_w[list(grid_sites)].sum(0)
+    total_w: Int64Array = -power_w[list(grid_sites)].clip(0).sum(0)
+    for start in range(0, len(power_w), _CHUNK_SITE_COUNT):
+        total_w += np.maximum(power_w[start : start + _CHUNK_SITE_COUNT], 0).sum(0)
     return total_w
 
 
@@ -124,15 +127,17 @@ def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule,
         plan.margins,
         plan.amended_interval,
     )
-    vectors = split_vectors(plan.power_w)
-    premiums: dict[int | None, Vector64] = dict(summary.premiums)
-    rows = (
-        ScheduleRow(
-            site, plan.first_interval, round_number, vectors[site], premiums.get(topology.site_feeders[site])
-        )
-        for site, round_number in enumerate(plan.rounds.tolist())
+    site_count, premiums = len(plan.rounds), dict(summary.premiums)
+    # The last is for the sites without a feeder.
+    feeder_premiums = Encoded.from_values(map(premiums.get, range(len(topology.feeder_sites) + 1)))
+    rows = join_columns(
+        Numbers(np.arange(site_count), [len(ScheduleRow.__struct_fields__)]),
+        Numbers(np.full(site_count, plan.first_interval)),
+        Numbers(plan.rounds),
+        PowerVectors(plan.power_w),
+        feeder_premiums.select(topology.meter_feeders[:site_count]),
     )
-    document = Document(map(encode, (summary, *rows)))
+    document = Document((leaf := encode(summary), *rows), hash_leaf(leaf) + hash_leaves(rows))
     corrected_interval = None if plan.correction is None else plan.correction.interval
     reference = ScheduleReference(plan.solve, height, document.root, None, corrected_interval)
     return Schedule(plan, reference), document
@@ -150,15 +155,20 @@ def compute_held_vectors(
     schedule: Schedule | None, standings: Sequence[SiteDeclarations], first_interval: int
 ) -> Int64Array:
     """Return each site's last row, extended by its fallback or, without one, by that row's daily repeat."""
-    power_w = np.zeros((len(standings), *VECTOR_SHAPE), np.int64)
-    covered_count = 0
-    if schedule is not None:
+    if schedule is None:
+        power_w, covered_count = np.zeros((len(standings), *VECTOR_SHAPE), np.int64), 0
+    else:
         elapsed_count = first_interval - schedule.plan.first_interval
         power_w = np.roll(schedule.plan.power_w, -elapsed_count % HORIZON, axis=2)
         covered_count = max(HORIZON - elapsed_count, 0)
+    if covered_count >= HORIZON:
+        return power_w
     intervals = np.arange(covered_count, HORIZON) + first_interval
-    for site, standing in enumerate(standings):
-        if fallback := standing.fallback:
-            columns = (intervals - fallback.first_interval) % HORIZON
-            power_w[site, :, covered_count:] = decode_power_vector(fallback.power_w)[:, columns]
+    for start in range(0, len(standings), _CHUNK_SITE_COUNT):
+        chunk = enumerate(standings[start : start + _CHUNK_SITE_COUNT], start)
+        fallbacks = {site: standing.fallback for site, standing in chunk if standing.fallback}
+        vectors_w = stack_vectors([fallback.power_w for fallback in fallbacks.values()])
+        first_intervals = np.array([fallback.first_interval for fallback in fallbacks.values()], np.int64)
+        columns = (intervals - first_intervals[:, None, None]) % HORIZON
+        power_w[list(fallbacks), :, covered_count:] = np.take_along_axis(vectors_w, columns, -1)
     return power_w

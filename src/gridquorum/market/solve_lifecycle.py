@@ -19,6 +19,7 @@ from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.failures import describe_failure, find_unbacked_sites
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
+from gridquorum.market.solve.requests import encode_terms
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
@@ -85,7 +86,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     standing_w, cases = _compute_standing_vectors(state, task), state.accounts.cases
     bounds_w = np.concatenate((-lower_w, upper_w), -1)
     # Unlike a fallback, a published row has been paid for.
-    planned_w = standing_w if state.schedule is None else state.schedule.plan.power_w.astype(np.int64)
+    planned_w = standing_w if state.schedule is None else state.schedule.plan.power_w
     topology, credit = state.roster.topology, state.accounts.credit
     limits = compute_bid_ranges(
         topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
@@ -105,8 +106,9 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             standing_w[..., 1:] = 0
             task = structs.replace(task, shift_w=task.shift_w * (np.arange(HORIZON) == 0))
         warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)
-    bids = BidTable.create(bounds_w, clip_to_range(standing_w, limits.held_w), limits)
+    bids = BidTable.create(bounds_w, clip_to_range(standing_w, limits.held_w, out=standing_w), limits)
     grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
+    margins_w = {site: encode_power_vector(margins.grid_margins_w) for site in grid_sites}
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
@@ -125,9 +127,8 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         grace=start_grace(
             parameters.grace_ms, len(lower_w), block.time_ms, 1, is_connecting=False, last=Grace()
         ),
-        salts=tuple([standing.salt for standing in state.standings]),
+        terms=encode_terms(limits, [standing.salt for standing in state.standings], margins_w, correction),
         margins=margins,
-        grid_margins_w={site: encode_power_vector(margins.grid_margins_w) for site in grid_sites},
         correction=correction,
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
@@ -137,7 +138,7 @@ def _include_current_interval(warm_start: WarmStart, interval: int, correction: 
     """The last plan usually begins after `interval`, which then starts from its first prices and weights."""
     columns = (np.arange(HORIZON) + interval - warm_start.first_interval).clip(0, HORIZON - 1)
     columns[-1] = HORIZON - 1
-    reference_w = warm_start.reference_w.take(columns, -1).astype(np.int64)
+    reference_w = warm_start.reference_w.take(columns, -1)
     reference_w[..., 0] = correction.expected_w
     reference_w[..., 1:] *= not correction.is_single_interval
     prices, weights = warm_start.prices.take(columns, -1), warm_start.weights.take(columns, -1)
@@ -146,7 +147,7 @@ def _include_current_interval(warm_start: WarmStart, interval: int, correction: 
 
 
 def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
-    return compute_held_vectors(state.schedule, state.standings, task.first_interval).astype(np.int64)
+    return compute_held_vectors(state.schedule, state.standings, task.first_interval)
 
 
 def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:

@@ -121,9 +121,10 @@ class MerkleTree:
 class Document:
     """A sequence of leaves with its tree: a round's requests, a schedule, an interval's bills."""
 
-    def __init__(self, leaves: Iterable[bytes]) -> None:
-        self.leaves = tuple(leaves)
-        self._tree = MerkleTree(map(hash_leaf, self.leaves))
+    def __init__(self, leaves: Iterable[bytes], digests: bytes | None = None) -> None:
+        """`digests` has the concatenated results of `hash_leaf`, if those are known."""
+        self.leaves: Sequence[bytes] = leaves if isinstance(leaves, Sequence) and digests else tuple(leaves)
+        self._tree = MerkleTree([digests] if digests else map(hash_leaf, self.leaves))
         self.root = self._tree.root
 
     def get_inclusion(self, index: int) -> Inclusion:

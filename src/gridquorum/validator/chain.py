@@ -139,7 +139,7 @@ class Chain:
             self.tip = executed
             # The store is ahead while blocks behind a damaged one are fetched again.
             if self.height > self._store.height:
-                documents = tuple(document.leaves for document in executed.documents)
+                documents = tuple(tuple(document.leaves) for document in executed.documents)
                 certificate = finalization if executed is committed[-1] else None
                 self._store.commit(FinalizedBlock(executed.block, documents, certificate))
                 if executed.snapshot is not None:

@@ -89,7 +89,7 @@ def _read(
         reference = proof.header.outcome.roster
         if roster.members.is_outdated(reference):
             return None
-        leaves = roster.members.document.leaves[: reference.change_count if reference else 0]
+        leaves = tuple(roster.members.document.leaves[: reference.change_count if reference else 0])
         return ReadResult(read.request_id, proof, roster_leaves=leaves)
     if read.query is Query.SCHEDULE:
         if (schedule := proof.header.outcome.schedule) is None:

@@ -5,7 +5,6 @@ Every request carries its site's ranges, so a site that runs the agent never vio
 """
 
 from collections.abc import Collection, Sequence
-from functools import cached_property
 from typing import Annotated, Final
 
 import numpy as np
@@ -17,8 +16,6 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.genesis import Bounds
-from gridquorum.protocol.outcome import SiteLimits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
 SUPPLY, DRAW = range(2)
@@ -54,7 +51,7 @@ class Credit(Record, frozen=True):
     suspension_end_intervals: Annotated[Int64Array, BY_SITE]
 
 
-class BidRanges(Struct, frozen=True, dict=True):
+class BidRanges(Struct, frozen=True):
     # No bid may exceed `allowed_w`, and one beyond `metered_w` must declare that with `has_notice`.
     allowed_w: Int64Array
     metered_w: Int64Array
@@ -62,11 +59,6 @@ class BidRanges(Struct, frozen=True, dict=True):
     held_w: Int64Array
     # The sites whose history is too short to contradict a bid. They need no declaration.
     is_new: Mask
-
-    @cached_property
-    def by_site(self) -> list[SiteLimits]:
-        undeclared_w = np.where(self.is_new[:, None, None], self.allowed_w, self.metered_w)
-        return list(map(SiteLimits, _list_bounds(self.allowed_w), _list_bounds(undeclared_w)))
 
     def find_violations(self, sites: Int64Array, range_w: Int64Array, has_notice: Mask) -> tuple[Mask, Mask]:
         """Return the bids whose ranges exceed the allowed ones, and those with an undeclared excess."""
@@ -158,8 +150,8 @@ def add_margin(topology: Topology, range_w: Int64Array) -> Int64Array:
     return range_w + (range_w * MARGIN_PERCENT + topology.connections_w * MARGIN_PERCENT_OF_CONNECTION) // 100
 
 
-def clip_to_range(power_w: Int64Array, range_w: Int64Array) -> Int64Array:
-    return power_w.clip(-range_w[..., SUPPLY, None], range_w[..., DRAW, None])
+def clip_to_range(power_w: Int64Array, range_w: Int64Array, out: Int64Array | None = None) -> Int64Array:
+    return np.clip(power_w, -range_w[..., SUPPLY, None], range_w[..., DRAW, None], out=out)
 
 
 def _compute_excess(topology: Topology, credit: Credit, is_new: Mask) -> Int64Array:
@@ -174,8 +166,3 @@ def _compute_excess(topology: Topology, credit: Credit, is_new: Mask) -> Int64Ar
     total_w = connections_w.sum(1, keepdims=True).clip(1)
     covered_ppm = covered_w.clip(0, total_w) * PPM // total_w
     return np.asarray(topology.connections_w * covered_ppm[:, None] // PPM)
-
-
-def _list_bounds(range_w: Int64Array) -> list[tuple[Bounds, Bounds]]:
-    bounds = list(map(Bounds, range_w[..., DRAW].ravel().tolist(), range_w[..., SUPPLY].ravel().tolist()))
-    return list(zip(bounds[::MARKET_COUNT], bounds[1::MARKET_COUNT], strict=True))

@@ -28,7 +28,7 @@ A cold solve starts from z = 0, w = 1 and starting_prices. A warm one starts fro
 prices and weights, never from a failed solve.
 """
 
-from typing import Annotated, Final
+from typing import Annotated, Final, cast
 
 import numpy as np
 from msgspec import Struct
@@ -55,6 +55,7 @@ from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.weights import Logarithms
 from gridquorum.market.exchange.zones import (
     MAX_IMBALANCE_W,
+    ArrayT,
     Congestion,
     Premiums,
     Zones,
@@ -178,17 +179,12 @@ def start_exchange(
         reference_w = np.zeros((len(width_w), *VECTOR_SHAPE), np.int64)
         weights = np.zeros(reference_w.shape, np.int16)
     else:
-        columns = np.arange(HORIZON) + first_interval - warm_start.first_interval
-        # A plan's end is shaped by its terminal conditions, so the old last interval predicts the new one
-        # better than the same time of the day before.
-        columns[-1] = HORIZON - 1
-        columns %= HORIZON
-        prices, step_scale = (
-            zones.add_premiums(warm_start.prices, warm_start.premiums).take(columns, axis=-1),
-            parameters.warm_level,
-        )
-        reference_w = warm_start.reference_w.take(columns, axis=-1) * (width_w > 0)
-        weights = warm_start.weights.take(columns, axis=-1).clip(*weight_rules.WARM_WEIGHT_RANGE)
+        elapsed_count, step_scale = first_interval - warm_start.first_interval, parameters.warm_level
+        prices = _align_intervals(zones.add_premiums(warm_start.prices, warm_start.premiums), elapsed_count)
+        reference_w = _align_intervals(warm_start.reference_w, elapsed_count)
+        reference_w[width_w[..., 0] == 0] = 0
+        weights = _align_intervals(warm_start.weights, elapsed_count)
+        weights.clip(*np.array(weight_rules.WARM_WEIGHT_RANGE, np.int16), out=weights)
     prices = clip_values(prices, parameters.infeasible_price)
     step_bits = weight_rules.compute_steps(width_w, weights, step_scale, prices, zones)
     return Exchange(
@@ -203,6 +199,14 @@ def start_exchange(
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
         np.zeros(zones.shape, np.int64),
     )
+
+
+def _align_intervals(values: ArrayT, elapsed_count: int) -> ArrayT:
+    """A plan's end is shaped by its terminal conditions, so the old last interval predicts the new one
+    better than the same time of the day before."""
+    aligned = cast(ArrayT, np.roll(values, -elapsed_count, -1))
+    aligned[..., -1] = values[..., -1]
+    return aligned
 
 
 def observe_round(

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 
 from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask, split_rows, split_vectors
+from gridquorum.market.arrays import Mask
 from gridquorum.market.exchange.accuracy import PriceMean
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
@@ -15,9 +15,10 @@ from gridquorum.market.margins import Margins
 from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
-from gridquorum.protocol.encoding import encode, encode_power_vector, encode_vector64
+from gridquorum.market.solve.requests import RequestTerms, build_request_document
+from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import FailureCause, OpenSolve, Request, SiteCorrection, Trigger
+from gridquorum.protocol.outcome import FailureCause, OpenSolve, Trigger
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import Int64Array
 
@@ -77,11 +78,8 @@ class Solve(Struct, frozen=True, dict=True):
     term: int
     time_ms: int
     grace: Grace
-    # By site.
-    salts: tuple[bytes, ...]
+    terms: RequestTerms
     margins: Margins
-    # By grid connection: `Request.margins_w`.
-    grid_margins_w: dict[int, bytes]
     correction: Correction | None
     # The round that sites are to answer now.
     round: int = 1
@@ -98,7 +96,7 @@ class Solve(Struct, frozen=True, dict=True):
 
     @property
     def site_count(self) -> int:
-        return len(self.salts)
+        return len(self.bids.held_w)
 
     @property
     def is_closing(self) -> bool:
@@ -153,35 +151,12 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def request_document(self) -> Document:
-        requests = self.exchange.requests
-        references = split_vectors(requests.reference_w)
-        steps = split_rows(requests.step_bits)
-        sites, participation = self.bids.sites.tolist(), self.participation
-        heard_rounds = participation.heard_rounds[self.bids.sites].tolist()
-        skipped_rounds = participation.skipped_rounds[self.bids.sites].tolist()
-        limits, salts = map(self.bids.limits.by_site.__getitem__, sites), map(self.salts.__getitem__, sites)
-        zone_premiums = [
-            encode_vector64(item) if item.any() else None for item in requests.zone_prices - requests.prices
-        ]
-        premiums = map(zone_premiums.__getitem__, self.exchange.zones.site_zones.tolist())
-        columns = (sites, heard_rounds, references, steps, limits, salts, premiums, skipped_rounds)
-        terms = map(self.grid_margins_w.get, sites), map(self._site_corrections.get, sites)
-        return Document(map(encode, map(Request, *columns, *terms)))
-
-    @property
-    def _site_corrections(self) -> dict[int, SiteCorrection]:
-        if (correction := self.correction) is None:
-            return {}
-        rows = enumerate(correction.expected_w.tolist())
-        return {
-            site: SiteCorrection(correction.start_ms, tuple(expected_w), correction.is_single_interval)
-            for site, expected_w in rows
-        }
+        return build_request_document(self.bids.sites, self.exchange, self.participation, self.terms)
 
     @cached_property
     def leaf_indexes(self) -> dict[int, int]:
         """By asked site: the index of its request."""
-        return {site: index for index, site in enumerate(self.bids.sites.tolist())}
+        return dict(zip(self.bids.sites.tolist(), range(len(self.bids.sites)), strict=True))
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
