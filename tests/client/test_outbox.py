@@ -9,7 +9,7 @@ from gridquorum.client.outbox import FLIGHT_ENTRIES_PER_SECOND, MAX_FLIGHT_SIZE,
 from gridquorum.protocol.blocks import Batch, build_entry_tree
 from gridquorum.protocol.client_messages import Receipt, Submit
 from gridquorum.protocol.encoding import ZERO_DIGEST, decode
-from gridquorum.protocol.entries import parse_entry, sign_entry
+from gridquorum.protocol.entries import MAX_DEFERRAL_MS, parse_entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS, INTERVAL_MS
@@ -33,11 +33,11 @@ class RecordingConnection:
 
 
 class MeterOutbox:
-    def __init__(self, times_ms):
+    def __init__(self, times_ms, site_count=400):
         self.scheduler = Scheduler(0)
         self.connections = [RecordingConnection(), RecordingConnection()]
         with mock.patch("asyncio.get_running_loop", lambda: VirtualLoop(self.scheduler)):
-            self.outbox = Outbox(lambda: self.connections, lambda _: None)
+            self.outbox = Outbox(lambda: self.connections, lambda _: None, site_count)
         readings = (Reading(index, time_ms, (1,) * 4, ZERO_DIGEST) for index, time_ms in enumerate(times_ms))
         self.entries = [sign_entry(reading, KEY, bytes(32)) for reading in readings]
         self.results = list(map(self.outbox.submit, self.entries))
@@ -90,6 +90,14 @@ def test_timeout_resends_only_the_oldest_reading_and_late_receipts_count():
     assert relay.take_entries() == standby.take_entries() == meter.entries[1:2]
     meter.finalize(meter.entries[1:5])
     assert (meter.drain(1), standby.take_entries()) == ([meter.entries[5:]], [])
+
+
+def test_entry_that_a_large_districts_relay_defers_is_not_resent_meanwhile():
+    meter = MeterOutbox([0], site_count=40_000)
+    meter.scheduler.run_for(MAX_DEFERRAL_MS + 1000 * RECEIPT_TIMEOUTS_S[0])
+    assert not meter.connections[1].take_entries()
+    meter.scheduler.run_for(MAX_DEFERRAL_MS / 2 + 1)
+    assert meter.connections[1].take_entries() == meter.entries
 
 
 def test_rest_of_a_flight_moves_to_the_next_relay():

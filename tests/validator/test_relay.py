@@ -1,18 +1,27 @@
-"""When a relay sends a batch that still lacks one of its sites' bids."""
+"""When a relay sends which batch, and which bids it drops."""
 
 from types import SimpleNamespace
 
 import pytest
 
 from gridquorum import market
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT
+from gridquorum.protocol.entries import MAX_DEFERRAL_MS, sign_entry
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
-from gridquorum.validator.batches.relay import Relay
+from gridquorum.validator.batches.relay import Relay, is_obsolete
 from gridquorum.validator.limits import Limits
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 from tests.market.district import District
 
 SITE_COUNT = 8
+
+
+def take_batch(relay, collection, now_ms):
+    clock = SimpleNamespace(get_monotonic_ms=now_ms.__float__, get_time_ms=now_ms.__int__)
+    return relay.take_batch(collection, Timer(clock), 0)
 
 
 @pytest.mark.parametrize(
@@ -36,6 +45,41 @@ def test_batch_delay(arrival_times_ms, window_end_ms, expected_ms):
     for now_ms in range(expected_ms + 1):
         if bid := bids.get(now_ms):
             relay.submit(bid, bid.public_key, district.state, now_ms, 0)
-        clock = SimpleNamespace(get_monotonic_ms=now_ms.__float__, get_time_ms=now_ms.__int__)
-        relayed = relay.take_batch(collection, Timer(clock), 0)
+        relayed = take_batch(relay, collection, now_ms)
         assert (relayed is not None) == (now_ms == expected_ms)
+
+
+def test_large_districts_readings_never_share_a_batch_with_bids_and_wait_for_a_short_solve():
+    district, limits = District(SITE_COUNT), Limits(40_000, 31)
+    district.open_solve()
+    relay = Relay(0, SignatureCache(district.genesis.fingerprint, 1), limits)
+    collection = Collection(market.get_open_round(district.state), 0)
+
+    def submit(payload, count, now_ms):
+        for _ in range(count):
+            entry = sign_entry(payload, SigningKey.generate(), district.genesis.fingerprint)
+            assert relay.submit(entry, entry.public_key, district.state, now_ms, 0)
+
+    def take_payloads(collection, now_ms):
+        relayed = take_batch(relay, collection, now_ms)
+        return [entry.payload for entry in relayed.batch.entries] if relayed else []
+
+    bid, reading = Bid(0, 1, 1, bytes(768)), Reading(1, 0, (0, 0, 0, 0), bytes(32))
+    submit(reading, 100, 0)
+    submit(bid, MAX_BATCH_ENTRY_COUNT, 0)
+    assert take_payloads(collection, 0) == [bid] * MAX_BATCH_ENTRY_COUNT
+    submit(bid, 1, MAX_DEFERRAL_MS - 2000)
+    assert take_payloads(collection, MAX_DEFERRAL_MS - 1) == [bid]
+    assert not take_payloads(collection, MAX_DEFERRAL_MS - 1)
+    assert take_payloads(collection, MAX_DEFERRAL_MS) == [reading] * limits.round_window_weight
+    assert take_payloads(None, MAX_DEFERRAL_MS) == [reading] * (100 - limits.round_window_weight)
+
+
+def test_only_a_bid_for_an_ended_solve_is_obsolete():
+    district, key = District(SITE_COUNT), SigningKey.generate()
+    entries = [sign_entry(Bid(0, solve, 1, bytes(768)), key, bytes(32)) for solve in (1, 2, 3)]
+    district.run_solve()
+    # A relay may lag behind the validator from which a site has its request.
+    assert [is_obsolete(entry, district.state) for entry in entries] == [True, False, False]
+    district.open_solve()
+    assert [is_obsolete(entry, district.state) for entry in entries] == [True, False, False]

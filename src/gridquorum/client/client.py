@@ -31,7 +31,9 @@ class Client:
         committee = verifier.committee
         order = create_validator_order(committee.size, key.public_key, first_validator)
         self.links = Links(committee, key, order, committee.max_faulty + 1, self, len(verifier.genesis.sites))
-        self.outbox = Outbox(self.links.get_connections, self._handle_receipt_timeout)
+        self.outbox = Outbox(
+            self.links.get_connections, self._handle_receipt_timeout, len(verifier.genesis.sites)
+        )
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(MAINTENANCE_INTERVAL_S, self._maintain_links)

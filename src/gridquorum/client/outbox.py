@@ -17,7 +17,7 @@ from gridquorum.network import Connection
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Receipt, Submit
 from gridquorum.protocol.encoding import Digest, PublicKey, encode
-from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entries import Entry, compute_deferral_ms
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Reading
@@ -104,10 +104,13 @@ class Outbox:
         self,
         get_connections: Callable[[], list[Connection]],
         on_first_timeout: Callable[[list[Connection]], None],
+        site_count: int,
     ) -> None:
         self.queued_count = 0
         self._get_connections = get_connections
         self._on_first_timeout = on_first_timeout
+        # A resent entry costs every validator a check, so a backlog gets half as long again to drain.
+        self._deferral_s = 1.5 * compute_deferral_ms(site_count) / 1000
         self._streams: dict[PublicKey, _Stream] = {}
         self._flight_budgets = defaultdict[PublicKey, TokenBucket](
             lambda: TokenBucket(FLIGHT_ENTRIES_PER_SECOND, MAX_FLIGHT_SIZE)
@@ -200,7 +203,9 @@ class Outbox:
                     connection.send(encode(Submit(submission.entry.data)))
                 used.append(connection)
         if used and stream.timer is None:
-            timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count]
+            timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count] + self._deferral_s * (
+                stream.timeout_count == 0
+            )
             stream.timer = self._loop.call_later(timeout_s, self._handle_timeout, stream)
 
     def _handle_timeout(self, stream: _Stream) -> None:

@@ -18,6 +18,9 @@ from gridquorum.protocol.payloads import Payload
 MAX_ENTRY_SIZE: Final = 4096
 SIGNATURE_OFFSET: Final = 32
 PAYLOAD_OFFSET: Final = 96
+LARGE_DISTRICT_SITE_COUNT: Final = 2000
+DEFERRAL_MS_PER_SITE: Final = 1
+MAX_DEFERRAL_MS: Final = 10_000
 decode_payload: Final = get_decoder(Payload)
 
 EntryBytes = Annotated[bytes, Meta(max_length=MAX_ENTRY_SIZE)]
@@ -34,6 +37,15 @@ class Entry(msgspec.Struct, frozen=True, gc=False):
     def is_signature_valid(self, district: Digest) -> bool:
         signature, message = self.data[SIGNATURE_OFFSET:PAYLOAD_OFFSET], self.data[PAYLOAD_OFFSET:]
         return is_signature_valid(self.public_key, signature, district, Purpose.ENTRY, message)
+
+
+def compute_deferral_ms(site_count: int) -> int:
+    """Return how long an entry other than a bid waits at its relay for an open solve to end.
+
+    That is longer than a re-solve in a large district, whose readings take seconds to check, and 0 otherwise.
+    """
+    is_large = site_count >= LARGE_DISTRICT_SITE_COUNT
+    return min(DEFERRAL_MS_PER_SITE * site_count, MAX_DEFERRAL_MS) if is_large else 0
 
 
 def sign_entry(payload: Payload, key: SigningKey, district: Digest) -> Entry:

@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
-from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.entries import Entry, compute_deferral_ms
 from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
@@ -32,9 +32,6 @@ FOLLOWING_BATCH_DELAY_MS: Final = 200.0
 # During a solve, other entries wait this long for the next bids. A batch of their own would cost as many
 # system calls, and near a round's end it would spoil the followers' prediction of the block.
 MAX_DELAY_WITHOUT_BIDS_MS: Final = 500.0
-# From this size on, a batch holds either bids or other entries, which wait this long during a solve.
-LARGE_DISTRICT_SITE_COUNT: Final = 2000
-LARGE_DISTRICT_DELAY_MS: Final = 10_000.0
 
 
 class RelayedBatch(NamedTuple):
@@ -94,14 +91,14 @@ class Relay:
 
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
         free_weight = self._get_free_weight(collection) if self._others else 0
-        has_bids, is_large = bool(self._bids), self._limits.site_count >= LARGE_DISTRICT_SITE_COUNT
-        may_go_alone = free_weight > 0 and (is_large or not has_bids)
-        if may_go_alone and timer.has_passed(self._get_other_deadline_ms(collection, is_large)):
+        has_bids, deferral_ms = bool(self._bids), compute_deferral_ms(self._limits.site_count)
+        may_go_alone = free_weight > 0 and (deferral_ms or not has_bids)
+        if may_go_alone and timer.has_passed(self._get_other_deadline_ms(collection, deferral_ms)):
             if has_bids:
                 timer.request_wake(timer.now_ms)
             return self._create_batch(False, free_weight, timer, tick)
         if has_bids and timer.has_passed(self._get_bid_deadline_ms(collection)):
-            return self._create_batch(True, 0 if is_large else free_weight, timer, tick)
+            return self._create_batch(True, 0 if deferral_ms else free_weight, timer, tick)
         return None
 
     def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:
@@ -156,15 +153,15 @@ class Relay:
         capacity = limits.idle_window_weight if collection is None else limits.round_window_weight
         return capacity - sum(self._window.values())
 
-    def _get_other_deadline_ms(self, collection: Collection | None, is_large: bool) -> float:
+    def _get_other_deadline_ms(self, collection: Collection | None, deferral_ms: int) -> float:
         if collection is not None:
-            return self._first_other_ms + (LARGE_DISTRICT_DELAY_MS if is_large else MAX_DELAY_WITHOUT_BIDS_MS)
+            return self._first_other_ms + (deferral_ms or MAX_DELAY_WITHOUT_BIDS_MS)
         return self._first_other_ms + (FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS)
 
     def _get_bid_deadline_ms(self, collection: Collection | None) -> float:
         if collection is None:
             return self._first_bid_ms + BATCH_DELAY_MS
-        if self._has_all_bids(collection):
+        if len(self._bids) >= MAX_BATCH_ENTRY_COUNT or self._has_all_bids(collection):
             return self._first_bid_ms
         scale = max((self._first_bid_ms - collection.opened_ms) / UNSCALED_ROUND_MS, 1.0)
         # A slow site must not make the bids that share its batch miss the window.
