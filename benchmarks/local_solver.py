@@ -10,9 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
+from gridquorum.kernels import load_kernels
 from tests.oracle.driver import Driver, load_district
-
-PROCESS_COUNT = 31
 
 
 def time_call(function, *arguments):
@@ -44,21 +43,20 @@ def main():
     parser.add_argument("--min-rounds", type=int, default=0)
     options = parser.parse_args()
     driver = TimingDriver(*load_district(options.scenario_directory), min_round_count=options.min_rounds)
+    load_kernels()
     gc.disable()  # A full collection over a whole district takes 50 ms, and would be charged to one site.
 
-    print("CPU ms   rounds  create_problem  mean step  slowest site  slowest process  ... in round 1")
+    print("CPU ms    steps  create_problem       mean step        p99 step    slowest step")
     for solve in range(options.solves):
         result = driver.run_step("r" if solve else "c")
         if not result.is_published:
             raise SystemExit(f"the solve did not balance in {result.round_count} rounds")
-        create_ms, times_ms = driver.create_ms, np.reshape(driver.step_ms, (result.round_count, -1))
-        process_ms = np.max(
-            [times_ms[:, index::PROCESS_COUNT].sum(1) for index in range(PROCESS_COUNT)], axis=0
+        times_ms = (
+            np.mean(driver.create_ms),
+            np.mean(driver.step_ms),
+            *np.percentile(driver.step_ms, (99, 100)),
         )
-        print(
-            f"solve {solve + 1:<3}{len(times_ms):6}{np.mean(create_ms):16.2f}{times_ms.mean():11.3f}"
-            f"{times_ms.max(1).mean():14.2f}{process_ms.mean():17.2f}{process_ms[0]:16.2f}"
-        )
+        print(f"solve {solve + 1:<3}{len(driver.step_ms):6}", *(f"{time_ms:15.3f}" for time_ms in times_ms))
 
 
 if __name__ == "__main__":

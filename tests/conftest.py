@@ -5,6 +5,7 @@ import os
 import pytest
 
 from gridquorum.config.process_settings import count_cores
+from gridquorum.site import agent  # noqa: F401
 from gridquorum.validator.hosting import process
 
 MANY_CORES_COUNT = 24

@@ -48,7 +48,9 @@ def solve_with_clarabel(program):
     solution = clarabel.DefaultSolver(
         sparse.csc_matrix(sparse.diags_array(program.curvature)),
         program.cost,
-        sparse.csc_matrix(sparse.vstack((program.matrix, -identity[has_lower], identity[has_upper]))),
+        sparse.csc_matrix(
+            sparse.vstack((program.create_scipy_matrix(), -identity[has_lower], identity[has_upper]))
+        ),
         np.concatenate((program.right_side, -program.lower[has_lower], program.upper[has_upper])),
         [
             clarabel.ZeroConeT(len(program.right_side)),
@@ -68,18 +70,18 @@ def test_optimum_is_feasible_and_as_cheap_as_clarabels(seed, monkeypatch):
     solved = []
 
     def record_solution(program, *arguments):
-        optimum = solve_active_set(program, *arguments)
+        optimum = solve_from_start(program, *arguments)
         if optimum is not None:
             solved.append((program, optimum.values))
         return optimum
 
-    solve_active_set = sequence.solve_active_set
-    monkeypatch.setattr(sequence, "solve_active_set", record_solution)
+    solve_from_start = sequence.solve_from_start
+    monkeypatch.setattr(sequence, "solve_from_start", record_solution)
     list(run_rounds(create_random_planner(seed, 4.0).create_problem(START_INTERVAL), "closing", 4))
     assert len(solved) == 4
     for program, values in solved:
         assert np.all((program.lower <= values) & (values <= program.upper))
-        assert_allclose(program.matrix @ values, program.right_side, rtol=0, atol=1e-5)
+        assert_allclose(program.create_scipy_matrix() @ values, program.right_side, rtol=0, atol=1e-5)
         expected = compute_objective(program, solve_with_clarabel(program))
         # A row may be off by 1e-5 kW, which is worth at most 1e-5 at these prices.
         assert compute_objective(program, values) == pytest.approx(expected, rel=1e-8, abs=1e-5)

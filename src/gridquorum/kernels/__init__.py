@@ -1,4 +1,4 @@
-"""Kernels: loops over integer arrays that are written in Python, and run as machine code without the GIL.
+"""Kernels: loops over arrays that are written in Python, and run as machine code without the GIL.
 
     @kernel
     def _double_rows(start: int, stop: int, values: Rows, doubled: NewRows) -> None:

@@ -32,7 +32,7 @@ MAX_PROCESS_COUNT: Final = 4
 # Without reference counts, and without an exception for a division by zero.
 _OPTIONS: Final = {"_nrt": False, "error_model": "numpy", "no_cpython_wrapper": True}
 _WORD: Final = ir.IntType(64)
-_C_LIBRARY_FUNCTIONS: Final = {"memcpy", "memmove", "memset", "memcmp", "bcmp"}
+_C_LIBRARY_FUNCTIONS: Final = {"memcpy", "memmove", "memset", "memcmp", "bcmp", "sqrt"}
 
 
 @intrinsic  # type: ignore[untyped-decorator]

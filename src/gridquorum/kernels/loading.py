@@ -146,4 +146,6 @@ def _describe_function(function: Any) -> Iterator[object]:
         elif isinstance(value, EnumType):
             yield repr(list(value))
         else:
-            yield value if isinstance(value, int | bytes | tuple) else getattr(value, "tolist", list)()
+            yield (
+                value if isinstance(value, int | float | bytes | tuple) else getattr(value, "tolist", list)()
+            )

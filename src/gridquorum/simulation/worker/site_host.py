@@ -5,6 +5,7 @@ They share the certificate checks and the sync of a solve's number: a real site 
 
 import asyncio
 import fcntl
+import logging
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import closing
@@ -16,6 +17,7 @@ import numpy as np
 
 from gridquorum.client import Reader, VerifiedRow, Verifier
 from gridquorum.common.runtime import tune_runtime
+from gridquorum.kernels import load_kernels
 from gridquorum.protocol.encoding import decode, encode
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.simulation import control
@@ -27,7 +29,7 @@ from gridquorum.simulation.site_setup import SiteHostSetup
 from gridquorum.simulation.worker.controlled import ControlledProcess, measure_usage
 from gridquorum.simulation.worker.replica_hash import hash_replica
 from gridquorum.simulation.worker.simulated_site import SimulatedSite
-from gridquorum.site.agent import PREPARATION_DELAY_S
+from gridquorum.site.agent import PREPARATION_DELAY_S, SiteAgent
 from gridquorum.site.agent_store import FileSolveStore, SolveRecorder
 from gridquorum.site.savings import DayPlan, compare_costs, create_day_plan, get_day_number
 from gridquorum.validator.limits import Limits
@@ -43,6 +45,9 @@ CONNECTION_POLL_COUNT: Final = 100
 
 
 def run_process(launcher: Address, start: control.StartSiteHost, directory: Path) -> None:
+    load_kernels()
+    # One line per site and solve would take 2% of the process's time.
+    logging.getLogger(SiteAgent.__module__).setLevel(logging.WARNING)
     SiteHost(start, directory).run(launcher)
 
 

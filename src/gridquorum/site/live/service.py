@@ -10,6 +10,7 @@ from gridquorum.config.secret_files import ensure_token
 from gridquorum.health.clock import CLOCK_FILE_NAME
 from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
+from gridquorum.kernels import load_kernels
 from gridquorum.local_io.http import TOKEN_FILE_NAME
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.network import Clock
@@ -51,6 +52,7 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         lock_directory(directory),
         closing(FileSolveStore(solve_path)) as store,
     ):
+        load_kernels(directory)
         monitor = DistrictMonitor(Verifier(setup.genesis), setup.key, clock, directory / CLOCK_FILE_NAME)
         await monitor.poll_validators()
         with closing(LiveSite(setup, store, monitor, monitor)) as site:

@@ -1,69 +1,85 @@
-"""Factors `matrix @ diag(weights) @ matrix.T`, the system behind every Newton step, with LAPACK."""
+"""The linear algebra behind every Newton step, for use inside a kernel.
 
-from functools import lru_cache
+The system is `matrix @ diag(weights) @ matrix.T`. Rows link only consecutive intervals, so it is banded.
+"""
+
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.linalg.lapack import dpbtrf, dpbtrs
-from scipy.sparse import csc_array
 
 from gridquorum.protocol.units import FloatArray
-from gridquorum.site.solver.program import MAX_CACHED_PATTERN_COUNT
 
 DIAGONAL_INFLATION = 1 + 1e-14  # Keeps the pivots of dependent rows positive despite rounding.
 
 
-class _BandPattern(NamedTuple):
-    """Every pair of entries in one column of the matrix adds their product to one entry of the band."""
+class SparseMatrix(NamedTuple):
+    """In CSC storage, with ascending rows in each column."""
 
-    first_entries: NDArray[np.intp]
-    second_entries: NDArray[np.intp]
-    factors: FloatArray
-    indices: NDArray[np.int32]
-    pointers: NDArray[np.int32]
+    column_starts: NDArray[np.uint32]
+    rows: NDArray[np.uint32]
+    entries: FloatArray
+    # No column's first and last row are this far apart.
     band_width: int
 
 
-class BandedSystem:
-    def __init__(self, matrix: csc_array) -> None:
-        self.matrix = matrix
-        self.transpose = matrix.T
-        pattern = _compute_band_pattern(matrix.indices.tobytes(), matrix.indptr.tobytes())
-        products = matrix.data[pattern.first_entries] * matrix.data[pattern.second_entries] * pattern.factors
-        self._band_width = pattern.band_width
-        shape = (matrix.shape[0] * pattern.band_width, matrix.shape[1])
-        self._assembly = csc_array((products, pattern.indices, pattern.pointers), shape=shape)
-        self._factor: FloatArray | None = None
-
-    def factor_system(self, weights: FloatArray, regularization: float) -> bool:
-        """Factor with `regularization` added to the diagonal. Return False if a pivot is not positive."""
-        band = (self._assembly @ weights).reshape(-1, self._band_width).T
-        band[0] += regularization
-        self._factor, status = dpbtrf(band, lower=1, overwrite_ab=1)
-        return bool(status == 0)
-
-    def solve_system(self, right_side: FloatArray) -> FloatArray:
-        """Solve with the last factor, overwriting `right_side`."""
-        solution: FloatArray = dpbtrs(self._factor, right_side, lower=1, overwrite_b=1)[0]
-        return solution
+def dot_column(matrix: SparseMatrix, column: int, vector: FloatArray) -> float:
+    total = 0.0
+    for entry in range(matrix.column_starts[column], matrix.column_starts[column + 1]):
+        total += matrix.entries[entry] * vector[matrix.rows[entry]]
+    return total
 
 
-@lru_cache(MAX_CACHED_PATTERN_COUNT)
-def _compute_band_pattern(row_bytes: bytes, pointer_bytes: bytes) -> _BandPattern:
-    """The arguments are the int32 CSC indices, sorted in each column, and the int32 CSC pointers."""
-    rows, pointers = np.frombuffer(row_bytes, np.int32), np.frombuffer(pointer_bytes, np.int32)
-    entry_counts = np.diff(pointers)
-    first_offsets, second_offsets = np.triu_indices(entry_counts.max())
-    columns, pairs = np.nonzero(second_offsets < entry_counts[:, None])
-    first, second = pointers[columns] + first_offsets[pairs], pointers[columns] + second_offsets[pairs]
-    distances = rows[second] - rows[first]
-    band_width = int(distances.max()) + 1
-    return _BandPattern(
-        first,
-        second,
-        np.where(distances == 0, DIAGONAL_INFLATION, 1.0),
-        rows[first] * band_width + distances,
-        np.searchsorted(columns, np.arange(len(pointers))).astype(np.int32),
-        band_width,
-    )
+def subtract_column(matrix: SparseMatrix, column: int, factor: float, vector: FloatArray) -> None:
+    for entry in range(matrix.column_starts[column], matrix.column_starts[column + 1]):
+        vector[matrix.rows[entry]] -= factor * matrix.entries[entry]
+
+
+def copy_vector(source: FloatArray, target: FloatArray) -> None:
+    for index in range(len(source)):
+        target[index] = source[index]
+
+
+def factor_system(matrix: SparseMatrix, weights: FloatArray, regularization: float, band: FloatArray) -> bool:
+    """Write L D L^T to `band`, by column of L, with 1 / D on the diagonal. Fail unless D is positive.
+
+    `regularization` is added to the system's diagonal.
+    """
+    width, rows, entries = matrix.band_width, matrix.rows, matrix.entries
+    row_count = len(band) // width
+    for index in range(len(band)):
+        band[index] = 0.0
+    for column in range(len(weights)):
+        if weights[column] != 0.0:
+            end = matrix.column_starts[column + 1]
+            for first in range(matrix.column_starts[column], end):
+                row, factor = rows[first], weights[column] * entries[first]
+                band[row * width] += factor * entries[first] * DIAGONAL_INFLATION
+                for second in range(first + 1, end):
+                    band[row * (width - 1) + rows[second]] += factor * entries[second]
+    for row in range(row_count):
+        start, count = row * width, min(width, row_count - row)
+        pivot = band[start] + regularization
+        if not pivot > 0.0:
+            return False
+        band[start] = inverse = 1.0 / pivot
+        for offset in range(1, count):
+            if band[start + offset] != 0.0:
+                factor = band[start + offset] * inverse
+                for other in range(offset, count):
+                    band[start + offset * (width - 1) + other] -= factor * band[start + other]
+                band[start + offset] = factor
+    return True
+
+
+def solve_system(width: int, band: FloatArray, vector: FloatArray) -> None:
+    """Replace the right side in `vector` by the solution. `band` is that of `factor_system`."""
+    for row in range(len(vector)):
+        value = vector[row]
+        for offset in range(1, min(width, len(vector) - row)):
+            vector[row + offset] -= band[row * width + offset] * value
+    for row in range(len(vector) - 1, -1, -1):
+        value = vector[row] * band[row * width]
+        for offset in range(min(width, len(vector) - row) - 1, 0, -1):
+            value -= band[row * width + offset] * vector[row + offset]
+        vector[row] = value

@@ -22,6 +22,8 @@ class CurvatureRange(NamedTuple):
 
 
 def measure_curvatures(curvature: FloatArray) -> CurvatureRange:
-    lowest, highest = float(curvature.min()), float(curvature.max())
+    lowest = highest = curvature[0]
+    for value in curvature:
+        lowest, highest = min(lowest, value), max(highest, value)
     primal = max(min(RELATIVE_REGULARIZATION * lowest, MAX_PRIMAL_REGULARIZATION), highest / MAX_WEIGHT_RATIO)
     return CurvatureRange(lowest, highest, primal, RELATIVE_REGULARIZATION / highest)

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from scipy.sparse import csc_array
 
 from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.site.solver.banded import SparseMatrix
 
 MAX_CACHED_PATTERN_COUNT = 256
 
@@ -53,7 +54,7 @@ class Program:
     upper: FloatArray
     cost: FloatArray
     curvature: FloatArray
-    matrix: csc_array
+    matrix: SparseMatrix
     right_side: FloatArray
     relaxations: Sequence[Relaxation | None]
 
@@ -61,6 +62,12 @@ class Program:
     def row_count(self) -> int:
         """The number of rows in each interval."""
         return len(self.relaxations)
+
+    def create_scipy_matrix(self) -> csc_array:
+        """Creating one takes as long as a whole step, so only the slow methods do it."""
+        column_starts, rows, entries, _ = self.matrix
+        arrays = entries, rows.astype(np.int32), column_starts.astype(np.int32)
+        return csc_array(arrays, shape=(len(self.right_side), len(self.cost)))
 
     def compute_unconstrained_guess(self) -> FloatArray:
         """Return the minimizer without the rows for curved variables, and the value nearest 0 for others."""
@@ -115,9 +122,9 @@ class ProgramBuilder:
         )
         row_count = len(self._right_sides)
         structure = tuple((row, term.variable, term.lag) for row, term in self._terms)
-        order, indices, pointers = _compute_pattern(structure, row_count, len(self._variables))
+        order, pattern = _compute_pattern(structure, row_count, len(self._variables))
         coefficients = _stack_values([term.coefficient for _, term in self._terms]).ravel()
-        matrix = csc_array((coefficients[order], indices, pointers), shape=(row_count * HORIZON, len(cost)))
+        matrix = SparseMatrix(pattern.column_starts, pattern.rows, coefficients[order], pattern.band_width)
         right_side = _stack_values(self._right_sides).T.ravel()
         return Program(lower, upper, cost, curvature, matrix, right_side, self._relaxations)
 
@@ -139,8 +146,8 @@ def _stack_values(rows: Sequence[Values]) -> FloatArray:
 @lru_cache(MAX_CACHED_PATTERN_COUNT)
 def _compute_pattern(
     structure: tuple[tuple[int, int, int], ...], row_count: int, variable_count: int
-) -> tuple[NDArray[np.intp], NDArray[np.int32], NDArray[np.int32]]:
-    """Return the order of the terms' coefficients in CSC storage, and the CSC indices and pointers."""
+) -> tuple[NDArray[np.intp], SparseMatrix]:
+    """Return the order of the terms' coefficients in CSC storage, and the matrix without its entries."""
     rows, variables, lags = np.array(structure, dtype=np.intp).reshape(-1, 3).T[:, :, None]
     intervals = np.arange(HORIZON)
     row_indices = (intervals * row_count + rows).ravel()
@@ -148,4 +155,6 @@ def _compute_pattern(
     present = np.flatnonzero(intervals >= lags)
     order = present[np.lexsort((row_indices[present], column_indices[present]))]
     pointers = np.searchsorted(column_indices[order], np.arange(variable_count * HORIZON + 1))
-    return order, row_indices[order].astype(np.int32), pointers.astype(np.int32)
+    rows = row_indices[order]
+    band_width = int((rows - rows[pointers[column_indices[order]]]).max()) + 1
+    return order, SparseMatrix(pointers.astype(np.uint32), rows.astype(np.uint32), np.empty(0), band_width)

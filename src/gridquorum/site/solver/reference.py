@@ -18,8 +18,8 @@ def solve_with_piqp(program: Program) -> Solution:
     The variables are shifted by a guess of the solution. Otherwise a large curvature makes
     the objective so large that relative tolerances lose the last watts.
     """
-    guess = program.compute_unconstrained_guess()
-    right_side = program.right_side - program.matrix @ guess
+    guess, matrix = program.compute_unconstrained_guess(), program.create_scipy_matrix()
+    right_side = program.right_side - matrix @ guess
     lower, upper = program.lower - guess, program.upper - guess
     gradient = program.cost + program.curvature * guess
     widths = upper - lower
@@ -36,7 +36,7 @@ def solve_with_piqp(program: Program) -> Solution:
     solver.setup(
         P=csc_matrix((program.curvature * (scale / cost_scale), diagonal[:-1], diagonal)),
         c=gradient / cost_scale,
-        A=csc_matrix(program.matrix),
+        A=csc_matrix(matrix),
         b=right_side / scale,
         x_l=lower / scale,
         x_u=upper / scale,
@@ -47,4 +47,4 @@ def solve_with_piqp(program: Program) -> Solution:
 
 
 def is_feasible(program: Program, values: FloatArray) -> bool:
-    return bool(np.abs(program.matrix @ values - program.right_side).max() <= MAX_ROW_ERROR)
+    return bool(np.abs(program.create_scipy_matrix() @ values - program.right_side).max() <= MAX_ROW_ERROR)

@@ -17,7 +17,7 @@ def relax_program(program: Program) -> tuple[Program, list[str]]:
 
     The change is a constant, not a penalized variable, so no price can buy a larger violation.
     """
-    penalties = np.zeros((HORIZON, program.row_count))
+    matrix, penalties = program.create_scipy_matrix(), np.zeros((HORIZON, program.row_count))
     for row, relaxation in enumerate(program.relaxations):
         if relaxation is not None:
             penalties[relaxation.mask, row] = relaxation.penalty
@@ -27,14 +27,14 @@ def relax_program(program: Program) -> tuple[Program, list[str]]:
     # The simplex method ends on a vertex, so rows that need no change get exactly none.
     result = linprog(
         np.concatenate((np.zeros_like(program.cost), np.tile(penalties.flat[relaxable], 2))),
-        A_eq=hstack((program.matrix, slack_columns, -slack_columns)),
+        A_eq=hstack((matrix, slack_columns, -slack_columns)),
         b_eq=program.right_side,
         bounds=np.vstack((np.column_stack((program.lower, program.upper)), slack_bounds)),
         method="highs-ds",
     )
     if not result.success:
         raise ArithmeticError(f"the relaxation of an infeasible program failed: {result.message}")
-    right_side = program.matrix @ np.clip(result.x[: len(program.cost)], program.lower, program.upper)
+    right_side = matrix @ np.clip(result.x[: len(program.cost)], program.lower, program.upper)
     changes = np.abs(right_side - program.right_side).reshape(HORIZON, -1).max(axis=0)
     descriptions = [
         relaxation.description

@@ -6,19 +6,34 @@ the active-set method alone, then from an interior-point estimate, then from PIQ
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache
+from typing import Annotated
 
 import numpy as np
+from numpy.typing import NDArray
 
-from gridquorum.protocol.units import HORIZON, FloatArray
-from gridquorum.site.solver.active_set import Iterate, create_iterate, solve_active_set
-from gridquorum.site.solver.banded import BandedSystem
-from gridquorum.site.solver.curvature import CurvatureRange, measure_curvatures
-from gridquorum.site.solver.interior_point import InteriorPoint
-from gridquorum.site.solver.program import Program, Solution
+from gridquorum.kernels import Input, Output, kernel
+from gridquorum.protocol.units import HORIZON, FloatArray, Int64Array
+from gridquorum.site.solver.active_set import Iterate, KernelProgram, hold_variables, solve_active_set
+from gridquorum.site.solver.banded import SparseMatrix, copy_vector
+from gridquorum.site.solver.curvature import measure_curvatures
+from gridquorum.site.solver.interior_point import (
+    BOUND_COLUMN_COUNT,
+    InteriorPoint,
+    estimate_active_set,
+    start_interior_point,
+)
+from gridquorum.site.solver.program import Program
 from gridquorum.site.solver.reference import is_feasible, solve_with_piqp
 from gridquorum.site.solver.relaxation import relax_program
 
 MAX_ESTIMATE_COUNT = 10
+# How many vectors by variable, and by row apart from the band, `_solve_program` takes from its buffer.
+VARIABLE_BUFFER_COUNT = 5
+ROW_BUFFER_COUNT = 2
+
+ByVariable = Annotated[FloatArray, Input(np.float64, "variable")]
+NewByVariable = Annotated[FloatArray, Output(np.float64, "variable")]
 
 
 class SequenceSolver:
@@ -28,7 +43,6 @@ class SequenceSolver:
         self._program = program
         self._outputs = outputs
         self._report_relaxation = report_relaxation
-        self._system = BandedSystem(program.matrix)
         self._last: Iterate | None = None
 
     def start_from(self, optimum: Iterate, interval_shift: int) -> None:
@@ -36,55 +50,26 @@ class SequenceSolver:
         program = self._program
         if (len(optimum.values), len(optimum.multipliers)) != (len(program.cost), len(program.right_side)):
             return
-        # The last interval has terminal conditions, so it stays last and the one before it is repeated.
-        sources = np.clip(np.arange(HORIZON) + interval_shift, 0, HORIZON - 2)
-        sources[-1] = HORIZON - 1
+        sources = _list_source_intervals(interval_shift)
         values, sides = (
-            array.reshape(-1, HORIZON)[:, sources].ravel() for array in (optimum.values, optimum.sides)
+            array.reshape(-1, HORIZON).take(sources, 1).ravel() for array in (optimum.values, optimum.sides)
         )
-        multipliers = optimum.multipliers.reshape(HORIZON, -1)[sources].ravel()
-        self._last = create_iterate(program, self._system, Solution(values, multipliers), sides)
+        self._last = Iterate(values, optimum.multipliers.reshape(HORIZON, -1).take(sources, 0).ravel(), sides)
 
     def solve_program(self, cost: FloatArray, curvature: FloatArray) -> Iterate:
         """Return the optimum, with values within their bounds. An infeasible program is relaxed, once."""
-        base = self._program
+        base, start = self._program, self._last
         program = Program(
             base.lower, base.upper, cost, curvature, base.matrix, base.right_side, base.relaxations
         )
-        curvatures = measure_curvatures(curvature[self._outputs])
-        start, optimum = self._last, None
         if start is None:
-            guess = Solution(program.compute_unconstrained_guess(), np.zeros_like(program.right_side))
-            start = create_iterate(program, self._system, guess, np.zeros_like(cost))
-        else:
-            optimum = solve_active_set(program, self._system, curvatures, start)
-        self._last = (
-            optimum
-            or self._solve_from_estimates(program, curvatures, start)
-            or self._solve_from_piqp(program, curvatures)
-        )
+            guess = program.compute_unconstrained_guess()
+            start = Iterate(guess, np.zeros_like(program.right_side), np.zeros_like(cost))
+        optimum = solve_from_start(program, self._outputs, start, self._last is not None, MAX_ESTIMATE_COUNT)
+        self._last = optimum or self._solve_from_piqp(program)
         return self._last
 
-    def _solve_from_estimates(
-        self, program: Program, curvatures: CurvatureRange, start: Iterate
-    ) -> Iterate | None:
-        # The iterates of an infeasible program overflow, and then fail the active-set method's checks.
-        with np.errstate(all="ignore"):
-            gradient = program.cost + program.curvature * start.values - start.marginal_values
-            moves = gradient[self._outputs] / program.curvature[self._outputs]
-            distance = max(
-                np.sqrt(np.mean(moves**2)), np.abs(program.matrix @ start.values - program.right_side).max()
-            )
-            method = InteriorPoint(program, self._system, curvatures, start, distance)
-            for _ in range(MAX_ESTIMATE_COUNT):
-                estimate = method.estimate_active_set()
-                if estimate is None:
-                    break
-                if optimum := solve_active_set(program, self._system, curvatures, estimate):
-                    return optimum
-        return None
-
-    def _solve_from_piqp(self, program: Program, curvatures: CurvatureRange) -> Iterate:
+    def _solve_from_piqp(self, program: Program) -> Iterate:
         solution = solve_with_piqp(program)
         if not is_feasible(program, solution.values):
             program, descriptions = relax_program(program)
@@ -93,12 +78,110 @@ class SequenceSolver:
                 self._report_relaxation(description)
             solution = solve_with_piqp(program)
         values, multipliers = solution
-        gradient = program.cost + program.curvature * values - self._system.transpose @ multipliers
-        moved = values - gradient / np.maximum(program.curvature, curvatures.lowest)
-        sides = np.sign(moved - np.clip(moved, program.lower, program.upper))
-        start = create_iterate(program, self._system, solution, sides)
-        if optimum := solve_active_set(program, self._system, curvatures, start):
+        gradient = program.cost + program.curvature * values - multipliers @ program.create_scipy_matrix()
+        moved = values - gradient / np.maximum(program.curvature, program.curvature[self._outputs].min())
+        start = Iterate(values, multipliers, np.sign(moved - np.clip(moved, program.lower, program.upper)))
+        if optimum := solve_from_start(program, self._outputs, start, True, 0):
             return optimum
         if not np.isfinite(values).all():
             raise ArithmeticError("PIQP returned values that are not finite")
-        return create_iterate(program, self._system, solution, np.zeros_like(sides))
+        return Iterate(values, multipliers, np.zeros_like(values))
+
+
+def solve_from_start(
+    program: Program, outputs: slice, start: Iterate, is_warm: bool, max_estimate_count: int
+) -> Iterate | None:
+    """Return the checked optimum, or None. Unless `is_warm`, it begins with an estimate."""
+    iterate = Iterate(start.values.copy(), start.multipliers.copy(), start.sides.copy())
+    variable_count, row_count, is_solved = len(program.cost), len(program.right_side), np.zeros(1, np.int64)
+    row_buffer_count = ROW_BUFFER_COUNT + program.matrix.band_width
+    buffer = np.empty(VARIABLE_BUFFER_COUNT * variable_count + row_buffer_count * row_count)
+    _solve_program(
+        0,
+        1,
+        program.lower,
+        program.upper,
+        program.cost,
+        program.curvature,
+        *program.matrix,
+        program.right_side,
+        outputs.start,
+        outputs.stop,
+        is_warm,
+        max_estimate_count,
+        *iterate,
+        buffer,
+        np.empty((2 * variable_count, BOUND_COLUMN_COUNT)),
+        is_solved,
+    )
+    return iterate if is_solved[0] else None
+
+
+@kernel
+def _solve_program(
+    start: int,
+    stop: int,
+    lower: ByVariable,
+    upper: ByVariable,
+    cost: ByVariable,
+    curvature: ByVariable,
+    column_starts: Annotated[NDArray[np.uint32], Input(np.uint32, "column start")],
+    rows: Annotated[NDArray[np.uint32], Input(np.uint32, "entry")],
+    entries: Annotated[FloatArray, Input(np.float64, "entry")],
+    band_width: int,
+    right_side: Annotated[FloatArray, Input(np.float64, "constraint")],
+    first_output: int,
+    end_output: int,
+    is_warm: int,
+    max_estimate_count: int,
+    values: NewByVariable,
+    multipliers: Annotated[FloatArray, Output(np.float64, "constraint")],
+    sides: NewByVariable,
+    buffer: Annotated[FloatArray, Output(np.float64, "buffer")],
+    bounds: Annotated[FloatArray, Output(np.float64, "bound", BOUND_COLUMN_COUNT)],
+    is_solved: Annotated[Int64Array, Output(np.int64, "row")],
+) -> None:
+    """Its range is the one program. The iterates of an infeasible one overflow, and then fail the checks."""
+    size, row_count = len(values), len(multipliers)
+    row_buffer = buffer[VARIABLE_BUFFER_COUNT * size :]
+    program = KernelProgram(
+        lower,
+        upper,
+        cost,
+        curvature,
+        SparseMatrix(column_starts, rows, entries, band_width),
+        right_side,
+        measure_curvatures(curvature[first_output:end_output]),
+        buffer[:size],
+        buffer[size : 2 * size],
+        row_buffer[:row_count],
+        row_buffer[ROW_BUFFER_COUNT * row_count :],
+    )
+    point = InteriorPoint(
+        buffer[2 * size : 3 * size],
+        row_buffer[row_count : 2 * row_count],
+        buffer[3 * size : 4 * size],
+        buffer[4 * size : 5 * size],
+        bounds,
+    )
+    iterate = Iterate(values, multipliers, sides)
+    for estimate_count in range(max_estimate_count + 1):
+        if estimate_count == 1:
+            start_interior_point(program, point, range(first_output, end_output))
+        if estimate_count and not estimate_active_set(program, point, iterate):
+            break
+        hold_variables(program, iterate)
+        if estimate_count == 0:
+            copy_vector(values, point.values)
+            copy_vector(multipliers, point.multipliers)
+        if (estimate_count or is_warm) and solve_active_set(program, iterate):
+            is_solved[start] = 1
+            break
+
+
+@lru_cache(HORIZON)
+def _list_source_intervals(interval_shift: int) -> NDArray[np.intp]:
+    """The last interval has terminal conditions, so it stays last and the one before it is repeated."""
+    sources = np.clip(np.arange(HORIZON) + interval_shift, 0, HORIZON - 2)
+    sources[-1] = HORIZON - 1
+    return sources
