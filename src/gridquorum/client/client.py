@@ -36,7 +36,8 @@ class Client:
         )
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
-        self._timer = self._loop.call_later(MAINTENANCE_INTERVAL_S, self._maintain_links)
+        self._timer: asyncio.TimerHandle | None = None
+        self._schedule_maintenance()
         self.links.set_width(self.links.candidate_count if self.has_standbys else 1)
 
     def submit(self, entry: Entry) -> asyncio.Future[SubmitResult]:
@@ -51,7 +52,8 @@ class Client:
     def close(self) -> None:
         """Disconnect, and cancel the futures of entries without a receipt."""
         self._is_closed = True
-        self._timer.cancel()
+        if self._timer is not None:
+            self._timer.cancel()
         self.outbox.close()
         self.links.set_width(0)
 
@@ -59,6 +61,7 @@ class Client:
         self.outbox.resend_entries()
 
     def handle_disconnect(self, validator: int) -> None:
+        self._schedule_maintenance()
         self.outbox.resend_entries()
 
     def handle_relay_change(self, previous_relay: int | None) -> None:
@@ -71,6 +74,7 @@ class Client:
         if isinstance(message, Update):
             if message.handovers:
                 self.verifier.follow_handovers(message.handovers)
+                self._schedule_maintenance()
             self.handle_update(validator, message)
         elif isinstance(message, Refusal):
             # A refusal proves nothing, so the entry is retried like any other without a receipt.
@@ -90,8 +94,15 @@ class Client:
             if is_relay_late:
                 self.links.demote_relay()
 
+    def _schedule_maintenance(self) -> None:
+        if self._timer is None and not self._is_closed:
+            self._timer = self._loop.call_later(MAINTENANCE_INTERVAL_S, self._maintain_links)
+
     def _maintain_links(self) -> None:
-        self._timer = self._loop.call_later(MAINTENANCE_INTERVAL_S, self._maintain_links)
+        self._timer = None
+        # A subscriber with all its connections has nothing to do until it loses one, or gets a handover.
+        if not self.has_standbys or len(self.links.connections) < self.links.width:
+            self._schedule_maintenance()
         if self.links.committee is not self.verifier.committee:
             self.handle_committee_change()
         self.links.replace_unreachable()

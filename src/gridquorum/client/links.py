@@ -21,7 +21,8 @@ UPDATE_LIMITS: Final = ConnectionLimits(
     max_send_buffer_size=4 << 20,
     accepts_compression=True,
 )
-# A third of all sites dial each validator, which would otherwise spend a core on their keepalive probes.
+# A third of all sites dial each validator, which would otherwise spend a core on their keepalive probes, and
+# all its time on handshakes that they abandon. So the intervals and timeouts grow with the district.
 SITES_PER_KEEPALIVE_SECOND: Final = 1000
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
 ISOLATED_TIMEOUT_MS: Final = 3_000
@@ -122,7 +123,7 @@ class Links:
         for validator, since_ms in list(self._unreachable_since_ms.items()):
             if validator in kept:
                 self._unreachable_since_ms[validator] = now_ms
-            elif now_ms - since_ms > timeout_ms:
+            elif now_ms - since_ms > timeout_ms * self._limits.keepalive_s:
                 self._move(validator, len(self.order))
 
     def add_connection(self, validator: int, connection: Connection) -> None:

@@ -15,7 +15,8 @@ from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 
 MIN_BACKOFF_S: Final = 0.05
-MAX_BACKOFF_S: Final = 0.8
+# Of the keepalive interval, which is longer the more dialers a validator has.
+MAX_BACKOFF_PER_KEEPALIVE: Final = 0.8
 # A connection that lasted this long resets the backoff.
 STABLE_CONNECTION_S: Final = 2.0
 
@@ -111,6 +112,7 @@ class Dialer:
         # Why the latest attempt failed; None before the first failure and while connected.
         self.last_error: Exception | None = None
         self._arguments = (card, key, district, limits, handler)
+        self._max_backoff_s = MAX_BACKOFF_PER_KEEPALIVE * limits.keepalive_s
         self._connection: DialedConnection | None = None
         self._task = asyncio.get_running_loop().create_task(self._run())
         self._task.add_done_callback(_report_failure)
@@ -139,7 +141,7 @@ class Dialer:
                     start_s, backoff_s = loop.time(), MIN_BACKOFF_S
             # An attempt that timed out has already waited.
             await asyncio.sleep(start_s + backoff_s * random.uniform(0.5, 1) - loop.time())
-            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+            backoff_s = min(2 * backoff_s, self._max_backoff_s)
 
 
 def _report_failure(task: asyncio.Task[None]) -> None:
