@@ -12,7 +12,9 @@ SHORT_WINDOW_MS = 70.0
 
 def create_batch(collection, relay, sites):
     bidders = {collection.round_id: set(sites)}
-    return SimpleNamespace(is_authentic=True, bidders=bidders, batch=SimpleNamespace(relay=relay))
+    return SimpleNamespace(
+        is_authentic=True, bidders=bidders, batch=SimpleNamespace(relay=relay, digest=object())
+    )
 
 
 def collect_round(solve, round_number, previous, last_bid_ms):
@@ -79,3 +81,13 @@ def test_relay_is_slow_if_several_bids_are_late(late_sites, last_bid_ms, expecte
     collection.add(create_batch(collection, 0, SITES - set(late_sites)), QUICK_MS)
     collection.add(create_batch(collection, 1, late_sites), last_bid_ms)
     assert collection.judge_relays() == {0: False} | expected
+
+
+def test_missing_sites_are_those_of_the_given_batches_whatever_was_asked_before():
+    collection = Collection(SimpleNamespace(solve=1, round=1, awaited_sites=frozenset(range(4))), 0)
+    batches = [
+        SimpleNamespace(batch=SimpleNamespace(digest=site), bidders={(1, 1): {site, 3}}) for site in range(3)
+    ]
+    for sites in ([], [0], [0, 1], [1, 2], [1], [0, 1, 2]):
+        expected = {0, 1, 2}.difference(sites) if sites else {0, 1, 2, 3}
+        assert collection.find_missing(batches[site] for site in sites) == expected

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Set
 from typing import Final, NamedTuple
 
 from gridquorum import market
+from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.payloads import RoundId
 from gridquorum.validator.batches.pool import PooledBatch
 
@@ -67,6 +68,9 @@ class Collection:
         # Faulty relays can hold over half of the bids, but a quick minority must not set the others' pace.
         self._rules = (_WindowRule(0.25, 1.5, max_window_ms / 4), *_WINDOW_RULES)
         self._arrivals: list[_Arrival] = []
+        # The last arguments and result of `find_missing`.
+        self._selected_digests: set[Digest] = set()
+        self._unselected_sites: set[int] | None = None
         self._relay_end_ms = self._full_end_ms
         # By relay, its bids for this round that came in time and late, with those that another has delivered.
         self._timely_bid_counts, self._late_bid_counts = Counter[int](), Counter[int]()
@@ -108,11 +112,15 @@ class Collection:
             self._apply_rule(_SHORT_WINDOW_RULE, self._short_end_ms, now_ms), self._full_end_ms
         )
 
-    def find_missing(self, batches: Iterable[PooledBatch]) -> set[int]:
-        missing_sites = set(self.awaited_sites)
-        for pooled in batches:
-            missing_sites.difference_update(pooled.bidders.get(self.round_id, ()))
-        return missing_sites
+    def find_missing(self, batches: Iterable[PooledBatch]) -> Set[int]:
+        """The result is valid until the next call. A leader calls this in each step, with more batches."""
+        by_digest = {pooled.batch.digest: pooled for pooled in batches}
+        if self._unselected_sites is None or not self._selected_digests <= by_digest.keys():
+            self._unselected_sites, self._selected_digests = set(self.awaited_sites), set()
+        for digest in by_digest.keys() - self._selected_digests:
+            self._unselected_sites.difference_update(by_digest[digest].bidders.get(self.round_id, ()))
+            self._selected_digests.add(digest)
+        return self._unselected_sites
 
     def judge_relays(self) -> dict[int, bool]:
         """Return whether a relay is slow, for those whose pace this round shows."""

@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Sequence, Set
 from dataclasses import dataclass
-from itertools import islice, takewhile
+from itertools import islice
 from typing import Final
 
 from gridquorum.common.bounded_map import BoundedMap
@@ -77,7 +77,7 @@ class Attestations:
         self._block_count += 1
         expired_count = self._block_count - ATTESTATION_BLOCK_COUNT
         for validator, named in enumerate(self._digests):
-            for digest, _ in list(takewhile(lambda item: item[1] <= expired_count, named.items())):
+            while named and named[digest := next(iter(named))] <= expired_count:
                 self._remove(validator, digest)
 
     def _remove(self, validator: int, digest: Digest) -> None:

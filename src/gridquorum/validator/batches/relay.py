@@ -59,6 +59,7 @@ class Relay:
         self._bids, self._others = FairQueue(index), FairQueue(index)
         self._first_bid_ms = self._latest_bid_ms = self._first_other_ms = 0.0
         self._latest_rounds: dict[int, RoundId] = {}
+        self._awaited_site = -1
         self._sequence = 0
         # By unfinalized batch of this relay, the weight of its entries other than bids, if it has any.
         self._window: dict[Digest, int] = {}
@@ -106,7 +107,7 @@ class Relay:
         self._window = {digest: weight for digest, weight in self._window.items() if digest in pooled_digests}
         # Another relay has committed these, and their clients get the receipts from that block.
         if self._others:
-            self._others.remove_all(block.entry_indexes)
+            self._others.remove_all(block.entry_indexes.keys())
 
     def record_snapshot(self) -> None:
         """The skipped blocks may hold the window's batches."""
@@ -173,5 +174,11 @@ class Relay:
         )
 
     def _has_all_bids(self, collection: Collection) -> bool:
-        sites = self.sites & collection.awaited_sites
-        return bool(sites) and all(self._latest_rounds.get(site) == collection.round_id for site in sites)
+        """Runs after every bid, so it first tries the site that was awaited the last time."""
+
+        def is_awaited(site: int) -> bool:
+            return site in collection.awaited_sites and self._latest_rounds.get(site) != collection.round_id
+
+        if not (self._awaited_site in self.sites and is_awaited(self._awaited_site)):
+            self._awaited_site = max(filter(is_awaited, self.sites), default=-1)
+        return self._awaited_site < 0 and not self.sites.isdisjoint(collection.awaited_sites)
