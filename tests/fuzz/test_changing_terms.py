@@ -124,7 +124,7 @@ class ReplicatedDistrict(District):
         self._restarted_state = restarted.state
         if restarted.is_checkpoint:
             self._restarted_state = market.restore_state(
-                self.genesis, restarted.snapshot, restarted.state_root
+                self.genesis, b"".join(restarted.snapshot), restarted.state_root
             )
         assert decode(encode(outcome), Outcome) == outcome
         if end := outcome.solve_end:

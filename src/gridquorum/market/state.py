@@ -1,10 +1,13 @@
 """The market's state, and its snapshot encoding. No value reachable from a State is ever modified."""
 
-from typing import Annotated, Any, TypeVar
+from collections.abc import Iterator
+from hashlib import sha256
+from typing import Annotated, Any, Final, TypeVar
 
 import msgspec
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
@@ -13,15 +16,24 @@ from gridquorum.market.members.roster import Roster
 from gridquorum.market.restrictions import Restrictions
 from gridquorum.market.schedule import Schedule
 from gridquorum.market.settlement.accounts import Accounts, create_accounts
+from gridquorum.market.settlement.positions import Position
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.standing import SiteDeclarations
 from gridquorum.protocol.changes import AppliedChange
-from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_bytes, hash_record
+from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.units import MARKET_COUNT
 
 RecordT = TypeVar("RecordT", bound=Record)
+# Their concatenation is a snapshot. Most of it is the state's own arrays, so a checkpoint copies little.
+SnapshotParts = tuple[bytes | memoryview, ...]
+
+# MessagePack's type byte for a byte string of this size or more.
+_BIN32, _MIN_SHARED_SIZE = b"\xc6", 1 << 16
+# The type bytes of short and of long containers.
+_ARRAY_TYPES: Final = (0x90, 0xDC)
+_MAP_TYPES: Final = (0x80, 0xDE)
 
 
 class State(Record, frozen=True):
@@ -68,18 +80,25 @@ def create_state(genesis: Genesis) -> State:
 
 
 def encode_state(state: State) -> bytes:
+    return b"".join(list_snapshot_parts(state))
+
+
+def list_snapshot_parts(state: State) -> SnapshotParts:
     """Encode everything but the root, which is derived from these bytes, and the genesis."""
     if state.solve is not None:
         raise ValueError(f"a state cannot be encoded while solve {state.solve.number} is open")
-    return msgspec.msgpack.encode(structs.replace(state, root=ZERO_DIGEST), enc_hook=_encode_custom_value)
+    return tuple(_iterate_parts(structs.replace(state, root=ZERO_DIGEST)))
 
 
-def compute_checkpoint_root(district: Digest, data: bytes) -> Digest:
-    return hash_record(b"checkpoint", (district, hash_bytes(data)))
+def compute_checkpoint_root(district: Digest, parts: SnapshotParts) -> Digest:
+    context = sha256()
+    for part in parts:
+        context.update(part)
+    return hash_record(b"checkpoint", (district, context.digest()))
 
 
 def verify_snapshot(district: Digest, data: bytes, state_root: Digest) -> None:
-    if compute_checkpoint_root(district, data) != state_root:
+    if compute_checkpoint_root(district, (data,)) != state_root:
         raise VerificationError(f"the snapshot does not match state root {state_root.hex()}")
 
 
@@ -101,10 +120,40 @@ def decode_snapshot(genesis: Genesis, data: bytes, state_type: type[RecordT]) ->
         raise DecodeError(f"the snapshot is malformed: {error}") from error
 
 
+def _iterate_parts(value: Any) -> Iterator[bytes | memoryview]:
+    """Yield the MessagePack encoding of `value`, in which each large array is a part that is not copied."""
+    if isinstance(value, np.ndarray) and value.nbytes >= _MIN_SHARED_SIZE:
+        dtype, shape, data = _describe_array(value)
+        yield _encode_header(_ARRAY_TYPES, 3) + encode(dtype) + encode(shape) + _BIN32 + len(data).to_bytes(4)
+        yield data
+    elif isinstance(value, bytes) and len(value) >= _MIN_SHARED_SIZE:
+        yield from (_BIN32 + len(value).to_bytes(4), value)
+    elif isinstance(value, Record) and value.__struct_config__.tag is None:
+        yield _encode_header(_ARRAY_TYPES, len(fields := structs.astuple(value)))
+        for field in fields:
+            yield from _iterate_parts(field)
+    elif isinstance(value, dict) and isinstance(next(iter(value.values()), None), Position):
+        yield _encode_header(_MAP_TYPES, len(value))
+        for key, item in value.items():
+            yield from (encode(key), *_iterate_parts(item))
+    else:
+        yield msgspec.msgpack.encode(value, enc_hook=_encode_custom_value)
+
+
+def _encode_header(types: tuple[int, int], length: int) -> bytes:
+    return bytes([types[0] + length]) if length < 16 else bytes([types[1]]) + length.to_bytes(2)
+
+
 def _encode_custom_value(value: object) -> object:
     if isinstance(value, Roster):
         return encode(value.members.changes)
-    if isinstance(value, np.ndarray) and value.dtype.kind in "biu":
-        dtype = value.dtype.newbyteorder("<")
-        return dtype.str, value.shape, value.astype(dtype, copy=False).tobytes()
+    if isinstance(value, np.ndarray):
+        return _describe_array(value)
     raise TypeError(f"the state holds a {type(value).__name__}, which has no canonical encoding")
+
+
+def _describe_array(array: NDArray[Any]) -> tuple[str, tuple[int, ...], memoryview]:
+    if array.dtype.kind not in "biu":
+        raise TypeError(f"the state holds an array of {array.dtype}, which has no canonical encoding")
+    dtype = array.dtype.newbyteorder("<")
+    return dtype.str, array.shape, np.ascontiguousarray(array, dtype).reshape(-1).view(np.uint8).data

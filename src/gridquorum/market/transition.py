@@ -31,7 +31,7 @@ from gridquorum.market.settlement.interval_end import get_settlement_due_ms, set
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve_lifecycle import advance_solve
 from gridquorum.market.solve_triggers import get_next_solve, start_due_solve
-from gridquorum.market.state import State, compute_checkpoint_root, encode_state
+from gridquorum.market.state import SnapshotParts, State, compute_checkpoint_root, list_snapshot_parts
 from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry
@@ -49,7 +49,7 @@ class Transition(NamedTuple):
     documents: tuple[Document, ...]
     state_root: Digest
     # The encoded state, if the block is a checkpoint.
-    snapshot: bytes | None
+    snapshot: SnapshotParts | None
 
     @property
     def is_checkpoint(self) -> bool:
@@ -214,19 +214,19 @@ def _seal_block(state: State, block: BlockInput, findings: Findings, parent_case
         and findings.solve_end is None
         and block.height - state.checkpoint_height >= state.roster.parameters.checkpoint_block_count
     )
-    documents, state_bytes = tuple(findings.documents), None
+    documents, parts = tuple(findings.documents), None
     if is_checkpoint:
         state = structs.replace(state, checkpoint_height=block.height, is_migrated=False)
-        state_bytes = encode_state(state)
-        root = compute_checkpoint_root(state.roster.district, state_bytes)
+        parts = list_snapshot_parts(state)
+        root = compute_checkpoint_root(state.roster.district, parts)
         if DocumentKind.STATE in outcome.document_kinds:
-            documents += (Document([state_bytes]),)
+            documents += (Document([b"".join(parts)]),)
     else:
         context = (block.height, block.term, block.time_ms, block.closes_round, sorted(block.forged_indexes))
         root = hash_record(b"state", (state.root, context, block.entries.digests, outcome))
     if DocumentKind.ROSTER in outcome.document_kinds:
         documents += (state.roster.members.document,)
-    return Transition(structs.replace(state, root=root), outcome, documents, root, state_bytes)
+    return Transition(structs.replace(state, root=root), outcome, documents, root, parts)
 
 
 def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height: int) -> Outcome:

@@ -1,6 +1,6 @@
 """The slow work that runs beside the store: writing a snapshot, and sealing an archive segment."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Final
 
@@ -57,7 +57,7 @@ class Sealing:
 class Job:
     disk: Disk
     fingerprint: Digest
-    snapshot: tuple[int, bytes] | None
+    snapshot: tuple[int, Sequence[bytes | memoryview]] | None
     archive_block_count: int
     sealing: Sealing | None
     is_complete: bool = False

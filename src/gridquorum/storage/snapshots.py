@@ -5,6 +5,7 @@ The data directory has those for a restart. Its archive directory keeps older on
 
 import posixpath
 import re
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import Final
 
@@ -38,9 +39,11 @@ def is_first_of_span(disk: Disk, height: int, archive_block_count: int) -> bool:
 
 
 def write_snapshot(
-    disk: Disk, fingerprint: Digest, height: int, state_bytes: bytes, directory: str = ""
+    disk: Disk, fingerprint: Digest, height: int, parts: Sequence[bytes | memoryview], directory: str = ""
 ) -> None:
-    payload = zstandard.compress(state_bytes, COMPRESSION_LEVEL)
+    """The state is the concatenation of `parts`."""
+    compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL).compressobj(sum(map(len, parts)))
+    payload = b"".join([*map(compressor.compress, parts), compressor.flush()])
     replace_file(disk, _get_name(height, directory), wrap_payload(payload, fingerprint))
 
 

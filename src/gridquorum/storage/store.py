@@ -79,7 +79,7 @@ class Store:
         self._make_replay_durable(replay)
         self._log = Log(self._disk, fingerprint, replay.segments, replay.log_end, limits.log_segment_bytes)
         self._staged: tuple[tuple[Batch, ...], Location] | None = None
-        self._pending_snapshot: tuple[int, bytes] | None = None
+        self._pending_snapshot: tuple[int, Sequence[bytes | memoryview]] | None = None
         self._job: Job | None = None
         self.recovered_records = self._load_voting_records()
         for name in self._disk.list_files():
@@ -165,11 +165,11 @@ class Store:
 
     # Snapshots.
 
-    def save_snapshot(self, height: int, state_bytes: bytes) -> None:
+    def save_snapshot(self, height: int, *parts: bytes | memoryview) -> None:
         """The next maintenance job writes it."""
         if height > self.height:
             raise SafetyError(f"the snapshot of height {height} is ahead of the log at height {self.height}")
-        self._pending_snapshot = (height, state_bytes)
+        self._pending_snapshot = (height, parts)
 
     def read_snapshot(self) -> tuple[int, bytes] | None:
         """The latest intact snapshot whose block is not in a gap."""
@@ -189,7 +189,7 @@ class Store:
         height = blocks[0].block.header.context.height
         _check_heights(blocks, max(height, self.height + 1))
         # The state first: the log cannot be replayed across the gap, while an early snapshot is ignored.
-        snapshots.write_snapshot(self._disk, self._fingerprint, height, state_bytes)
+        snapshots.write_snapshot(self._disk, self._fingerprint, height, [state_bytes])
         for finalized in blocks:
             self._append_commit(finalized)
         self.sync()

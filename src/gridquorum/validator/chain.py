@@ -143,7 +143,7 @@ class Chain:
                 certificate = finalization if executed is committed[-1] else None
                 self._store.commit(FinalizedBlock(executed.block, documents, certificate))
                 if executed.snapshot is not None:
-                    self._store.save_snapshot(self.height, executed.snapshot)
+                    self._store.save_snapshot(self.height, *executed.snapshot)
         self._prune()
         return committed
 

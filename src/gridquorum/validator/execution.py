@@ -18,7 +18,7 @@ class ExecutedBlock:
     state: market.State
     documents: tuple[Document, ...] = ()
     # Of a checkpoint that this release has executed.
-    snapshot: bytes | None = None
+    snapshot: tuple[bytes | memoryview, ...] | None = None
 
     @property
     def header(self) -> Header:

@@ -22,7 +22,7 @@ from gridquorum.market.metering.meter_table import (
     Meter,
     create_rows,
 )
-from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings
+from gridquorum.market.metering.readings import ACCEPTED, Violation, is_next_reading, judge_readings
 from gridquorum.market.metering.usage import METER, Deliveries, Usage, add_spans, create_usage, settle_usage
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import PublicKey, Record
@@ -30,6 +30,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, ReadingColumns
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
+from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 # The reported time of a suspended meter, for which no interval waits.
@@ -112,6 +113,10 @@ def apply_readings(
 def is_reading_pending(
     metering: Metering, meter: int, entry: Entry, unsettled_interval: int, time_ms: int
 ) -> bool:
+    if isinstance(entry.payload, Reading) and is_next_reading(
+        metering.table[meter].tolist(), entry.payload, time_ms
+    ):
+        return True
     row, reading = metering.table[[meter]], EntryTable.from_entries([entry]).read_readings()
     judge_readings(row, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
     return bool((row != metering.table[meter]).any())

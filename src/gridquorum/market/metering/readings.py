@@ -51,7 +51,7 @@ from gridquorum.market.metering.meter_table import (
 from gridquorum.market.metering.usage import END_MS, METER, SPAN_COLUMN_COUNT, START_MS
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 from gridquorum.protocol.registers import compute_step_wh
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_CLOCK_STEP_MS, MINUTE_MS, Int64Array
 
@@ -119,6 +119,13 @@ def judge_readings(
     spans = verdicts[order[verdicts[order, END_MS] > 0], :SPAN_COLUMN_COUNT]
     violations = map(_read_violation, verdicts[order[verdicts[order, _HAS_VIOLATION] > 0]].tolist())
     return Verdicts(verdicts[:, _REASON], spans, list(violations))
+
+
+def is_next_reading(meter: list[int], reading: Reading, time_ms: int) -> bool:
+    """A quick test that suffices for `judge_readings` to change `meter`, unless the reading is too early."""
+    last_sequence = meter[LINKS + (meter[LINK_COUNT] - 1) * LINK_SIZE + SEQUENCE] if meter[LINK_COUNT] else -1
+    is_recent = reading.time_ms >= max(meter[LAST_TIME_MS], time_ms - INTERVAL_MS)
+    return is_recent and reading.sequence > last_sequence and not meter[IS_SUSPENDED]
 
 
 def list_last_spans(table: Int64Array, meters: Int64Array) -> Int64Array:

@@ -12,6 +12,7 @@ from gridquorum.market.metering.metering import has_all_readings, measure_interv
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.settlement.billing import bill_interval, get_position
 from gridquorum.protocol.bills import BillsReference
+from gridquorum.protocol.column_encoding import Encoded, hash_leaves
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.merkle import Document, derive_salt
 from gridquorum.protocol.units import INTERVAL_MS
@@ -53,7 +54,8 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
     )
     overdue_sites = set(np.flatnonzero(accounts.clearing.calls.overdue_micros).tolist())
     overdue_sites.difference_update(topology.get_departed_sites(interval))
-    document = Document([encode(summary), *map(encode, bills)])
+    leaves = (encode(summary), *map(encode, bills))
+    document = Document(leaves, hash_leaves(Encoded.from_bytes(leaves)))
     return replace(
         accounts,
         cases=flag_overdue_calls(accounts.cases, overdue_sites, height),

@@ -1,0 +1,98 @@
+"""The columnar forms of admission, readings and snapshots, against plain loops and plain encodings."""
+
+import random
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum import market
+from gridquorum.market import state as state_rules
+from gridquorum.market.metering.meter_table import Meter, create_rows
+from gridquorum.market.metering.readings import is_next_reading, judge_readings
+from gridquorum.market.settlement.positions import create_empty_position
+from gridquorum.market.solve.admission import EVIDENCE_ROUND_COUNT
+from gridquorum.protocol.encoding import ZERO_DIGEST, encode
+from gridquorum.protocol.entries import parse_entry
+from gridquorum.protocol.entry_table import EntryTable
+from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.units import INTERVAL_MS
+from tests.market.district import District
+
+
+def list_expected_reasons(bids, open_round, heard_rounds, seen_bids):
+    reasons, newest_indexes = {}, {}
+    for index, bid in enumerate(bids):
+        if not 0 < bid.round <= open_round:
+            reasons[index] = Reason.WRONG_ROUND
+        elif bid in seen_bids:
+            reasons[index] = Reason.DUPLICATE
+        elif bid.round <= heard_rounds[bid.site]:
+            reasons[index] = Reason.SUPERSEDED
+        else:
+            if bid.site in newest_indexes:
+                reasons[newest_indexes[bid.site]] = Reason.SUPERSEDED
+            newest_indexes[bid.site], heard_rounds[bid.site] = index, bid.round
+        seen_bids.add(bid)
+    return reasons
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_late_and_repeated_bids_in_any_order_are_rejected_as_one_by_one(seed):
+    generator, district = random.Random(seed), District(min_round_count=10)
+    district.open_solve()
+    pool, heard_rounds, seen_bids = [], [0] * len(district.sites), set()
+    for open_round in range(1, EVIDENCE_ROUND_COUNT + 2):
+        pool += district.create_bids()
+        bid = generator.choice(pool).payload
+        entries = [district.sign(replace(bid, round=generator.choice([0, 2**59])), bid.site)]
+        entries += generator.choices(pool, k=generator.randrange(12))
+        generator.shuffle(entries)
+        bids = [entry.payload for entry in entries]
+        expected = list_expected_reasons(bids, open_round, heard_rounds, seen_bids)
+        assert {item.entry_index: item.reason for item in district.commit(entries).rejections} == expected
+        assert district.state.solve.participation.heard_rounds.tolist() == heard_rounds
+
+
+def test_one_kept_bid_does_not_keep_a_padded_block_in_memory():
+    district = District(min_round_count=10)
+    district.open_solve()
+    first, *others = district.create_bids()
+    district.commit([first] * 500)
+    district.commit(others * 100)
+    bids = district.state.solve.bids
+    for entries in (bids.entries, bids.rounds[1].entries):
+        assert sum(map(len, entries.tables)) == len(district.sites)
+        assert [entries.get_entry(site) for site in district.sites] == [first, *others]
+
+
+def test_quick_test_passes_only_readings_that_change_the_meter():
+    generator, passed_count, time_ms = random.Random(1), 0, 100 * INTERVAL_MS
+    for _ in range(100):
+        table, digest = create_rows((Meter(MeterCard("m", bytes(32), (10**6, 0))),)), ZERO_DIGEST
+        for sequence in range(2, 10):
+            reading_ms = time_ms - generator.choice([0, 0, 0, 1, INTERVAL_MS, 3 * INTERVAL_MS])
+            reading = Reading(sequence - generator.choice([0, 0, 0, 1, 2]), reading_ms, (0,) * 4, digest)
+            entry, row = parse_entry(bytes(96) + encode(reading)), table[0].tolist()
+            columns, digest = EntryTable.from_entries([entry]).read_readings(), entry.digest
+            judge_readings(table, np.zeros(1, np.int64), columns, 100, time_ms, 1)
+            if is_next_reading(row, reading, time_ms):
+                passed_count += 1
+                assert table[0].tolist() != row
+    assert passed_count > 100
+
+
+def test_snapshot_shares_the_large_arrays_and_has_the_plain_encoding():
+    district = District(50)
+    district.run_solve()
+    district.commit()
+    accounts = district.state.accounts
+    positions = accounts.positions | {0: create_empty_position(4096, (1, 1))}
+    state = replace(district.state, root=ZERO_DIGEST, accounts=replace(accounts, positions=positions))
+    expected = msgspec.msgpack.encode(state, enc_hook=state_rules._encode_custom_value)
+    assert market.encode_state(state) == expected
+    parts = [np.frombuffer(part, np.uint8) for part in state_rules.list_snapshot_parts(state)]
+    assert any(np.shares_memory(part, state.schedule.plan.power_w) for part in parts)
