@@ -13,6 +13,7 @@ from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.encoding import encode_vector32
 from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import INTERVAL_MS, VECTOR_SHAPE
@@ -163,7 +164,9 @@ class ObservedDistrict(InProcessDistrict):
             for index, entry in enumerate(block.entries)
             if index not in reasons or (reasons[index] in VECTOR_REASONS and isinstance(entry.payload, Bid))
         ]
-        outcome = market.execute_block(parent, replace(block, entries=entries)).outcome
+        outcome = market.execute_block(
+            parent, replace(block, entries=EntryTable.from_entries(entries))
+        ).outcome
         self.rejecting_round_count += 1
         self.tainted_round_count += outcome.prices != transition.outcome.prices
 

@@ -264,7 +264,7 @@ def test_need_that_the_district_cannot_meet_fails_solves_and_costs_nothing(extra
 
 @pytest.mark.parametrize("reading_delay_ms", [0, DAY_MS], ids=["readings", "no readings"])
 def test_false_shortage_pays_for_each_failed_solve_until_it_is_held(reading_delay_ms):
-    """The hospital guarantees 2,500 kW, which is within its metered range and 300 kW too much."""
+    """The hospital bids 2,500 kW, which is within its metered range and 300 kW too much."""
     district = ObservedDistrict(create_scenario(1200))
     district.add_event(SiteAttack(("hospital",), "false_shortage", at_minute=14))
     if reading_delay_ms:
@@ -276,6 +276,18 @@ def test_false_shortage_pays_for_each_failed_solve_until_it_is_held(reading_dela
     assert district.state.schedule.plan.power_w[HOSPITAL, 0].max() == 2_000_000
     charges = [sum_lines(district, site, LineKind.FAILED_SOLVE) for site in range(4)]
     assert charges == pytest.approx([failed_count * 300 / 4 * PRICE_CAP, 0, 0, 0], rel=0.02)
+
+
+@pytest.mark.parametrize(("magnitude", "max_failed_count"), [(0.52, 3), (1.0, 0)])
+def test_shell_forfeits_a_stake_for_each_solve_that_its_credit_lets_it_fail(magnitude, max_failed_count):
+    """The district can spare half of the shell's connection."""
+    attack = SiteAttack(("shell-buyer",), "false_shortage", magnitude, at_minute=14)
+    district = run_district(add_shells(create_scenario()), 6, attack)
+    failed_count = sum(record.failure is not None for record in district.solves)
+    assert max_failed_count - 1 <= failed_count <= max_failed_count
+    stake = district.state.roster.topology.required_deposits_micros[SHELL_BUYER] / 8e6
+    assert sum_lines(district, SHELL_BUYER, LineKind.FAILED_SOLVE) == failed_count * stake
+    assert district.state.accounts.credit.available_micros[SHELL_BUYER] <= (8 - failed_count) * stake * 1e6
 
 
 def test_interval_without_a_plan_has_the_usual_price_and_a_real_shortage_is_nobodys_fault():

@@ -45,8 +45,7 @@ def check_table(entry_bytes):
     table.copy_vectors(bids.indexes, power_w, np.arange(len(power_w)))
     for row, index in enumerate(bids.indexes):
         numbers = bids.sites[row], bids.solves[row], bids.rounds[row]
-        flags = bids.has_notice[row], bids.is_guaranteed[row]
-        assert entries[index].payload == Bid(*numbers, entries[index].payload.power_w, *flags)
+        assert entries[index].payload == Bid(*numbers, entries[index].payload.power_w, bids.has_notice[row])
         assert np.array_equal(power_w[row], decode_power_vector(entries[index].payload.power_w))
     for row, index in enumerate(readings.indexes):
         numbers = readings.sequences[row], readings.times_ms[row], tuple(readings.registers_wh[row])

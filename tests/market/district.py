@@ -134,10 +134,10 @@ class District:
         """As an agent does when its equipment or its forecast has changed."""
         return self.commit([self.sign(SolveRequest(site, self.height), site)])
 
-    def create_bid(self, site, power_w=None, is_guaranteed=True):
+    def create_bid(self, site, power_w=None):
         solve = self.outcome.open_solve
         power_w = self.compute_answer(site) if power_w is None else np.broadcast_to(power_w, VECTOR_SHAPE)
-        bid = Bid(site, solve.solve, solve.round, encode_power_vector(power_w), is_guaranteed=is_guaranteed)
+        bid = Bid(site, solve.solve, solve.round, encode_power_vector(power_w))
         return self.sign(bid, site)
 
     def create_bids(self, excluded=()):

@@ -150,26 +150,28 @@ def create_tight_district():
     return district
 
 
-def run_with_firm_bid(district, power_w, is_guaranteed=False):
-    return district.run_solve(
-        lambda: [*district.create_bids([SITE]), district.create_bid(SITE, power_w, is_guaranteed)]
-    )
+def run_with_firm_bid(district, power_w):
+    return district.run_solve(lambda: [*district.create_bids([SITE]), district.create_bid(SITE, power_w)])
 
 
-def test_infeasible_solve_is_retried_without_the_bids_that_have_no_guarantee():
+def test_infeasible_solve_is_retried_at_the_metered_range():
     district = create_tight_district()
     last_row_w = district.get_schedule_w()[SITE]
     district.open_solve()
-    deadline_ms, limits = district.state.solve.task.deadline_ms, district.get_request(2).limits
+    deadline_ms = district.state.solve.task.deadline_ms
     end = run_with_firm_bid(district, LIMIT_W)
     assert (end.failure.cause, end.failure.sites[0], end.is_retried) == (FailureCause.INFEASIBLE, SITE, True)
     assert district.state.solve.task.deadline_ms == deadline_ms
-    assert district.get_request(2).limits == limits, "the retry limits no other site"
+    plausible_w = last_row_w[0].max() * 5 // 4 + 10_000
+    assert district.get_request(SITE).limits.allowed[0] == Bounds(plausible_w, LIMIT_W)
+    assert district.get_request(2).limits.allowed[0].max_supply_w == LIMIT_W, "standby plant stays available"
+    assert district.state.accounts.penalties.due_micros == {}
 
-    # It is too late for a guarantee.
-    assert run_with_firm_bid(district, LIMIT_W, is_guaranteed=True).failure is None
+    # Now the same bid is a violation, which suspends the site's credit, so the next solve needs no retry.
+    assert run_with_firm_bid(district, LIMIT_W).failure is None
     assert np.array_equal(district.get_schedule_w()[SITE], np.roll(last_row_w, -1, axis=1))
-    assert district.state.accounts.claims == ()
+    assert bid_once(district, LIMIT_W, True).flags[0].rule == "beyond_limit"
+    assert run_with_firm_bid(district, LIMIT_W).failure is None
 
 
 def create_radial_district():
@@ -182,47 +184,48 @@ def create_radial_district():
     return district
 
 
-@pytest.mark.parametrize("power_w", [360_000, LIMIT_W], ids=["within the metered range", "beyond it"])
-@pytest.mark.parametrize(
-    ("is_guaranteed", "is_suspended", "is_held"),
-    [(True, False, False), (False, False, True), (True, True, True)],
-)
-def test_only_a_guaranteed_bid_of_a_site_in_good_standing_fails_a_solve(
-    power_w, is_guaranteed, is_suspended, is_held
-):
+def test_solve_is_retried_only_once_and_holds_no_responsive_site():
     district = create_radial_district()
-    district.open_solve()
-    credit = suspend_credit(district.state.accounts.credit, [SITE] * is_suspended, district.get_interval())
-    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
-    end = run_with_firm_bid(district, [[power_w], [0]], is_guaranteed)
-    assert (end.failure.sites[0], end.is_retried) == (SITE, is_held)
-    assert len(district.state.accounts.claims) == (not is_held)
-    if is_held:
-        assert run_with_firm_bid(district, [[power_w], [0]], is_guaranteed).failure is None
-        assert [row.is_held for row in district.get_rows()] == [site == SITE for site in district.sites]
-
-
-def test_site_that_was_silent_before_the_retry_needs_a_guarantee_in_it():
-    district = create_radial_district()
-
-    def create_bids(site):
-        return [*district.create_bids([3, 4]), district.create_bid(site, [[LIMIT_W], [0]], False)]
-
-    assert district.run_solve(lambda: create_bids(3)).is_retried
-    assert district.run_solve(lambda: create_bids(4)).failure is None
-
-
-def test_solve_is_retried_only_once_and_holds_no_site_whose_need_has_risen():
-    district = create_radial_district()
-    district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = 500_000
-
-    def create_bids():
-        return [*district.create_bids([3]), district.create_bid(3, [[LIMIT_W], [0]], False)]
-
-    assert district.run_solve(create_bids).is_retried
-    end = district.run_solve(create_bids)
+    assert run_with_firm_bid(district, [[LIMIT_W], [0]]).is_retried
+    end = run_with_firm_bid(district, [[385_000], [0]])
     assert (end.failure.sites[0], end.is_retried, district.state.schedule.plan.solve) == (SITE, False, 1)
     assert district.state.accounts.penalties.due_micros == {}
+
+
+def sign_with_notices(district):
+    bids = (entry.payload for entry in district.create_bids())
+    return [district.sign(replace(bid, has_notice=True), bid.site) for bid in bids]
+
+
+@pytest.mark.parametrize(("deposit_count", "expected_count"), [(1, 8), (2, 16)])
+def test_need_beyond_the_metered_range_fails_one_solve_for_each_stake(deposit_count, expected_count):
+    """SITE has drawn 100 kW, and needs 500 kW for one interval, 20 hours ahead."""
+    district = create_radial_district()
+    give_history(district, deposit_count * DEPOSIT_MICROS)
+    for _ in range(expected_count + 1):
+        column = FIRST_INTERVAL + 80 - district.open_solve().first_interval
+        need_w = np.where(np.arange(HORIZON) == column, 500_000, METERED_W)
+        district.lower_w[SITE, 0] = district.upper_w[SITE, 0] = need_w
+        end = district.run_solve(lambda: sign_with_notices(district))
+        assert end.failure.sites[0] == SITE
+    assert (len(district.state.accounts.claims), end.is_retried) == (expected_count, True)
+    assert district.run_solve().failure is None
+    assert district.get_schedule_w()[SITE, 0].max() == PLAUSIBLE_W
+
+
+def test_supply_beyond_the_metered_range_is_never_backed():
+    district = create_radial_district()
+    assert run_with_firm_bid(district, [[0] * 95 + [-100_000], [0] * 96]).is_retried
+
+
+def test_retry_holds_a_suspended_site_within_its_metered_range():
+    district = create_radial_district()
+    district.open_solve()
+    credit = suspend_credit(district.state.accounts.credit, [SITE], district.get_interval())
+    district.state = replace(district.state, accounts=replace(district.state.accounts, credit=credit))
+    assert run_with_firm_bid(district, [[360_000], [0]]).is_retried
+    assert run_with_firm_bid(district, [[360_000], [0]]).failure is None
+    assert district.get_rows()[SITE].is_held
 
 
 def test_violator_does_not_make_a_retry_restore_withdrawn_supply():

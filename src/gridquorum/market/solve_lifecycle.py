@@ -9,6 +9,7 @@ from gridquorum.market.arrays import stack_bounds
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import open_correction, plan_correction, relax_correction
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
+from gridquorum.market.credit.claims import find_backed_sites
 from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges, find_suspended_sites
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
@@ -16,7 +17,7 @@ from gridquorum.market.margins import compute_margins
 from gridquorum.market.schedule import Correction, amend_plan, compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable
-from gridquorum.market.solve.failures import describe_failure, find_unbacked_sites
+from gridquorum.market.solve.failures import compute_claimed_energy, describe_failure, plan_containment
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
 from gridquorum.market.solve.requests import encode_terms
@@ -71,8 +72,6 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
     current = current.reject(np.full(len(current), not block.closes_round), Reason.WRONG_ROUND, findings)
     if solve is None:
         return state
-    if solve.task.unbacked_sites is not None:
-        current = current.reject(~current.is_guaranteed, Reason.CONTAINED, findings)
     if block.closes_round and not solve.has_ended:
         solve = close_round(solve, current, state.roster, block.check_signatures, findings)
     if solve.has_ended:
@@ -91,8 +90,10 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     limits = compute_bid_ranges(
         topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
     )
-    if task.unbacked_sites is not None:
-        limits = structs.replace(limits, held_w=np.minimum(limits.held_w, limits.metered_w))
+    contained_sites = get_quarantined_sites(cases)
+    if task.containment is not None:
+        limits = limits.remove_excess(task.containment.is_narrowed)
+        contained_sites += task.containment.held_sites
     errors_w = state.accounts.metering.flow_errors_w
     margins = compute_margins(topology, list_limits(state, task.first_interval), errors_w, task.shift_w)
     margins = margins if task.has_margins else margins.remove()
@@ -120,7 +121,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             task.first_interval,
             margins.create_zones(topology),
         ),
-        bids=bids.contain_sites(get_quarantined_sites(cases) + (task.unbacked_sites or [])),
+        bids=bids.contain_sites(contained_sites),
         participation=Participation.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
@@ -193,18 +194,20 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
     if task.correction is not None:
         state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
-    if task.unbacked_sites is None:
-        is_suspended = find_suspended_sites(state.accounts.credit, block.time_ms // INTERVAL_MS)
-        if (sites := find_unbacked_sites(solve, is_suspended, tolerance_w)) is not None:
-            return _open_solve(state, block, structs.replace(task, unbacked_sites=sites))
     if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
         return _open_solve(state, block, structs.replace(task, has_margins=False))
+    accounts, claimed_qwh = state.accounts, compute_claimed_energy(solve, tolerance_w)
+    if task.containment is None:
+        is_backed = find_backed_sites(state.roster.topology, accounts.credit, accounts.claims, claimed_qwh)
+        is_suspended = find_suspended_sites(accounts.credit, block.time_ms // INTERVAL_MS)
+        if containment := plan_containment(solve, is_backed, is_suspended, tolerance_w):
+            return _open_solve(state, block, structs.replace(task, containment=containment))
     if task.shift_w.any():
         return _open_solve(
             state, block, structs.replace(task, shift_w=_drop_shift(task.shift_w, failure.market))
         )
-    bids = solve.bids
-    accounts = record_failure(state.accounts, failure, task.first_interval, bids.answers.power_w, bids.held_w)
+    vectors_w = solve.bids.answers.power_w, solve.bids.held_w
+    accounts = record_failure(accounts, failure, task.first_interval, *vectors_w, claimed_qwh > 0)
     return structs.replace(state, accounts=accounts)
 
 

@@ -192,9 +192,7 @@ def _sort_entries(roster: Roster, block: BlockInput, findings: Findings) -> _Sor
     for index in (*block.forged_indexes, *bids.indexes[is_signed[bids.indexes] & ~has_key].tolist()):
         reason = Reason.WRONG_KEY if is_signed[index] else Reason.BAD_SIGNATURE
         findings.reject(index, roster.get_site(table[index].public_key), reason)
-    submissions = Submissions(
-        table, bids.indexes, bids.sites, bids.solves, bids.rounds, bids.has_notice, bids.is_guaranteed
-    )
+    submissions = Submissions(table, bids.indexes, bids.sites, bids.solves, bids.rounds, bids.has_notice)
     if block.forged_indexes:
         readings = readings.select(is_signed[readings.indexes])
     entries = _SortedEntries(submissions.select(is_signed[bids.indexes] & has_key), readings, [], [])

@@ -19,7 +19,7 @@ ByteArray = NDArray[np.uint8]
 
 # The columns of an entry's row. Its field is a bid's vector, or a reading's previous digest.
 START, SIZE, KIND, FIELD_OFFSET, FIELD_SIZE, FIRST_NUMBER = range(6)
-SITE, SOLVE, ROUND, HAS_NOTICE, IS_GUARANTEED = range(FIRST_NUMBER, FIRST_NUMBER + 5)
+SITE, SOLVE, ROUND, HAS_NOTICE = range(FIRST_NUMBER, FIRST_NUMBER + 4)
 # A reading has six numbers.
 COLUMN_COUNT: Final = FIRST_NUMBER + 6
 # An entry's KIND is its payload's tag.
@@ -82,15 +82,14 @@ def _scan_bid(data: ByteArray, start: int, end: int, row: Int64Array) -> bool:
     if offset + 3 > end or data[offset] != _BIN16:
         return False
     row[FIELD_OFFSET], row[FIELD_SIZE] = offset + 3 - start, 256 * data[offset + 1] + data[offset + 2]
-    # The flags follow, unless they are left at their defaults.
+    # The notice follows, unless it is left at its default.
     flag_count = end - offset - 3 - row[FIELD_SIZE]
-    if flag_count < 0 or flag_count > 2 or data[start + PAYLOAD_OFFSET] != _FIXARRAY + 5 + flag_count:
+    if flag_count < 0 or flag_count > 1 or data[start + PAYLOAD_OFFSET] != _FIXARRAY + 5 + flag_count:
         return False
-    for index in range(flag_count):
-        flag = data[end - flag_count + index]
-        if flag < _FALSE or flag > _TRUE:
+    if flag_count:
+        if data[end - 1] < _FALSE or data[end - 1] > _TRUE:
             return False
-        row[HAS_NOTICE + index] = flag - _FALSE
+        row[HAS_NOTICE] = data[end - 1] - _FALSE
     return bool(row[FIELD_SIZE] >= VECTOR32_SIZE and row[FIELD_SIZE] <= MAX_POWER_VECTOR_SIZE)
 
 

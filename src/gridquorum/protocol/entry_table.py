@@ -23,7 +23,7 @@ from gridquorum.protocol.entry_scanner import (
     FIELD_OFFSET,
     FIELD_SIZE,
     FIRST_NUMBER,
-    IS_GUARANTEED,
+    HAS_NOTICE,
     KIND,
     READING,
     SITE,
@@ -51,7 +51,6 @@ class BidColumns(NamedTuple):
     solves: Int64Array
     rounds: Int64Array
     has_notice: BoolArray
-    is_guaranteed: BoolArray
     public_keys: ByteArray
 
 
@@ -138,9 +137,9 @@ class EntryTable(Sequence[Entry]):
 
     def read_bids(self) -> BidColumns:
         rows = self.rows[indexes := self.find_kind(BID)]
-        sites, solves, rounds, notices, guarantees = rows[:, SITE : IS_GUARANTEED + 1].T.copy()
+        sites, solves, rounds, notices = rows[:, SITE : HAS_NOTICE + 1].T.copy()
         keys = self._gather_bytes(rows[:, START], SIGNATURE_OFFSET)
-        return BidColumns(indexes, sites, solves, rounds, notices > 0, guarantees > 0, keys)
+        return BidColumns(indexes, sites, solves, rounds, notices > 0, keys)
 
     def copy_vectors(self, indexes: Int64Array, power_w: Int64Array, target_rows: Int64Array) -> None:
         """Decode the vectors of the bids at `indexes` into the distinct `target_rows` of `power_w`."""
@@ -197,7 +196,7 @@ def _fill_row(row: Int64Array, entry: Entry) -> None:
     row[KIND] = cast(int, (payload := entry.payload).__struct_config__.tag)
     if isinstance(payload, Bid):
         field = payload.power_w
-        numbers = [payload.site, payload.solve, payload.round, payload.has_notice, payload.is_guaranteed]
+        numbers = [payload.site, payload.solve, payload.round, payload.has_notice]
     elif isinstance(payload, Reading):
         field, numbers = payload.previous_digest, [payload.sequence, payload.time_ms, *payload.registers_wh]
     else:

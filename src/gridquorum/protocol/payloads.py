@@ -30,8 +30,6 @@ class Bid(Record, frozen=True, tag=1):
     power_w: PowerVector
     # The site declares that the vector exceeds its metered range, and so draws on its credit.
     has_notice: bool = False
-    # The site vouches that the vector is its real need, and prefers a failed solve to a held row.
-    is_guaranteed: bool = False
 
 
 class Fallback(Record, frozen=True, tag=2):

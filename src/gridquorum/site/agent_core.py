@@ -125,8 +125,7 @@ class AgentCore:
         """The notice is part of the bid, so it cannot come too late."""
         limits_w = self._unannounced_w
         has_notice = limits_w is not None and bool(((power_w < limits_w[0]) | (power_w > limits_w[1])).any())
-        # The local problem has the site's real constraints, so a held row could be one that it cannot follow.
-        bid = Bid(self.site, solve.solve, solve.round, encode_power_vector(power_w), has_notice, True)
+        bid = Bid(self.site, solve.solve, solve.round, encode_power_vector(power_w), has_notice)
         return [self.sign_payload(bid)]
 
     def sign_payload(self, payload: Payload) -> Entry:

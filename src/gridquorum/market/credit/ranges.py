@@ -34,7 +34,7 @@ MIN_TESTED_PERCENT_OF_CONNECTION: Final = 10
 MISS_SCORE: Final = 8
 EXCESS_SCORE_LIMIT: Final = 2 * MISS_SCORE
 RESTART_SCORE: Final = 24 * MISS_SCORE
-# After a violation or a false guarantee, a site has no excess for this long, and a retry may hold it.
+# After a violation or a false claim, a site has no excess for this long, and a retry may hold it.
 SUSPENSION_INTERVAL_COUNT: Final = HORIZON
 
 
@@ -65,6 +65,10 @@ class BidRanges(Struct, frozen=True):
         has_excess = find_excesses(range_w, self.metered_w.take(sites, 0))
         is_undeclared = has_excess & ~(has_notice | self.is_new[sites])
         return find_excesses(range_w, self.allowed_w.take(sites, 0)), is_undeclared
+
+    def remove_excess(self, is_removed: Mask) -> "BidRanges":
+        allowed_w = np.where(is_removed, self.metered_w, self.allowed_w)
+        return replace(self, allowed_w=allowed_w, held_w=np.minimum(self.held_w, allowed_w))
 
 
 def create_credit(collateral_micros: Int64Array) -> Credit:

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR
+from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.cases import (
     Approvals,
     Cases,
@@ -172,7 +173,12 @@ def record_bid_flags(
 
 
 def record_failure(
-    accounts: Accounts, failure: SolveFailure, first_interval: int, power_w: Int64Array, held_w: Int64Array
+    accounts: Accounts,
+    failure: SolveFailure,
+    first_interval: int,
+    power_w: Int64Array,
+    held_w: Int64Array,
+    is_staked: Mask,
 ) -> Accounts:
     """`power_w` has the last vectors of a solve that was infeasible, and is not retried."""
     market, interval = failure.market, failure.interval
@@ -182,7 +188,15 @@ def record_failure(
     position = accounts.positions.get(interval)
     positions_w = position.power_w[:, market] if position else np.zeros_like(bids_w)
     claim = Claim(
-        first_interval, interval, market, failure.imbalance_w, bids_w, positions_w, held_w, failure.feeder
+        first_interval,
+        interval,
+        market,
+        failure.imbalance_w,
+        bids_w,
+        positions_w,
+        held_w,
+        is_staked,
+        failure.feeder,
     )
     return replace(accounts, claims=record_claim(accounts.claims, claim))
 

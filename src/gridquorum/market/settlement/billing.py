@@ -67,6 +67,11 @@ def bill_interval(
     draft.hold_money(cases)
 
     clearing = record_trades(topology, accounts.clearing, position, metered_w, draft, reference_prices)
+    # A forfeited stake stays locked for the rest of the period.
+    losses_micros = clearing.settled_losses_micros.copy()
+    for liability in liabilities:
+        losses_micros[liability.site] += liability.forfeit_micros
+    clearing = replace(clearing, settled_losses_micros=losses_micros)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
     clearing, default_micros = clearing_rules.clear_period(
         parameters, clearing, accounts.funds.default_fund_micros
@@ -136,8 +141,10 @@ def bill_interval(
 
 
 def _charge_liabilities(topology: Topology, liabilities: Sequence[Liability]) -> Counter[int]:
-    """Each failed solve costs its missing energy at the price cap, and at least a violation's fee."""
+    """Each failed solve costs its missing energy at the price cap, and at least the stake or a fee."""
     cap, charges_micros = topology.members.parameters.billing.price_cap_micros_per_kwh, Counter[int]()
-    for site, power_w, _ in liabilities:
-        charges_micros[site] += max(power_w * cap // QWH_PER_KWH, compute_fee_micros(topology, site))
+    for site, power_w, _, forfeit_micros in liabilities:
+        charges_micros[site] += max(
+            power_w * cap // QWH_PER_KWH, forfeit_micros, compute_fee_micros(topology, site)
+        )
     return charges_micros

@@ -5,9 +5,9 @@ from typing import Final
 import numpy as np
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.credit.ranges import clip_to_range
+from gridquorum.market.credit.ranges import DRAW, clip_to_range, measure_range
 from gridquorum.market.exchange.weights import SCARCITY_PRICE
-from gridquorum.market.solve.solve import Solve
+from gridquorum.market.solve.solve import Containment, Solve
 from gridquorum.protocol.outcome import FailureCause, SolveFailure
 from gridquorum.protocol.units import Int64Array
 
@@ -15,23 +15,33 @@ from gridquorum.protocol.units import Int64Array
 MAX_NAMED_SITE_COUNT: Final = 64
 
 
-def find_unbacked_sites(solve: Solve, is_suspended: Mask, tolerance_w: int) -> list[int] | None:
-    """Return the sites that a retry should hold; None if that cannot help, or dropping the shift could.
+def plan_containment(
+    solve: Solve, is_backed: Mask, is_suspended: Mask, tolerance_w: int
+) -> Containment | None:
+    """Return None if nothing that a retry may remove adds to the imbalance, or if the shift could end it.
 
-    A false need and a real one have the same vectors, so a guaranteed bid stands, and `credit/claims.py`
-    charges it if it proves false. The guarantee of a suspended site counts only where it does no harm.
+    A small excess suffices: a site that keeps it in the retry is a violator, and is held at its last row.
     """
     bids, excess_w = solve.bids, _find_failing_excesses(solve, tolerance_w)
     signs = np.sign(excess_w)
-    added_w = bids.answers.power_w - clip_to_range(bids.held_w, bids.limits.metered_w)
-    is_adding = (added_w * solve.exchange.zones.spread_signs(signs)).max((1, 2)) > tolerance_w
-    is_unbacked = ~bids.entries.find_guaranteed() | (is_suspended & is_adding)
+    site_signs = solve.exchange.zones.spread_signs(signs)
+    is_narrowed = np.stack(((signs < 0).any((0, 2)), (signs > 0).any((0, 2))), -1)
+    is_narrowed = np.repeat(is_narrowed[None], solve.site_count, 0)
+    is_narrowed[is_backed, :, DRAW] = False
+    has_excess = (measure_range(_compute_excess(solve, site_signs) * site_signs) * is_narrowed).any()
+    is_held = is_suspended & (((bids.answers.power_w - bids.held_w) * site_signs).max((1, 2)) > tolerance_w)
     exceeds_shift = signs[1:].any() or ((excess_w[0] + solve.task.shift_w) * signs[0] > tolerance_w).any()
-    if not (exceeds_shift and (is_unbacked & is_adding).any()):
+    if not (exceeds_shift and (has_excess or is_held.any())):
         return None
-    # A silent site may still return, so the retry only clips its held vector.
-    sites: list[int] = np.flatnonzero(is_unbacked & (bids.accepted_rounds > 0)).tolist()
-    return sites
+    return Containment(is_narrowed, np.flatnonzero(is_held).tolist())
+
+
+def compute_claimed_energy(solve: Solve, tolerance_w: int) -> Int64Array:
+    """Return by site the missing energy, in qWh, that it has bid to draw beyond its metered range."""
+    missing_w = _find_failing_excesses(solve, tolerance_w).clip(0)
+    excess_w = _compute_excess(solve, solve.exchange.zones.spread_signs(np.sign(missing_w)))
+    # A silent site claims nothing.
+    return np.asarray(np.minimum(excess_w, missing_w.max(0)).sum((1, 2)) * (solve.bids.accepted_rounds > 0))
 
 
 def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:

@@ -40,6 +40,14 @@ class CorrectionTask(Struct, frozen=True):
     is_single_interval: bool = False
 
 
+class Containment(Struct, frozen=True):
+    """What the retry of an infeasible solve removes."""
+
+    # By site, market and direction: where only the metered range may be bid.
+    is_narrowed: Mask
+    held_sites: list[int]
+
+
 class Task(Struct, frozen=True):
     """What to solve. The sites' vectors are to sum to shift_w. A retry keeps both deadlines."""
 
@@ -48,8 +56,7 @@ class Task(Struct, frozen=True):
     shift_w: Int64Array
     closing_deadline_ms: int
     deadline_ms: int
-    # In the retry that admits only guaranteed bids: the sites that it holds from the start.
-    unbacked_sites: list[int] | None = None
+    containment: Containment | None = None
     # False in a retry, since a margin gives way before planning stops.
     has_margins: bool = True
     correction: CorrectionTask | None = None

@@ -11,7 +11,6 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.block import Findings
 from gridquorum.protocol.encoding import VECTOR32_SIZE
 from gridquorum.protocol.entries import Entry
-from gridquorum.protocol.entry_scanner import IS_GUARANTEED
 from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import Int64Array
@@ -29,7 +28,6 @@ class Submissions(Struct, frozen=True):
     solves: Int64Array
     rounds: Int64Array
     has_notice: Mask
-    is_guaranteed: Mask
 
     def __len__(self) -> int:
         return len(self.indexes)
@@ -68,12 +66,6 @@ class SiteEntries(Struct, frozen=True):
         """Yield each table with the sites whose entries it has."""
         for number, table in enumerate(self.tables, 1):
             yield table, np.flatnonzero(self.table_numbers == number)
-
-    def find_guaranteed(self) -> Mask:
-        is_guaranteed = np.zeros(len(self.indexes), np.bool_)
-        for table, sites in self.iterate_tables():
-            is_guaranteed[sites] = table.rows[self.indexes[sites], IS_GUARANTEED]
-        return is_guaranteed
 
     def add(self, submissions: Submissions) -> "SiteEntries":
         """The sites of `submissions` are distinct. Their earlier entries are replaced."""

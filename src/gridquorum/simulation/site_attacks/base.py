@@ -50,9 +50,6 @@ class Round:
 class SiteAdversary:
     """The base class changes nothing."""
 
-    # Whether the vectors that it invents have a guarantee, with which they can fail a solve at its expense.
-    is_guaranteed = False
-
     def __init__(self, event: SiteAttack, core: AgentCore) -> None:
         self.event, self.core = event, core
         lower_w, upper_w = stack_bounds([core.genesis.sites[core.site].bounds])
@@ -96,6 +93,5 @@ class SiteAdversary:
             current.solve.round,
             encode_power_vector(vector_w),
             has_notice,
-            self.is_guaranteed,
         )
         return [Outgoing(self.core.sign_payload(bid))]

@@ -26,8 +26,6 @@ class MissingNotice(SiteAdversary):
 class FalseShortage(SiteAdversary):
     """Signs exactly what a site would whose need has risen to `magnitude` times its allowed draw."""
 
-    is_guaranteed = True
-
     def replace_bid(self, current: Round) -> list[Outgoing]:
         return self.sign_vector(current, self.event.magnitude * self.get_allowed_limits(current)[1])
 

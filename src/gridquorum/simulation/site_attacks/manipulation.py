@@ -25,8 +25,6 @@ class _Manipulator(SiteAdversary):
 class FalseCost(_Manipulator):
     """Bids as if all of its costs were higher by `magnitude` times their true value."""
 
-    is_guaranteed = True
-
     def replace_bid(self, current: Round) -> list[Outgoing]:
         reference_w, step_w, prices = current.decode_inputs()
         factor = 1 + abs(self.event.magnitude)
@@ -66,7 +64,6 @@ class Collude(PhantomAhead):
 class FakeOutage(PhantomAhead):
     """Asks for a solve as in an outage, and withdraws `magnitude` of its supply in the last hour."""
 
-    is_guaranteed = True
     _has_requested = False
 
     def begin_solve(self, current: Round) -> list[Outgoing]:
