@@ -29,6 +29,7 @@ from gridquorum.site.specification import (
     SiteSpecification,
 )
 from tests.attacks.payments import compute_payments
+from tests.attacks.provoked_corrections import ASKED_PRICE, ATTACKS, Attack, run_attack
 from tests.attacks.shells import add_shells
 from tests.attacks.test_money import PRICE_CAP, TARIFF, run_district, sum_lines
 from tests.market.metered_district import START, START_INTERVAL
@@ -206,3 +207,11 @@ def test_grid_limit_varies_by_interval_and_its_rent_follows():
     import_kw = [-bills[GRID].scheduled_w[ELECTRICITY] / 1000 for _, bills in district.bills]
     assert import_kw == pytest.approx([1800, 1800, 1600, 1600, 1800], abs=10)
     assert sum_lines(district, GRID, LineKind.RENT) == pytest.approx(2 * 400 * (0.5 - TARIFF), rel=0.05)
+
+
+@pytest.mark.parametrize("name", ["site meter", "both meters", "real step", "limit meter, silent site"])
+def test_coalition_gains_little_or_nothing_by_selling_a_correction_that_it_provokes(name):
+    honest, attack = run_attack("feeder", Attack(), 600), ATTACKS[name]
+    gains = honest.costs - run_attack("feeder", attack, 70).costs
+    # The limit's own meter is believed within the meters' tolerances, which is 36 kW for 10 minutes.
+    assert gains[:2].sum() < (6 * ASKED_PRICE if attack.is_plant_silent else 0)

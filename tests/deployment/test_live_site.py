@@ -133,6 +133,8 @@ def test_any_change_of_a_grid_limit_within_the_plan_asks_for_a_solve(root):
     assert not forecasts.accept("test", create_forecast(START, 2000), START)
     assert forecasts.accept("test", create_forecast(START + 80, 1990, row_count=4), START)
     assert list(forecasts.forecast.get_series("base", START + 79, 6)) == [2000, *[1990] * 4, 2000]
+    assert forecasts.accept("test", create_forecast(START, 1500, row_count=1), START)
+    assert list(forecasts.forecast.get_series("base", START, 2)) == [1500, 2000]
 
 
 def test_forecast_that_cannot_be_planned_is_not_stored(setup, monkeypatch):

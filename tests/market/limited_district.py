@@ -36,7 +36,8 @@ def create_limited_scenario(kind, devices=(DEPOT,), plant_kw=600, **keys):
     """Prices rise through the day. `kind` is the limit of LIMIT_KW."""
     scenario, grid_kw = create_scenario([1], **keys), LIMIT_KW if kind == "grid" else 5 * LIMIT_KW
     scenario.forecast.columns["price"] = np.tile(np.linspace(0.1, 0.3, 96), 3)
-    grid = Grid(max_import_kw=grid_kw, max_export_kw=grid_kw, import_price="price", export_price=0.05)
+    scenario.forecast.columns["contract"] = np.full(288, float(grid_kw))
+    grid = Grid(max_import_kw="contract", max_export_kw=grid_kw, import_price="price", export_price=0.05)
     plant, connection = (
         FixedLoad(market="electricity", profile=1.0, scale_kw=plant_kw),
         ConnectionLimits(2000, 2000),

@@ -16,6 +16,9 @@ from gridquorum.simulation.events import LoadStep, SiteSilent, SiteSlow
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from gridquorum.simulation.scenario_feeders import FlowLimits
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.records import SiteRecord
+from gridquorum.site.live.optimizer import OptimizerPlanner
 from tests.market.limited_district import (
     BATTERY,
     DEPOT,
@@ -280,3 +283,86 @@ def test_an_infeasible_later_interval_does_not_stop_a_correction(kind):
     assert np.array_equal(new.prices[..., 1:], old.prices[..., :-1])
     assert LIMIT_KW - 8 < list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW
     assert not district.flags
+
+
+@pytest.mark.parametrize(("limit_kw", "mean_kw"), [(900, (892, 900)), (300, (400, 450))])
+def test_a_lowered_contract_takes_effect_at_once(limit_kw, mean_kw):
+    """The second is out of reach: the district has drawn 1,000 kW for 5 minutes, and needs 100 kW."""
+    district = run_until(start_district("grid", (DEPOT, BATTERY)), 20)
+    agent, forecast = district.agents[GRID], copy.deepcopy(district.agents[GRID].planner.forecast)
+    forecast.columns["contract"][1] = limit_kw
+    agent.controller.set_forecast(forecast, is_material=True)
+    run_until(district, 20.2)
+    assert get_excess_kw(district) < limit_kw - LIMIT_KW
+    assert mean_kw[0] < list_imports_kw(run_until(district, 30.1))[1] <= mean_kw[1]
+
+
+class CurtailingPlant:
+    """A load of 400 kW that is worth 0.8 per kWh."""
+
+    def start_solve(self, first_interval, lower_kw, upper_kw):
+        max_kw = np.minimum(upper_kw, [[400], [0]])
+        return lambda reference_kw, step_kw, prices: (reference_kw + step_kw * (0.8 - prices)).clip(0, max_kw)
+
+    def start_correction(self, first_interval, lower_kw, upper_kw, fraction):
+        return self.start_solve(first_interval, lower_kw, upper_kw)
+
+    def compute_fallback(self, first_interval):
+        return np.tile([[400.0], [0]], 96)
+
+    def adopt_schedule(self, first_interval, power_kw):
+        self.adopted = first_interval, power_kw
+
+
+def test_a_site_s_own_optimizer_is_dispatched_and_keeps_its_power_after_a_restart():
+    def create_controller(record):
+        planner = OptimizerPlanner(scenario.sites[FLEXIBLE_SITE], scenario.forecast, interval, optimizer)
+        planner.account_unit_value = agent.planner.account_unit_value
+        return Controller(planner, [], record, interval)
+
+    def follow_optimizer(*_):
+        if hasattr(optimizer, "adopted"):
+            first_interval, power_kw = optimizer.adopted
+            district.physics.buildings.adopt_set_points(
+                FLEXIBLE_SITE, first_interval, np.rint(1000 * power_kw)
+            )
+
+    scenario, optimizer = create_limited_scenario("grid", (), events=(create_step(300),)), CurtailingPlant()
+    district, interval = InProcessDistrict(scenario, on_block=follow_optimizer), scenario.start_interval
+    agent = district.agents[FLEXIBLE_SITE]
+    agent.controller = create_controller(SiteRecord())
+    agent.planner = agent.controller.planner
+    district.submit(agent.update_fallback())
+    run_until(district, 21)
+    interval += 1
+    assert optimizer.adopted[0] == interval
+    power_kw = optimizer.adopted[1][0, 0]
+    assert power_kw == pytest.approx(95, abs=5)
+    del optimizer.adopted
+    create_controller(copy.deepcopy(agent.controller.update_record()))
+    assert optimizer.adopted[1][0, 0] == power_kw
+    assert LIMIT_KW - 8 < list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW
+
+
+def test_a_step_behind_a_silent_meter_is_corrected_at_that_site_s_cost():
+    district = run_until(start_district("feeder", (DEPOT, BATTERY), events=(create_step(300),)), 16)
+    advance = district.physics.advance
+    district.physics.advance = lambda time_ms: [item for item in advance(time_ms) if item.meter != PLANT]
+    run_until(district, 20.3)
+    assert get_excess_kw(district) < 5
+    # The meters' tolerances explain the rest.
+    assert 760_000 < district.state.schedule.plan.power_w[PLANT, 0, 0] <= 800_000
+
+
+def test_a_drift_solve_gives_way_to_the_correction_of_the_same_step():
+    district = run_until(start_district("grid", (DEPOT, BATTERY), events=(create_step(300, 20.2),)), 20.1)
+    advance, solve_count = district.physics.advance, len(district.solve_ends)
+
+    def delay_grid_meter(time_ms):
+        for item in advance(time_ms):
+            district.submit(item.entry, 2500 * (item.meter == GRID))
+        return []
+
+    district.physics.advance = delay_grid_meter
+    run_until(district, 21, spacing_s=1)
+    assert [end.trigger for end in district.solve_ends[solve_count:]] == [Trigger.CORRECTION]

@@ -10,9 +10,9 @@ from gridquorum.protocol.units import INTERVAL_MS
 START_MS = 2_000_000 * INTERVAL_MS
 
 
-def sign_load(power_w, phase_ms=0, resolution_wh=1, first_wh=NARROW_REGISTER_MODULUS - 5_000):
+def sign_load(power_w, phase_ms=0, resolution_wh=1, first_wh=NARROW_REGISTER_MODULUS - 5_000, **options):
     """Sample a load with one power per second. Return the signed samples, and when each was selected."""
-    policy, signed = SigningPolicy(30_000, resolution_wh=resolution_wh), []
+    policy, signed = SigningPolicy(30_000, resolution_wh=resolution_wh, **options), []
     for second, energy_wh in enumerate(np.cumsum([0, *power_w]) / 3600):
         register_wh = (first_wh + int(energy_wh) // resolution_wh * resolution_wh) % NARROW_REGISTER_MODULUS
         time_ms = START_MS + phase_ms + 1000 * second
@@ -52,6 +52,13 @@ def test_fluctuating_load_settles_at_a_bounded_rate_and_still_reports_a_large_st
     signed = sign_load(power_w)
     assert sum(1800 <= second < 3590 for _, second in signed) <= 30 * 4.3
     assert get_reported_power_w(signed, 3598) == pytest.approx(500_000, rel=0.03)
+
+
+def test_meter_of_a_limit_reports_every_step_of_a_long_series():
+    power_w = 1_000_000 + 20_000 * (np.arange(800) // 10 % 2)
+    signed = sign_load(power_w, guards_limit=True)
+    for second in range(18, 800, 10):
+        assert get_reported_power_w(signed, second) == pytest.approx(power_w[second], abs=7_500 + 1_800)
 
 
 def test_selected_samples_are_in_order_for_irregular_input():

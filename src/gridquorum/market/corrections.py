@@ -5,7 +5,8 @@
    If the meter has signed no step by READING_TIMEOUT_MS, a load step may have cancelled it.
 2. The solve plans from the current interval. A site's first value is its *expected* mean, plus what it
    changes in the rest of the interval. Behind a threatened limit the meter gives the expected mean, so the
-   deviation becomes part of the trade. Elsewhere it is the row in force, and the deviation stays drift.
+   deviation becomes part of the trade. Elsewhere it is the row in force, and the deviation stays drift. A
+   site without readings is expected to draw what the other meters cannot explain.
 3. The first interval's margin is what a limit's meter shows beyond the sites' expected means.
 4. If the first interval is infeasible, a retry corrects only the share that the failure has shown to be in
    reach. The limit is then given up for a while, so that it cannot block the correction of another. If it
@@ -29,7 +30,7 @@ from gridquorum.market.margins import Margins
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import limit_flows
 from gridquorum.market.metering.limit_flows import GRID_LIMIT, split_directions, sum_by_limit
-from gridquorum.market.metering.projection import project_limit_meters, project_site_deviations
+from gridquorum.market.metering.projection import LimitMeters, project_limit_meters, project_site_deviations
 from gridquorum.market.schedule import Correction
 from gridquorum.market.solve.solve import CorrectionTask
 from gridquorum.market.state import State
@@ -65,19 +66,9 @@ class _Projection(NamedTuple):
 
 def find_due_correction(state: State, time_ms: int) -> CorrectionTask | None:
     """Apply rule 1."""
-    topology, metering, interval = state.roster.topology, state.accounts.metering, time_ms // INTERVAL_MS
-    if (
-        interval not in state.accounts.positions
-        or _is_too_late(interval, time_ms)
-        or state.rolled_interval <= interval
-    ):
+    if (watched := _project_open_limits(state, time_ms)) is None:
         return None
-    limits_w = list_current_limits(state, interval)
-    limits_w[_list_waiting_limits(state, time_ms)] = UNLIMITED_W
-    if (limits_w == UNLIMITED_W).all():
-        return None
-    own = project_limit_meters(topology, metering, interval)
-    limits_w += own.resolution_w[:, None, None]
+    (own, limits_w), interval = watched, time_ms // INTERVAL_MS
     if _is_reading_overdue(state, time_ms):
         is_threatened = own.is_known[:, None, None] & (own.unchanged_w > limits_w)
     else:
@@ -86,6 +77,19 @@ def find_due_correction(state: State, time_ms: int) -> CorrectionTask | None:
     if is_threatened.any():
         is_threatened &= _project_interval(state, interval, time_ms).flows_w > limits_w
     return CorrectionTask(is_threatened) if is_threatened.any() else None
+
+
+def is_correction_expected(state: State, time_ms: int) -> bool:
+    """Whether the sites' unplanned drift would threaten a limit, once that limit's own meter shows it."""
+    if (watched := _project_open_limits(state, time_ms)) is None:
+        return False
+    (own, limits_w), outlook_w = watched, state.accounts.metering.drift.trigger.outlook_qwh
+    added_w = (
+        split_directions(sum_by_limit(state.roster.topology, outlook_w))
+        * (-time_ms % INTERVAL_MS)
+        // INTERVAL_MS
+    )
+    return bool((own.is_known[:, None, None] & (added_w > 0) & (own.flows_w + added_w > limits_w)).any())
 
 
 def list_check_times_ms(state: State) -> list[int]:
@@ -182,6 +186,23 @@ def relax_correction(
     return state, retry if is_retried else None
 
 
+def _project_open_limits(state: State, time_ms: int) -> tuple[LimitMeters, Int64Array] | None:
+    """Return the limits' meters, and the flows past which each could be corrected now; None if none could."""
+    interval = time_ms // INTERVAL_MS
+    if (
+        interval not in state.accounts.positions
+        or _is_too_late(interval, time_ms)
+        or state.rolled_interval <= interval
+    ):
+        return None
+    limits_w = list_current_limits(state, interval)
+    limits_w[_list_waiting_limits(state, time_ms)] = UNLIMITED_W
+    if (limits_w == UNLIMITED_W).all():
+        return None
+    own = project_limit_meters(state.roster.topology, state.accounts.metering, interval)
+    return own, limits_w + own.resolution_w[:, None, None]
+
+
 def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
     topology, accounts = state.roster.topology, state.accounts
     position, flagged_sites = accounts.positions[interval], get_flagged_sites(accounts.cases)
@@ -193,10 +214,13 @@ def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
     own_w = own.flows_w
     if _is_reading_overdue(state, time_ms):
         # The reading may be merely late, so only the sites' deviations can have cancelled the correction.
-        own_w = np.minimum(
-            own.unchanged_w, own_w + split_directions(sum_by_limit(topology, deviations_w)).clip(0)
+        limits_w = list_current_limits(state, interval)
+        cancelled_w = (
+            limits_w - limits_w // GUARD_DIVISOR + split_directions(sum_by_limit(topology, deviations_w))
         )
+        own_w = cancelled_w.clip(own_w, own.unchanged_w)
     flows_w = limit_flows.confirm_flows(topology, own_w, ~own.is_known, site_w, is_unknown)
+    deviations_w = deviations_w + limit_flows.attribute_flows(topology, flows_w, site_w, is_unknown)
     return _Projection(deviations_w, power_deviations_w, flows_w)
 
 

@@ -2,8 +2,10 @@
 
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridquorum.market.block import BlockInput
-from gridquorum.market.corrections import find_due_correction
+from gridquorum.market.corrections import find_due_correction, is_correction_expected
 from gridquorum.market.metering.drift_trigger import get_gathering_ms
 from gridquorum.market.metering.projection import MAX_READING_AGE_MS
 from gridquorum.market.solve_lifecycle import start_correction, start_shifted_solve
@@ -13,12 +15,15 @@ from gridquorum.protocol.units import INTERVAL_MS
 
 # A meter signs 4 to 5 s after a boundary.
 FIRST_POWER_TIMEOUT_MS: Final = 6_000
+# A correction trades the drift, so a drift solve just before it would only delay it.
+LIMIT_READING_TIMEOUT_MS: Final = 4_000
 
 
 def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     """Return the start time and trigger of the next solve, as of time_ms. That time may have passed."""
     boundary_ms = state.rolled_interval * INTERVAL_MS
     due_ms, trigger = state.accounts.metering.drift.trigger.due_ms, Trigger.DRIFT
+    due_ms = due_ms and max(due_ms, state.drift_delay_end_ms)
     if state.is_solve_requested and (due_ms is None or due_ms > time_ms):
         due_ms, trigger = time_ms, Trigger.REQUEST
     # After the boundary, the roll is only seconds away and serves the same purpose.
@@ -44,4 +49,7 @@ def start_due_solve(state: State, block: BlockInput) -> State:
     start_ms, trigger = get_next_solve(state, block.time_ms)
     if block.time_ms < start_ms:
         return state
+    is_delayed = block.time_ms < state.drift_delay_end_ms + LIMIT_READING_TIMEOUT_MS
+    if trigger == Trigger.DRIFT and not is_delayed and is_correction_expected(state, block.time_ms):
+        return replace(state, drift_delay_end_ms=block.time_ms + LIMIT_READING_TIMEOUT_MS)
     return start_shifted_solve(state, block, trigger)

@@ -64,6 +64,8 @@ class State(Record, frozen=True):
     lost_limits_ms: dict[int, int] = msgspec.field(default_factory=dict)
     # Just after the last failed solve, during which a limit may have become threatened.
     after_failure_ms: int = 0
+    # Until when a drift solve has given way to an expected correction.
+    drift_delay_end_ms: int = 0
     restrictions: Restrictions = ({},) * MARKET_COUNT
 
 

@@ -37,12 +37,20 @@ class Sample(NamedTuple):
 
 
 class SigningPolicy:
-    """`offset_ms` shifts the periodic readings, so that a district's meters do not all report at once."""
+    """`offset_ms` shifts the periodic readings, so that a district's meters do not all report at once.
+
+    A meter that `guards_limit` needs no allowance, since every correction waits for its readings.
+    """
 
     def __init__(
-        self, offset_ms: int = 0, period_ms: int = READING_PERIOD_MS, resolution_wh: int = 1
+        self,
+        offset_ms: int = 0,
+        period_ms: int = READING_PERIOD_MS,
+        resolution_wh: int = 1,
+        guards_limit: bool = False,
     ) -> None:
         self._offset_ms, self._period_ms, self._resolution_wh = offset_ms, period_ms, resolution_wh
+        self._large_step_w = 0 if guards_limit else LARGE_STEP_W
         self._allowance = TokenBucket(1 / SMALL_STEP_REFILL_MS, SMALL_STEP_BURST_COUNT)
         # The last signed sample and those after it.
         self._samples: list[Sample] = []
@@ -67,7 +75,7 @@ class SigningPolicy:
         if sample.time_ms - previous.time_ms < MIN_SAMPLE_SPACING_MS:
             return selected
         step_w = self._measure_step_w(sample)
-        if step_w >= LARGE_STEP_W or (step_w and self._allowance.try_spend(2, sample.time_ms)):
+        if step_w > self._large_step_w or (step_w and self._allowance.try_spend(2, sample.time_ms)):
             if previous is not self._samples[0]:
                 selected.append(self._select(previous, is_step=True))
             if sample.time_ms - previous.time_ms >= POWER_SPAN_MS:

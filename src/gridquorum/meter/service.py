@@ -86,8 +86,11 @@ class MeterService:
         )
 
     def _create_policy(self) -> SigningPolicy:
-        offset_ms = int.from_bytes(self._credentials.key.public_key[:4]) % READING_PERIOD_MS
-        return SigningPolicy(offset_ms, resolution_wh=self._resolution_wh)
+        genesis, key = self._credentials.genesis, self._credentials.key.public_key
+        offset_ms = int.from_bytes(key[:4]) % READING_PERIOD_MS
+        # The role of a meter that was installed after the founding is unknown here.
+        guards_limit = all(card.is_grid_connection or card.meter.key != key for card in genesis.sites)
+        return SigningPolicy(offset_ms, resolution_wh=self._resolution_wh, guards_limit=guards_limit)
 
     def _record_sample_time(self, time_ms: int, now_ms: int) -> None:
         last_ms = time_ms if self._last_sample_ms is None else self._last_sample_ms

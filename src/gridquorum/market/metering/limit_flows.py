@@ -83,12 +83,38 @@ def confirm_flows(
     Each is that of the limit's own meter, but at most what the sites' meters explain. An unknown site may be
     anywhere within its connection. Without the limit's own meter, the flow is the sum of the sites'.
     """
-    parameters, site_w = topology.parameters, split_directions(site_w)
-    slack_ppm = 2 * (parameters.meter_tolerance_ppm + parameters.meter_noise_ppm) + parameters.feeder_loss_ppm
-    largest_w = np.where(is_unknown[:, None, None], topology.connections_w, site_w)
-    explained_w = sum_by_limit(topology, largest_w + np.abs(largest_w) * slack_ppm // PPM)
+    site_w = split_directions(site_w)
+    explained_w = _explain_flows(
+        topology, np.where(is_unknown[:, None, None], topology.connections_w, site_w)
+    )
     return np.where(
         is_own_unknown[:, None, None],
         sum_by_limit(topology, site_w),
         np.minimum(own_flows_w, explained_w),
     )
+
+
+def attribute_flows(
+    topology: Topology, flows_w: Int64Array, site_w: Int64Array, is_unknown: Mask
+) -> Int64Array:
+    """Return by site and market the part of `flows_w` that only the unknown sites explain.
+
+    They must buy it, or a limit's meter could invent a flow while an accomplice withholds its readings.
+    """
+    if not is_unknown.any():
+        return np.zeros_like(site_w)
+    site_w = split_directions(site_w)
+    room_w = (topology.connections_w - site_w).clip(0) * is_unknown[:, None, None]
+    totals_w = sum_by_limit(topology, room_w)
+    shares_ppm = (flows_w - _explain_flows(topology, site_w)).clip(0, totals_w) * PPM // totals_w.clip(1)
+    shares_ppm = np.maximum(
+        shares_ppm[1 + topology.meter_feeders[: topology.site_count]], shares_ppm[GRID_LIMIT]
+    )
+    return np.asarray((room_w * shares_ppm // PPM * DIRECTION_SIGNS).sum(2))
+
+
+def _explain_flows(topology: Topology, site_w: Int64Array) -> Int64Array:
+    """Return the largest flows that honest meters could show, given the sites' by direction."""
+    parameters = topology.parameters
+    slack_ppm = 2 * (parameters.meter_tolerance_ppm + parameters.meter_noise_ppm) + parameters.feeder_loss_ppm
+    return sum_by_limit(topology, site_w + np.abs(site_w) * slack_ppm // PPM)

@@ -17,6 +17,7 @@ from gridquorum.protocol.registers import NARROW_REGISTER_MODULUS, REGISTER_MODU
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MARKET_COUNT, FloatArray
 from gridquorum.simulation.physics.meter_adversaries import MeterAdversary
 from gridquorum.simulation.scenario import Scenario
+from gridquorum.site.inputs.device_file import is_grid_connection
 
 # A gateway samples every second. A simulated meter's power is piecewise constant, so the policy gets only
 # the samples that can matter: those that it has made due, and these around each change of power.
@@ -89,8 +90,12 @@ class MeterFleet:
         self._gains = 1 + scenario.meter_error_fraction * generator.uniform(-1, 1, (count, 1))
         # Meters that have been in service, so that some registers pass 2^32 during a run.
         self._registers_wh = generator.uniform(0, NARROW_REGISTER_MODULUS, (count, 2 * MARKET_COUNT))
+        guards_limit = [*map(is_grid_connection, scenario.sites), *[True] * (count - len(scenario.sites))]
         self._policies = [
-            SigningPolicy(meter * (period_ms % INTERVAL_MS) // count, period_ms) for meter in range(count)
+            SigningPolicy(
+                meter * (period_ms % INTERVAL_MS) // count, period_ms, guards_limit=guards_limit[meter]
+            )
+            for meter in range(count)
         ]
         self._due_times_ms = np.zeros(count, np.int64)
         # By meter: the pending sample times after its latest change of power, in descending order.

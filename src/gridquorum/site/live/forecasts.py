@@ -113,13 +113,15 @@ class ForecastStore:
         The last result has the file's values of the interval before `first_interval`, or NaN.
         """
         setup, known_end = self._setup, max(self.end_interval or 0, first_interval)
+        # A congestion request may concern only the interval in progress.
+        may_end_now = known_end > first_interval and not self._limit_names.isdisjoint(self._column_names)
         profiles = read_profiles(
             {path: setup.config.forecast},
             self._column_names,
             setup.timezone,
             first_interval,
             # Tomorrow's prices alone continue those of today.
-            range(known_end, first_interval + 1),
+            range(known_end, first_interval + (not may_end_now)),
         )
         ends = [max(column.end_interval, known_end) for column in profiles.columns.values()]
         count = min(max([first_interval + HORIZON, *ends]) - first_interval, MAX_STORED_INTERVAL_COUNT)
