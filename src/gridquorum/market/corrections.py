@@ -69,7 +69,7 @@ def find_due_correction(state: State, time_ms: int) -> CorrectionTask | None:
     if (watched := _project_open_limits(state, time_ms)) is None:
         return None
     (own, limits_w), interval = watched, time_ms // INTERVAL_MS
-    if _is_reading_overdue(state, time_ms):
+    if time_ms >= get_reading_deadline_ms(state):
         is_threatened = own.is_known[:, None, None] & (own.unchanged_w > limits_w)
     else:
         # A mixed power understates the excess, and each partial correction would mix the next one.
@@ -92,11 +92,16 @@ def is_correction_expected(state: State, time_ms: int) -> bool:
     return bool((own.is_known[:, None, None] & (added_w > 0) & (own.flows_w + added_w > limits_w)).any())
 
 
+def get_reading_deadline_ms(state: State) -> int:
+    """Return when a limit's meter must have shown the last correction; 0 if the interval has had none."""
+    corrected_ms = state.accounts.metering.drift.corrected_rows.time_ms
+    return corrected_ms and corrected_ms + READING_TIMEOUT_MS
+
+
 def list_check_times_ms(state: State) -> list[int]:
     """Return the future times at which rule 1 can begin to apply without a new entry."""
-    changes = state.accounts.metering.drift.corrected_rows.changes
-    times_ms = [change.time_ms + READING_TIMEOUT_MS for change in changes[-1:]]
-    times_ms += [state.after_failure_ms, *state.correction_times_ms.values(), *state.lost_limits_ms.values()]
+    times_ms = [get_reading_deadline_ms(state), state.after_failure_ms]
+    times_ms += [*state.correction_times_ms.values(), *state.lost_limits_ms.values()]
     return [item for item in times_ms if item > state.time_ms]
 
 
@@ -212,7 +217,7 @@ def _project_interval(state: State, interval: int, time_ms: int) -> _Projection:
     own = project_limit_meters(topology, accounts.metering, interval)
     site_w = position.power_w + deviations_w
     own_w = own.flows_w
-    if _is_reading_overdue(state, time_ms):
+    if time_ms >= get_reading_deadline_ms(state):
         # The reading may be merely late, so only the sites' deviations can have cancelled the correction.
         limits_w = list_current_limits(state, interval)
         cancelled_w = (
@@ -239,10 +244,6 @@ def _find_confirmed_shares(
     site_limits = 1 + topology.meter_feeders[: topology.site_count]
     by_direction = np.minimum(shares_ppm[site_limits], shares_ppm[GRID_LIMIT])
     return np.asarray((by_direction * (deviations_w > 0)).sum(2))
-
-
-def _is_reading_overdue(state: State, time_ms: int) -> bool:
-    return time_ms >= state.accounts.metering.drift.corrected_rows.time_ms + READING_TIMEOUT_MS
 
 
 def _is_too_late(interval: int, time_ms: int) -> bool:

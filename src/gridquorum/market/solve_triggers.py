@@ -5,7 +5,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from gridquorum.market.block import BlockInput
-from gridquorum.market.corrections import find_due_correction, is_correction_expected
+from gridquorum.market.corrections import find_due_correction, get_reading_deadline_ms, is_correction_expected
 from gridquorum.market.metering.drift_trigger import get_gathering_ms
 from gridquorum.market.metering.projection import MAX_READING_AGE_MS
 from gridquorum.market.solve_lifecycle import start_correction, start_shifted_solve
@@ -51,5 +51,6 @@ def start_due_solve(state: State, block: BlockInput) -> State:
         return state
     is_delayed = block.time_ms < state.drift_delay_end_ms + LIMIT_READING_TIMEOUT_MS
     if trigger == Trigger.DRIFT and not is_delayed and is_correction_expected(state, block.time_ms):
-        return replace(state, drift_delay_end_ms=block.time_ms + LIMIT_READING_TIMEOUT_MS)
+        end_ms = max(block.time_ms + LIMIT_READING_TIMEOUT_MS, get_reading_deadline_ms(state))
+        return replace(state, drift_delay_end_ms=end_ms)
     return start_shifted_solve(state, block, trigger)
