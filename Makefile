@@ -30,7 +30,7 @@ replay-matrix:
 		for numpy in "--with numpy==2.1.0" "--with numpy"; do \
 			seed=$$((seed + 1)); \
 			PYTHONPATH=src PYTHONHASHSEED=$$seed $(UV) run --quiet --no-project --isolated --python $$python \
-				$$numpy --with numba --with msgspec --with pynacl --with zstandard python -m tests.golden.transition; \
+				$$numpy --with 'numba==0.68.*' --with msgspec --with pynacl --with zstandard python -m tests.golden.transition; \
 		done; \
 	done
 

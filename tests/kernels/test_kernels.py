@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -61,6 +62,19 @@ def test_pinned_ledger_has_the_same_roots_on_any_number_of_threads(monkeypatch, 
     finally:
         kernels.set_thread_count(1)
     assert capsys.readouterr().out.endswith(transition.RESULTS_PATH.read_text().splitlines()[-1] + "\n")
+
+
+def test_call_does_not_wait_for_threads_that_are_busy(monkeypatch):
+    monkeypatch.setattr(calls, "MIN_ROW_COUNT_PER_THREAD", 1)
+    kernels.set_thread_count(2)
+    is_released, arguments = threading.Event(), create_arguments()
+    blocker = calls._threads.submit(is_released.wait, 10)
+    try:
+        zones._sum_rows(*arguments.values())
+        assert not blocker.done() and arguments["sums"][:, 0, 0].tolist() == [1, 2]
+    finally:
+        is_released.set()
+        kernels.set_thread_count(1)
 
 
 @pytest.fixture

@@ -83,9 +83,14 @@ def _run_ranges(
     calls = []
     for start, stop in ranges[1:]:
         own = [np.zeros_like(value) if i in sum_indexes else value for i, value in enumerate(arguments)]
-        calls.append((threads.submit(_run_range, entry_point, signature, start, stop, own), own))
+        run = functools.partial(_run_range, entry_point, signature, start, stop, own)
+        calls.append((threads.submit(run), run, own))
     _run_range(entry_point, signature, *ranges[0], arguments)
-    for future, own in calls:
-        future.result()
+    for future, run, own in calls[::-1]:
+        # The threads may be busy with another caller's long ranges, such as signature checks.
+        if future.cancel():
+            run()
+        else:
+            future.result()
         for index in sum_indexes:
             np.add(arguments[index], own[index], out=arguments[index])

@@ -1,4 +1,4 @@
-"""The state's columns: fields with one row per site or per feeder, which grow when one is added.
+"""The state's columns: fields with one row per site, feeder or meter, which grow when one is added.
 
 A column declares itself and its default in its type, as in `Annotated[Int64Array, BY_SITE]`. It may be an
 array, a tuple or, by site, packed bytes, at any depth of records, tuples and dictionaries.
@@ -21,6 +21,9 @@ RecordT = TypeVar("RecordT", bound=Record)
 class Axis(Enum):
     SITE = auto()
     FEEDER = auto()
+    METER = auto()
+    # Of the gap checks.
+    BALANCE = auto()
 
 
 @dataclass(frozen=True)
@@ -28,26 +31,35 @@ class Column:
     axis: Axis
     # Fills a new row of an array, or is the new item of a tuple. A new packed row is zero.
     default: Any = 0
+    # The array's dimension that has the rows.
+    dimension: int = 0
 
 
 BY_SITE: Final = Column(Axis.SITE)
 BY_FEEDER: Final = Column(Axis.FEEDER)
+BY_METER: Final = Column(Axis.METER)
+# For arrays that end with the market.
+BY_METER_AND_MARKET: Final = Column(Axis.METER, dimension=-2)
+BY_BALANCE_AND_MARKET: Final = Column(Axis.BALANCE, dimension=-2)
 PackedBySite = Annotated[bytes, BY_SITE]
 
 
-def append_rows(record: RecordT, axis: Axis, row_count: int) -> RecordT:
-    """Append a default row to every column along `axis`. Each has `row_count` rows so far."""
+def add_rows(record: RecordT, axis: Axis, index: int | None = None) -> RecordT:
+    """Add a default row to every column along `axis`: at `index`, or else at its end.
+
+    Packed bytes need the index of their end.
+    """
 
     def extend_value(value: Any, value_type: Any) -> Any:
         origin, arguments = get_origin(value_type), get_args(value_type)
         if value is None:
             return None
         if isinstance(value, Record):
-            return append_rows(value, axis, row_count)
+            return add_rows(value, axis, index)
         if origin is Annotated:
             for column in arguments[1:]:
                 if isinstance(column, Column) and column.axis == axis:
-                    return _append_row(value, column.default, row_count)
+                    return _add_row(value, column, index)
         if origin in (Annotated, Union, UnionType):
             return extend_value(value, next(argument for argument in arguments if argument is not NoneType))
         if origin is dict:
@@ -65,9 +77,11 @@ def _list_fields(record_type: type[Record]) -> list[tuple[str, Any]]:
     return [(field.name, field.type) for field in structs.fields(record_type)]
 
 
-def _append_row(column: Any, default: Any, row_count: int) -> Any:
-    if isinstance(column, bytes):
-        return column + bytes(len(column) // row_count)
-    if isinstance(column, tuple):
-        return (*column, default)
-    return np.concatenate((column, np.full((1, *column.shape[1:]), default, column.dtype)))
+def _add_row(values: Any, column: Column, index: int | None) -> Any:
+    if isinstance(values, bytes):
+        return values + bytes(len(values) // (index or 1))
+    if isinstance(values, tuple):
+        return (*values, column.default)
+    return np.insert(
+        values, values.shape[column.dimension] if index is None else index, column.default, column.dimension
+    )

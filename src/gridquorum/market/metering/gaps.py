@@ -18,13 +18,14 @@ Arrays end in (meter or balance, market). Before that come mode, reference and s
 """
 
 from math import isqrt
-from typing import ClassVar, Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_BALANCE_AND_MARKET, BY_METER_AND_MARKET
 from gridquorum.market.metering.usage import Deliveries
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
@@ -77,24 +78,22 @@ class Sample(NamedTuple):
 
 
 class Monitor(Record, frozen=True):
-    METER_FIELDS: ClassVar = ("baseline_wh", "open_slack_wh", "is_lost")
-
     # By meter: running means of the samples without an excess.
-    baseline_wh: Int64Array
+    baseline_wh: Annotated[Int64Array, BY_METER_AND_MARKET]
     # By sign and meter: the slack that late readings may still withdraw.
-    open_slack_wh: Int64Array
+    open_slack_wh: Annotated[Int64Array, BY_METER_AND_MARKET]
     # By meter: whether that is over for its present run of estimated intervals.
-    is_lost: Mask
+    is_lost: Annotated[Mask, BY_METER_AND_MARKET]
     # The rest is by balance.
-    baseline_counts: Int64Array
-    baseline_residual_wh: Int64Array
-    baseline_slack_wh: Int64Array
+    baseline_counts: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
+    baseline_residual_wh: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
+    baseline_slack_wh: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
     # Includes the open slack.
-    excess_wh: Int64Array
+    excess_wh: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
     # The highest of the intervals that make up the excess.
-    alarm_wh: Int64Array
+    alarm_wh: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
     # Whether a ruling has judged the interval in progress.
-    is_ruled: Mask
+    is_ruled: Annotated[Mask, BY_BALANCE_AND_MARKET]
 
 
 class Result(NamedTuple):

@@ -1,12 +1,13 @@
 """The meters' part of the market's state, and how a block's readings and an interval's end change it."""
 
 from collections.abc import Collection
-from typing import Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_METER
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering import gap_checks
@@ -41,7 +42,7 @@ class Metering(Record, frozen=True):
     meters: tuple[Meter, ...]
     meter_by_key: dict[PublicKey, int]
     # By meter, with the columns of `meter_table.py`.
-    table: Int64Array
+    table: Annotated[Int64Array, BY_METER]
     usage: Usage
     drift: Drift
     gap_checks: GapChecks

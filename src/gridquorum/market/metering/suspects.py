@@ -7,11 +7,12 @@ one makes the opposite step in the district's balance. `audit` attributes other 
 loads.
 """
 
-from typing import ClassVar, Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 
 from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_BALANCE_AND_MARKET, BY_METER_AND_MARKET
 from gridquorum.market.metering.gaps import NET, SHORTFALL, Balances, Result
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
@@ -33,14 +34,12 @@ MIN_METERED_PER_GAP: Final = 2
 class Evidence(Record, frozen=True):
     """Decaying sums of magnitudes over the intervals since the balance last had no excess."""
 
-    METER_FIELDS: ClassVar = ("misfits_wh",)
-
     # By meter: what its change of shortfall, and what the fall of its energy, leaves of the step.
-    misfits_wh: Int64Array
+    misfits_wh: Annotated[Int64Array, BY_METER_AND_MARKET]
     # The rest is by balance.
-    sums_wh: Int64Array
-    sample_counts: Int64Array
-    first_heights: Int64Array
+    sums_wh: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
+    sample_counts: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
+    first_heights: Annotated[Int64Array, BY_BALANCE_AND_MARKET]
 
 
 class Attribution(NamedTuple):

@@ -4,12 +4,13 @@ Energy between two readings is spread evenly over their time. Time that no readi
 is settled is estimated at the schedule, and corrected in a later interval if readings then cover it.
 """
 
-from typing import Final, NamedTuple
+from typing import Annotated, Final, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
+from gridquorum.market.columns import BY_METER
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
 
@@ -29,13 +30,13 @@ class Usage(Record, frozen=True):
     # One array per block, until they are merged.
     span_batches: tuple[Int64Array, ...]
     # Bills have assumed `estimated_wh` from this time until the end of the last settled interval.
-    estimate_start_ms: Int64Array
-    estimated_wh: Int64Array
+    estimate_start_ms: Annotated[Int64Array, BY_METER]
+    estimated_wh: Annotated[Int64Array, BY_METER]
     # The mean over that time.
-    estimate_prices_micros_per_kwh: Int64Array
-    deferred_correction_wh: Int64Array
+    estimate_prices_micros_per_kwh: Annotated[Int64Array, BY_METER]
+    deferred_correction_wh: Annotated[Int64Array, BY_METER]
     # Consecutive settled intervals without a believed reading at their end.
-    incomplete_counts: Int64Array
+    incomplete_counts: Annotated[Int64Array, BY_METER]
 
 
 class Deliveries(NamedTuple):
