@@ -9,6 +9,7 @@ from gridquorum.client import links as links_module
 from gridquorum.client import outbox as outbox_module
 from gridquorum.client import relay_monitor as relay_monitor_module
 from gridquorum.client.links import create_validator_order
+from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, MacKey, hash_statement
 from gridquorum.protocol.client_messages import ReadResult, Receipt
 from gridquorum.protocol.encoding import encode, encode_vector32
 from gridquorum.protocol.entries import sign_entry
@@ -16,6 +17,7 @@ from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.merkle import Path
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import Bid, SolveRequest
+from gridquorum.protocol.votes import VoteKind
 from tests.client.fake_ledger import (
     FakeCluster,
     FakeLedger,
@@ -126,20 +128,65 @@ async def test_backlog_yields_only_the_latest_request_and_old_updates_change_not
 async def test_much_older_update_is_verified_only_if_it_has_a_new_row(monkeypatch):
     cluster = await FakeCluster.start()
     client, _ = await start_site(cluster)
-    ledger, heights, verify_proof = cluster.ledger, [], client.verifier.verify_proof
+    ledger, heights, verify_header = cluster.ledger, [], client.verifier.verify_header
     steps = (ledger.open_round, ledger.publish, ledger.finalize)
     old_updates = [advance_ledger() and ledger.create_update(SITE) for advance_ledger in steps]
     ledger.height = 999
     ledger.finalize()
 
-    def record_height(proof):
+    def record_height(proof, *arguments):
         heights.append(proof.header.context.height)
-        return verify_proof(proof)
+        return verify_header(proof, *arguments)
 
-    monkeypatch.setattr(client.verifier, "verify_proof", record_height)
+    monkeypatch.setattr(client.verifier, "verify_header", record_height)
     for update in (ledger.create_update(None), *old_updates):
         client.links.receive_frame(SITE, encode(update))
     assert (heights, client.row.row.site, client.height) == ([1000, 2], SITE, 1000)
+
+
+def create_vote_tag(cluster, signer, statement, site_key=KEY):
+    mac_key = MacKey(create_key("validator", signer), site_key.public_key, cluster.genesis.fingerprint)
+    return mac_key.compute_tag(hash_statement(statement))[:VOTE_TAG_SIZE]
+
+
+@pytest.mark.parametrize(
+    ("fault", "is_accepted"),
+    [
+        (None, True),
+        ("wrong tag of a signed vote", True),
+        ("missing tag", False),
+        ("other site", False),
+        ("other signer", False),
+        ("repeated signer", False),
+        ("unknown signer", False),
+        ("notarize votes", False),
+        ("other header", False),
+    ],
+)
+@run_in_loop
+async def test_tag_replaces_only_the_signature_of_its_own_vote(fault, is_accepted):
+    cluster = await FakeCluster.start()
+    client, _ = await start_site(cluster)
+    cluster.ledger.open_round()
+    update = cluster.ledger.create_update(SITE)
+    proof = forge_proof(update.proof) if fault == "other header" else update.proof
+    statement, signatures = proof.certificate.statement, [bytes(64)] * 3
+    if fault == "notarize votes":
+        statement = structs.replace(statement, kind=VoteKind.NOTARIZE)
+    signers = {"repeated signer": (0, 1, 1), "unknown signer": (0, 1, 4)}.get(fault, (0, 1, 2))
+    tags = [create_vote_tag(cluster, signer, statement) for signer in signers]
+    tags[2] = {
+        "wrong tag of a signed vote": bytes(VOTE_TAG_SIZE),
+        "missing tag": b"",
+        "other site": create_vote_tag(cluster, 2, statement, create_key("site", 0)),
+        "other signer": create_vote_tag(cluster, 3, statement),
+    }.get(fault, tags[2])
+    if fault == "wrong tag of a signed vote":
+        signatures[2] = proof.certificate.signatures[2]
+    certificate = structs.replace(proof.certificate, signers=signers, signatures=tuple(signatures))
+    proof = structs.replace(proof, certificate=certificate)
+    client.links.receive_frame(SITE, encode(structs.replace(update, proof=proof, vote_tags=b"".join(tags))))
+    assert (client.request is not None, client.links.invalid_counts[SITE]) == (is_accepted, not is_accepted)
 
 
 @pytest.mark.parametrize("forgery", ["header", "request", "other request", "other row", "receipt", "bytes"])

@@ -73,7 +73,7 @@ def block_message_type(cluster, duration_ms):
     block_messages(
         cluster,
         duration_ms,
-        lambda _, receiver, message: type(message) is message_type and receiver in receivers,
+        lambda _, receiver, message: isinstance(message, message_type) and receiver in receivers,
     )
 
 
@@ -82,7 +82,7 @@ def hide_certificates(cluster, duration_ms):
     receivers, kind = set(draw_hosts(cluster)), cluster.random.choice(list(VoteKind))
 
     def is_blocked(_, receiver, message):
-        is_vote = type(message) is Vote and message.statement.kind == kind
+        is_vote = isinstance(message, Vote) and message.statement.kind == kind
         return receiver in receivers and (is_vote or type(message) is messages.SyncResponse)
 
     block_messages(cluster, duration_ms, is_blocked)

@@ -251,8 +251,8 @@ class Host:
             return None
 
     def _check_output(self, message):
-        if type(message) is Vote and self.is_honest:
-            self.cluster.votes.check_vote(self, message)
+        if isinstance(message, Vote) and self.is_honest:
+            self.cluster.votes.check_vote(self, Vote(message.statement, message.signer, message.signature))
 
     def _close_sessions(self):
         for session in list(self.sessions):

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from gridquorum.client.site_client import ROW_TIMEOUT_MS
 from gridquorum.consensus.pacemaker import MIN_TIMEOUT_MS
+from gridquorum.protocol.authenticators import MacKey, find_attesters
 from gridquorum.protocol.client_messages import Update
 from gridquorum.validator.clients import MIN_RANKING_INTERVAL_MS
 from gridquorum.validator.messages import BatchMessage, BlockProposal, Status, SyncRequest
@@ -86,6 +87,19 @@ def test_healthy_solve_sends_each_row_twice(create_cluster):
         cluster.scheduler.run_for(2000)
     counts = Counter((key, update.schedule_row.leaf) for _, key, update in updates if update.schedule_row)
     assert set(counts.values()) == {2}
+
+
+def test_updates_of_a_healthy_solve_have_a_valid_tag_for_most_votes(timed_cluster):
+    cluster, updates = timed_cluster, record_updates(timed_cluster)
+    run_to_height(cluster, cluster.ledger.height + 5)
+    committee, site_key = cluster.committee, cluster.sites[13].key
+    mac_keys = [MacKey(site_key, card.signing_key, committee.district) for card in committee.cards]
+    counts = [
+        len(find_attesters(mac_keys, update.proof.certificate, update.vote_tags))
+        for _, key, update in updates
+        if key == site_key.public_key
+    ]
+    assert len(counts) >= 4 and min(counts) >= committee.quorum - 1
 
 
 def strip_row(update):

@@ -15,7 +15,7 @@ from gridquorum.validator.voting.voter import Voter
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_progress, wait_until
 from tests.simulator.district import get_key
 from tests.simulator.handover import Replacement, drop_handover_finalize_votes, run_handover_seed
-from tests.simulator.scripting import FOREVER_MS, run_to_height
+from tests.simulator.scripting import FOREVER_MS, get_kind, run_to_height
 
 SMALL_STORE = {"checkpoint_block_count": 2, "store_limits": StoreLimits(1 << 15, 8)}
 
@@ -45,7 +45,15 @@ def test_seeds_with_handovers():
 def test_successor_completes_the_quorum_and_the_replaced_validator_stops_voting(create_cluster):
     cluster = create_cluster()
     replaced = cluster.hosts[1]
+
+    def delay_finalization(_sender, receiver, message):
+        """A peer that finalizes the handover first closes its link, with any votes in flight."""
+        return 20.0 * (receiver is not replaced and get_kind(message) is VoteKind.FINALIZE)
+
+    cluster.network.conditions.append(delay_finalization)
     successor = replace_seat(cluster, 1)
+    cluster.network.conditions.remove(delay_finalization)
+    wait_until(cluster, "the last peer's handover", 1000, lambda: cluster.hosts[-1].committee.epoch == 1)
     cluster.hosts.pop().crash(restart_delay_ms=FOREVER_MS)
     check_progress(cluster)
     assert successor.node.simplex.own_votes[VoteKind.FINALIZE].statement.epoch == 1

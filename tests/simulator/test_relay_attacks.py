@@ -94,7 +94,7 @@ def test_relay_cannot_retract_a_mac_by_evicting_its_batch(create_cluster):
 def test_leader_stops_requesting_a_reported_batch_that_nobody_holds(create_cluster):
     cluster = create_cluster()
     wait_until(cluster, "the first schedule", 4000, lambda: cluster.ledger.schedules)
-    drop_messages(cluster, lambda _, __, message: type(message) is Vote)
+    drop_messages(cluster, lambda _, __, message: isinstance(message, Vote))
     transmissions = record_messages(cluster)
     for host in cluster.hosts[1:3]:
         host.send(0, Omission((bytes(32),)))

@@ -10,7 +10,7 @@ it does when a solve takes long or shows that its relay withholds updates.
 """
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import Final, NamedTuple
 
 from gridquorum.client.client import Client
@@ -19,7 +19,7 @@ from gridquorum.client.relay_monitor import RelayAction, RelayMonitor, ReturnPol
 from gridquorum.client.verifier import MAX_CACHED_HEADER_COUNT, Verifier
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.network import SystemClock
-from gridquorum.protocol.authenticators import MacKey, create_authenticator
+from gridquorum.protocol.authenticators import MacKey, create_authenticator, find_attesters
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import RowRequest, Submit, Subscribe, Update
 from gridquorum.protocol.encoding import Digest, encode
@@ -151,7 +151,7 @@ class SiteClient(Client):
     def handle_update(self, validator: int, update: Update) -> None:
         if update.proof.header.context.height < self.height - MAX_UPDATE_LAG and not self._is_useful(update):
             return
-        header = self.verifier.verify_header(update.proof)
+        header = self.verifier.verify_header(update.proof, lambda: self._find_attesters(update))
         if header.context.height > self.height:
             self._advance_height(header)
         if update.schedule_row is not None:
@@ -175,6 +175,13 @@ class SiteClient(Client):
     def _derive_mac_keys(self) -> list[MacKey]:
         committee = self.verifier.committee
         return [MacKey(self._key, card.signing_key, committee.district) for card in committee.cards]
+
+    def _find_attesters(self, update: Update) -> Container[int]:
+        certificate = update.proof.certificate
+        # The keys are those of the dialed committee.
+        if certificate.statement.epoch != self.links.committee.epoch:
+            return ()
+        return find_attesters(self._mac_keys, certificate, update.vote_tags)
 
     def _is_useful(self, old_update: Update) -> bool:
         schedule = None if old_update.schedule_row is None else old_update.proof.header.outcome.schedule

@@ -1,5 +1,6 @@
 """Checks what validators send against the genesis."""
 
+from collections.abc import Callable, Container
 from typing import Final
 
 from gridquorum.common.bounded_map import BoundedMap
@@ -30,17 +31,24 @@ class Verifier:
     def follow_handovers(self, handovers: Handovers) -> None:
         self._epochs = self._epochs.follow_handovers(handovers)
 
-    def verify_header(self, proof: Proof) -> Header:
-        """Return the finalized header. If it is cached, the rest of `proof` is not checked."""
+    def verify_header(self, proof: Proof, find_attesters: Callable[[], Container[int]] = tuple) -> Header:
+        """Return the finalized header. If it is cached, the rest of `proof` is not checked.
+
+        `find_attesters` returns the signers whose votes the caller has authenticated in another way.
+        """
         cached = self._headers.get(proof.header.context.height)
-        return cached if cached is not None and cached == proof.header else self.verify_proof(proof)
+        if cached is not None and cached == proof.header:
+            return cached
+        return self._cache_header(self._epochs.verify_proof(proof, find_attesters()))
 
     def get_cached_header(self, height: int) -> Header | None:
         return self._headers.get(height)
 
     def verify_proof(self, proof: Proof) -> Header:
         """Check all of `proof`, so that it can be passed on."""
-        header = self._epochs.verify_proof(proof)
+        return self._cache_header(self._epochs.verify_proof(proof))
+
+    def _cache_header(self, header: Header) -> Header:
         height = header.context.height
         if (cached := self._headers.get(height, header)) != header:
             raise SafetyError(f"two different headers are finalized at height {height}")

@@ -1,10 +1,12 @@
-"""Authenticators: beside its signature, a bid carries one MAC for each validator.
+"""Authenticators: beside its signature, a bid carries one MAC for each validator, and a finalize vote one
+for each site.
 
-A MAC costs about a hundredth of a signature check, but convinces only the validator that shares its key.
+A MAC costs about a hundredth of a signature check, but convinces only the party that shares its key.
 """
 
 from collections.abc import Iterable, Sequence
 from hashlib import blake2b
+from hmac import compare_digest
 from typing import Annotated, Final
 
 import numpy as np
@@ -12,9 +14,11 @@ from msgspec import Meta
 
 from gridquorum.protocol.encoding import Digest, PublicKey, hash_record
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT
+from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT, Certificate, Statement
 
 TAG_SIZE: Final = 16
+# Each guess at a vote's tag takes a message to the site, and a forged block needs f + 1 right ones at once.
+VOTE_TAG_SIZE: Final = 8
 MAC_KEY_SIZE: Final = 32
 
 # One tag per validator, in order; or empty.
@@ -28,7 +32,7 @@ def derive_mac_key(own_key: SigningKey, remote_key: PublicKey, district: Digest)
 
 
 class MacKey:
-    """A tag is the keyed BLAKE2b of an entry's digest."""
+    """A tag is the keyed BLAKE2b of an entry's digest, or of a statement's."""
 
     __slots__ = ("_state",)
 
@@ -43,6 +47,23 @@ class MacKey:
 
 def create_authenticator(mac_keys: Iterable[MacKey], entry_digest: Digest) -> bytes:
     return b"".join([mac_key.compute_tag(entry_digest) for mac_key in mac_keys])
+
+
+def hash_statement(statement: Statement) -> Digest:
+    return hash_record(b"vote tag", statement)
+
+
+def find_attesters(mac_keys: Sequence[MacKey], certificate: Certificate, tags: bytes) -> set[int]:
+    """Return the signers whose vote has a valid tag. `mac_keys` must be those of the certificate's epoch."""
+    digest, starts = hash_statement(certificate.statement), range(0, len(tags), VOTE_TAG_SIZE)
+    return {
+        signer
+        for signer, start in zip(certificate.signers, starts, strict=False)
+        if signer < len(mac_keys)
+        and compare_digest(
+            mac_keys[signer].compute_tag(digest)[:VOTE_TAG_SIZE], tags[start : start + VOTE_TAG_SIZE]
+        )
+    }
 
 
 def split_tags(authenticators: Sequence[bytes], validator_count: int) -> list[bytes]:

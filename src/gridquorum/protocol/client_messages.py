@@ -5,7 +5,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
-from gridquorum.protocol.authenticators import Authenticator
+from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, Authenticator
 from gridquorum.protocol.blocks import Batches
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record
 from gridquorum.protocol.entries import EntryBytes
@@ -98,6 +98,8 @@ class Update(Record, frozen=True, tag=1):
     handovers: Handovers = ()
     # From a standby that finds all preferred validators down. It asks for a copy of the round's bid.
     is_acting_relay: bool = False
+    # For each signer of the proof's certificate, that vote's tag for this site; or empty.
+    vote_tags: Annotated[bytes, Meta(max_length=VOTE_TAG_SIZE * MAX_VALIDATOR_COUNT)] = b""
 
 
 class Refusal(Record, frozen=True, tag=2):

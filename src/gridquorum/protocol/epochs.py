@@ -10,7 +10,7 @@ A handover is the block whose outcome replaces a validator seat, or the rules. I
    rule that views only increase therefore need no notion of epochs.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Annotated, Final
 
 from msgspec import Meta
@@ -65,5 +65,5 @@ class Epochs:
             raise VerificationError(f"no known handover puts height {height} in epoch {epoch}")
         return self.committees[epoch]
 
-    def verify_proof(self, proof: Proof) -> Header:
-        return proof.verify(self.get_committee(proof.headers[-1]))
+    def verify_proof(self, proof: Proof, attesters: Container[int] = ()) -> Header:
+        return proof.verify(self.get_committee(proof.headers[-1]), attesters)

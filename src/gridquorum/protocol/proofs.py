@@ -1,5 +1,6 @@
 """The proof that a header is final."""
 
+from collections.abc import Container
 from itertools import pairwise
 from typing import Annotated, Final
 
@@ -23,18 +24,20 @@ class Proof(Record, frozen=True):
     def header(self) -> Header:
         return self.headers[0]
 
-    def verify(self, committee: Committee) -> Header:
+    def verify(self, committee: Committee, attesters: Container[int] = ()) -> Header:
         height = self.header.context.height
         for parent, child in pairwise(self.headers):
             if child.context.parent_digest != parent.digest:
                 raise VerificationError(f"the headers in the proof of height {height} are not linked")
-        if not is_finalization_of(self.certificate, self.headers[-1], committee):
+        if not is_finalization_of(self.certificate, self.headers[-1], committee, attesters):
             raise VerificationError(f"the proof of height {height} has no valid finalization")
         return self.header
 
 
-def is_finalization_of(certificate: Certificate, header: Header, committee: Committee) -> bool:
+def is_finalization_of(
+    certificate: Certificate, header: Header, committee: Committee, attesters: Container[int] = ()
+) -> bool:
     """A handover may be finalized in a later view, in which it was repeated."""
     view = max(certificate.statement.view, header.context.view)
     expected = Statement(VoteKind.FINALIZE, header.context.epoch, view, header.digest)
-    return certificate.statement == expected and committee.is_certificate_valid(certificate)
+    return certificate.statement == expected and committee.is_certificate_valid(certificate, attesters)

@@ -1,5 +1,6 @@
 """Votes, the certificates that a quorum of them forms, and the committee that checks both."""
 
+from collections.abc import Container
 from enum import IntEnum
 from typing import Annotated, Final
 
@@ -107,10 +108,14 @@ class Committee:
             public_key, vote.signature, self.district, Purpose.VOTE, encode(vote.statement)
         )
 
-    def is_certificate_valid(self, certificate: Certificate) -> bool:
-        signers = certificate.signers
+    def is_certificate_valid(self, certificate: Certificate, attesters: Container[int] = ()) -> bool:
+        """The caller knows that `attesters`, who are of this committee, have cast this vote."""
+        statement, signers = certificate.statement, certificate.signers
         return (
             len(signers) == len(certificate.signatures) == self.quorum
             and list(signers) == sorted(set(signers))
-            and all(map(self.is_vote_valid, certificate.get_votes()))
+            and all(
+                signer in attesters or self.is_vote_valid(Vote(statement, signer, signature))
+                for signer, signature in zip(signers, certificate.signatures, strict=True)
+            )
         )

@@ -23,6 +23,7 @@ from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Client, Outbox
 from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.reads import CACHED_DOCUMENT_COUNT, DocumentCache, answer_read
 from gridquorum.validator.sessions import SessionTable
 from gridquorum.validator.timer import Timer
@@ -75,12 +76,12 @@ def _has_schedule_news(executed: ExecutedBlock) -> bool:
 
 
 class ClientService:
-    def __init__(self, chain: Chain, store: Store, relay: Relay, outbox: Outbox) -> None:
+    def __init__(self, chain: Chain, store: Store, relay: Relay, tags: FinalityTags, outbox: Outbox) -> None:
         self._chain = chain
         self._store = store
         self._outbox = outbox
         self._sessions = SessionTable(relay.sites)
-        self._updates = UpdateBuilder(chain, store)
+        self._updates = UpdateBuilder(chain, store, tags)
         self._documents = DocumentCache(CACHED_DOCUMENT_COUNT)
         self._standby_deadline_ms: float | None = None
         # Those that may still lack the row of the latest schedule.

@@ -5,7 +5,7 @@ from typing import Annotated, Final
 import msgspec
 from msgspec import Meta, Raw
 
-from gridquorum.protocol.authenticators import TAG_SIZE
+from gridquorum.protocol.authenticators import TAG_SIZE, VOTE_TAG_SIZE
 from gridquorum.protocol.blocks import (
     MAX_BATCH_ENTRY_COUNT,
     Batch,
@@ -21,8 +21,16 @@ from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT, Certificate, Vote
 MAX_SYNC_BLOCK_COUNT: Final = 1024
 MAX_SYNC_CERTIFICATE_COUNT: Final = 64
 MAX_SYNC_DIGEST_COUNT: Final = 4
+# In a larger district the tags would cost a validator more time than they save a site.
+MAX_TAGGED_SITE_COUNT: Final = 2000
 
 FinalizedBlocks = Annotated[tuple[FinalizedBlock, ...], Meta(max_length=MAX_SYNC_BLOCK_COUNT)]
+
+
+class TaggedVote(Vote, frozen=True, tag=21):
+    """A finalize vote, with its tags for the sites whose default relay is the receiver."""
+
+    tags: Annotated[bytes, Meta(max_length=VOTE_TAG_SIZE * MAX_TAGGED_SITE_COUNT)]
 
 
 class Greeting(Record, frozen=True, tag=10):
@@ -150,6 +158,7 @@ class CheckReport(Record, frozen=True, tag=30):
 
 PeerMessage = (
     Vote
+    | TaggedVote
     | Certificate
     | Greeting
     | Status

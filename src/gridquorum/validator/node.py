@@ -33,6 +33,7 @@ from gridquorum.validator.deferral import StepDeferral, StepKind
 from gridquorum.validator.district_clock import DistrictClock
 from gridquorum.validator.effects import Client, Effects, Job, Outbox
 from gridquorum.validator.executor import Executor
+from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.heartbeat import Heartbeat
 from gridquorum.validator.limits import TICK_MS, Limits, compute_max_peer_frame_bytes
 from gridquorum.validator.messages import PeerMessage
@@ -107,8 +108,9 @@ class Node:
         self.leader_monitor = LeaderMonitor(
             index, simplex, chain, dissemination, peers, pacemaker, self.proposer
         )
-        self.clients = ClientService(chain, store, self.relay, outbox)
-        self.vote_log = VoteLog(simplex, store, self.stage_times, outbox)
+        self._tags = tags = FinalityTags(index, committee.size, authenticator.compute_tags, outbox)
+        self.clients = ClientService(chain, store, self.relay, tags, outbox)
+        self.vote_log = VoteLog(simplex, store, self.stage_times, tags, outbox)
         self._heartbeat = Heartbeat(index, nonce, simplex, chain, store, peers, pacemaker, self.clock, outbox)
         self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
@@ -167,7 +169,7 @@ class Node:
             case Vote():
                 if message.signer == peer:
                     self.peers.record_vote(peer, message.statement)
-                    self._vote_queue.receive(message)
+                    self._vote_queue.receive(self._tags.take_tags(message))
             case Certificate():
                 self._catch_up.receive_certificate(peer, message)
             case messages.BatchMessage() if self.offloader and message.batch.relay == peer:

@@ -14,6 +14,7 @@ from gridquorum.protocol.proofs import Proof
 from gridquorum.storage.store import Store
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
+from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.reads import read_handovers
 
 MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
@@ -59,9 +60,10 @@ class Session:
 class UpdateBuilder:
     """Keeps the schedule in force and the handovers, which all sessions need."""
 
-    def __init__(self, chain: Chain, store: Store) -> None:
+    def __init__(self, chain: Chain, store: Store, tags: FinalityTags) -> None:
         self._chain = chain
         self._store = store
+        self._tags = tags
         self._schedule: Document | None = None
         self._handovers: tuple[Proof, ...] = ()
 
@@ -75,13 +77,14 @@ class UpdateBuilder:
             # After a snapshot they have yet to be backfilled, and without them the client can verify nothing.
             if not handovers:
                 return None
-        request = row = None
+        request, row, tags = None, None, b""
         if session.subscription and (site := session.subscription.site) is not None:
             request = market.get_request(executed.state, site)
+            tags = self._tags.get_tags(site, proof.certificate)
             row = self._take_schedule_row(session, site, executed)
             if (schedule := executed.header.outcome.schedule) and schedule.binding_interval is not None:
                 session.binding_schedule_height = session.schedule_height
-        return Update(proof, request, row, receipts, handovers, session.is_acting_relay)
+        return Update(proof, request, row, receipts, handovers, session.is_acting_relay, tags)
 
     def _take_handovers(self, session: Session) -> tuple[Proof, ...]:
         epochs = self._chain.epochs

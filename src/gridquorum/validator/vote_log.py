@@ -6,16 +6,20 @@ from gridquorum.consensus.simplex import Output, Simplex
 from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.effects import JobKind, Outbox
+from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.stages import Stage, StageTimes, Work
 
 
 class VoteLog:
-    def __init__(self, simplex: Simplex, store: Store, stage_times: StageTimes, outbox: Outbox) -> None:
+    def __init__(
+        self, simplex: Simplex, store: Store, stage_times: StageTimes, tags: FinalityTags, outbox: Outbox
+    ) -> None:
         self.durable_term = simplex.term
         self.is_syncing = False
         self._simplex = simplex
         self._store = store
         self._stage_times = stage_times
+        self._tags = tags
         self._outbox = outbox
         # Appended after the running sync began.
         self._unsynced_votes: list[Vote] = []
@@ -41,7 +45,7 @@ class VoteLog:
         self._stage_times.record_work(Work.SYNC, start_ms)
         self.durable_term, self.is_syncing = term, False
         if votes:
-            self._outbox.broadcast(*votes)
+            self._tags.send_votes(votes)
         for vote in votes:
             self._simplex.add_vote(vote)
             is_notarize = vote.statement.kind == VoteKind.NOTARIZE

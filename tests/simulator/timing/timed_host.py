@@ -8,7 +8,7 @@ from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.simulation import control
 from gridquorum.simulation.worker.message_fault import FaultContext, MessageFault
 from gridquorum.validator.effects import JobKind
-from gridquorum.validator.messages import BatchMessage, BlockProposal, PeerMessage, SyncResponse
+from gridquorum.validator.messages import BatchMessage, BlockProposal, PeerMessage, SyncResponse, TaggedVote
 from tests.simulator.host import Host
 from tests.simulator.timing.faults import FAULTS
 
@@ -19,7 +19,7 @@ SYNC_MS = 4.0
 SEND_MS = 0.05
 CLIENT_MESSAGE_MS = 0.6
 RECEIVE_MS = 0.08
-RECEIVE_MS_BY_TYPE = {Vote: 0.18, BatchMessage: 0.4, Certificate: 0.3, SyncResponse: 8.0}
+RECEIVE_MS_BY_TYPE = {Vote: 0.18, TaggedVote: 0.18, BatchMessage: 0.4, Certificate: 0.3, SyncResponse: 8.0}
 # These costs grow with the sites, like those of an execution and of a client's message.
 SITE_DEPENDENT_TYPES = (BatchMessage, SyncResponse)
 NOISE_SIGMA = 0.4

@@ -37,6 +37,7 @@ _KEY_SIZE: Final = SIGNATURE_OFFSET
 _KEY_ROW_SIZE: Final = _KEY_SIZE + MAC_KEY_SIZE + 1
 # What an entry is: no bid with its site's key, such a bid, or one that has a valid MAC too.
 _OTHER, _UNTAGGED_BID, _TAGGED_BID = range(3)
+_MAC_FUNCTION: Final = "crypto_generichash_blake2b"
 _NO_INDEXES: Final = np.empty(0, np.int64)
 
 
@@ -76,12 +77,19 @@ class BatchAuthenticator:
             self._site_keys,
             np.empty(TAG_SIZE, np.uint8),
             classes,
-            get_sodium_address("crypto_generichash_blake2b"),
+            get_sodium_address(_MAC_FUNCTION),
         )
         if not batch.forged_indexes and classes.tobytes().count(_TAGGED_BID) == len(table):
             return TagCheck(_group_bidders(table.rows), _NO_INDEXES)
         classes[[index for index in batch.forged_indexes if index < len(table)]] = _OTHER
         return TagCheck(_group_bidders(table.rows[classes != _OTHER]), np.flatnonzero(classes != _TAGGED_BID))
+
+    def compute_tags(self, digest: Digest, max_site_count: int) -> ByteArray:
+        """Return the tag of `digest` by site; none if there are more sites than `max_site_count`."""
+        keys = self._site_keys if len(self._site_keys) <= max_site_count else self._site_keys[:0]
+        tags, compute_mac = np.zeros((len(keys), TAG_SIZE), np.uint8), get_sodium_address(_MAC_FUNCTION)
+        _compute_tags(0, len(keys), keys, np.frombuffer(digest, np.uint8), tags, compute_mac)
+        return tags
 
     def is_authentic(self, batch: Batch, untagged_indexes: Int64Array) -> bool:
         """Whether exactly the entries that the relay declared as forged fail their signature check."""
@@ -145,6 +153,20 @@ def _classify_entries(
             )
             if status == 0 and _is_equal(tags, index * TAG_SIZE, tag, TAG_SIZE):
                 classes[index] = _TAGGED_BID
+
+
+@kernel
+def _compute_tags(
+    start: int,
+    stop: int,
+    site_keys: Annotated[ByteArray, Input(np.uint8, "row", _KEY_ROW_SIZE)],
+    digest: Annotated[ByteArray, Input(np.uint8, DIGEST_SIZE)],
+    tags: Annotated[ByteArray, Output(np.uint8, "row", TAG_SIZE)],
+    compute_mac: int,
+) -> None:
+    for site in range(start, stop):
+        tag, key = get_address(tags[site]), get_address(site_keys[site]) + _KEY_SIZE
+        call_function(compute_mac, tag, TAG_SIZE, get_address(digest), DIGEST_SIZE, key, MAC_KEY_SIZE)
 
 
 def _is_equal(data: ByteArray, start: int, expected: ByteArray, size: int) -> bool:

@@ -28,7 +28,11 @@ VOTE_CPU_S: Final = 100e-6
 _RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
 _REQUEST_TYPES: Final = (messages.SyncRequest, messages.HistoryRequest, messages.BatchRequest)
 
-_VOTE_FRAME_START: Final = encode(Vote(Statement(VoteKind.NOTARIZE, 0, 0, b""), 0, b""))[:2]
+_VOTE_FIELDS: Final = (Statement(VoteKind.NOTARIZE, 0, 0, b""), 0, b"")
+_VOTE_FRAME_STARTS: Final = (
+    encode(Vote(*_VOTE_FIELDS))[:2],
+    encode(messages.TaggedVote(*_VOTE_FIELDS, b""))[:2],
+)
 
 _logger = logging.getLogger(__name__)
 _decode_message: Final = get_decoder(messages.PeerMessage)
@@ -138,7 +142,7 @@ class PeerLinks:
             return
         self._stepper.queue_step()
         # Most frames are votes, which cost one signature check at most. Measuring that takes system calls.
-        if frame.startswith(_VOTE_FRAME_START):
+        if frame.startswith(_VOTE_FRAME_STARTS):
             self._throttles[peer].charge(connection, frame, VOTE_CPU_S)
             self._receive(peer, frame)
             return
