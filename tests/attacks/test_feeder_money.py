@@ -31,7 +31,7 @@ from gridquorum.site.specification import (
 from tests.attacks.payments import compute_payments
 from tests.attacks.provoked_corrections import ASKED_PRICE, ATTACKS, Attack, run_attack
 from tests.attacks.shells import add_shells
-from tests.attacks.test_money import PRICE_CAP, TARIFF, run_district, sum_lines
+from tests.attacks.test_money import PRICE_CAP, SCARCITY_CAP, TARIFF, run_district, sum_lines
 from tests.market.metered_district import START, START_INTERVAL
 
 HOSPITAL, STORE, OFFICE, GRID, SHELL_SELLER, SHELL_BUYER = range(6)
@@ -140,8 +140,18 @@ def test_feeder_price_is_billed_within_the_cap():
     summary, bills = run_district(create_scenario(600, curtailment_cost=20.0), 1).bills[0]
     prices = bills[HOSPITAL].feeder_prices
     assert prices.shadow_prices_micros_per_kwh[0] == pytest.approx(20e6, rel=0.05)
-    assert prices.prices_micros_per_kwh[0] == summary.price_caps_micros_per_kwh[0] == PRICE_CAP * 1e6
+    assert prices.prices_micros_per_kwh[0] == summary.feeder_caps_micros_per_kwh[0][1][0] == PRICE_CAP * 1e6
     assert summary.prices_micros_per_kwh[0] == pytest.approx(TARIFF * 1e6, rel=0.05)
+
+
+def test_feeder_s_scarcity_lowers_only_its_own_cap():
+    district = run_district(create_scenario(600, curtailment_cost=20.0), 1)
+    accounts = district.state.accounts
+    caps = [item.feeders[0].price_caps[0] / 1e6 for item in accounts.positions.values()]
+    assert (caps[0], caps[-1]) == (PRICE_CAP, SCARCITY_CAP)
+    assert len(accounts.price_history.feeder_scarce_intervals[0][0]) == 16
+    assert accounts.price_history.scarce_intervals == ((), ())
+    assert not any(item.price_caps[0] for item in accounts.positions.values())
 
 
 def test_restriction_opens_a_solve_and_its_buyback_costs_other_feeders_nothing():

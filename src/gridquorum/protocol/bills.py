@@ -156,6 +156,8 @@ class BillsSummary(Record, frozen=True):
     reference_prices_micros_per_kwh: tuple[int, ...] = ()
     # What the sites on congested feeders paid beyond the district's prices. It goes to the rent account.
     feeder_rent_micros: int = 0
+    # Each feeder whose own price has been scarce, with its caps by market; 0 for none.
+    feeder_caps_micros_per_kwh: tuple[tuple[Index, tuple[int, ...]], ...] = ()
 
 
 class BillsReference(Record, frozen=True):

@@ -21,7 +21,9 @@ Bill = namedtuple(
 Account = namedtuple(
     "Account", "uninvoiced invoices required arrears payment payable called due_ms", defaults=(0, 0)
 )
-Summary = namedtuple("Summary", "prices shadow_prices caps is_unplanned batch_number reference_prices")
+Summary = namedtuple(
+    "Summary", "prices shadow_prices caps is_unplanned batch_number reference_prices feeder_caps"
+)
 BillsDocument = namedtuple(
     "BillsDocument", "interval height account_payments_micros bills summary", defaults=(None,)
 )
@@ -45,7 +47,7 @@ def collect_bills(district, history, ledger, verdict):
             verdict.fail("identical", f"the bills that were served for height {height} are not the header's")
             continue
         fields = decode(leaves[0])
-        summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16)))
+        summary = Summary(*(fields[index] for index in (2, 11, 12, 13, 15, 16, 18)))
         bills = [Bill(*decode(leaf)) for leaf in leaves[1:]]
         documents.append(BillsDocument(interval, height, fields[3] + fields[4:6], bills, summary))
     return documents
@@ -123,6 +125,12 @@ def _list_price_errors(district, position, summary):
     scarcity_cap = district.scarcity_cap_micros_per_kwh
     if not all(scarcity_cap <= cap <= district.price_cap_micros_per_kwh for cap in summary.caps):
         yield f"the caps {summary.caps}"
+    if any(
+        cap and not scarcity_cap <= cap <= district.price_cap_micros_per_kwh
+        for _, caps in summary.feeder_caps
+        for cap in caps
+    ):
+        yield f"the feeders' caps {summary.feeder_caps}"
     if summary.is_unplanned != (position is None):
         yield "no schedule, or is billed as if it had none"
     elif position is None and max(map(abs, summary.prices)) > scarcity_cap:

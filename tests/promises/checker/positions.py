@@ -32,6 +32,7 @@ def list_traded_intervals(ledger, solve):
 def compute_positions(district, ledger, documents):
     """Each schedule trades within the cap that the interval's bills state, which `check_bills` checks."""
     positions, caps = {}, {document.interval: np.array(document.summary.caps) for document in documents}
+    feeder_caps = {document.interval: dict(document.summary.feeder_caps) for document in documents}
     for solve in ledger.solves.values():
         if not (intervals := list_traded_intervals(ledger, solve)):
             continue
@@ -48,7 +49,12 @@ def compute_positions(district, ledger, documents):
             if (interval := summary[1] + column) in intervals:
                 old = positions.get(interval, Position(0, 0, None, None, None, None))
                 cap = caps.get(interval, district.price_cap_micros_per_kwh)
-                billed_prices = site_prices[..., column].clip(-cap, cap)
+                site_caps = np.array(
+                    [feeder_caps.get(interval, {}).get(site.feeder, (0, 0)) for site in district.sites]
+                )
+                billed_prices = _apply_caps(
+                    district, site_prices[..., column], site_caps, prices[:, column], cap
+                )
                 trade_micros = (power_w[..., column] - old.power_w) * billed_prices // wire.QWH_PER_KWH
                 positions[interval] = Position(
                     power_w[..., column],
@@ -59,6 +65,14 @@ def compute_positions(district, ledger, documents):
                     billed_prices,
                 )
     return positions
+
+
+def _apply_caps(district, site_prices, site_caps, district_prices, district_caps):
+    """A feeder's own cap applies where its price exceeds the district's. 0 stands for the full cap."""
+    own_caps = np.where(site_caps, site_caps, district.price_cap_micros_per_kwh)
+    billed = np.minimum(abs(district_prices), district_caps)
+    caps = np.where(abs(site_prices) > abs(district_prices), np.maximum(own_caps, billed), billed)
+    return site_prices.clip(-caps, caps)
 
 
 def _convert_prices(*vectors):

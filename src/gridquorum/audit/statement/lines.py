@@ -35,9 +35,14 @@ def _describe_line(
         return LineDetail(kind, market, None, None, amount_micros)
     deviation_qwh = QWH_PER_WH * bill.metered_wh[market] - bill.scheduled_w[market]
     correction_qwh = QWH_PER_WH * bill.correction_wh[market]
+    site_price = (bill.feeder_prices or summary).prices_micros_per_kwh[market]
     if kind == LineKind.DEVIATION:
-        prices = (bill.feeder_prices or summary).prices_micros_per_kwh
-        return LineDetail(kind, market, deviation_qwh, prices[market], amount_micros)
+        return LineDetail(kind, market, deviation_qwh, site_price, amount_micros)
+    if kind == LineKind.FEEDER_LOSS and site_price:
+        # The site's share of the feeder's gap, which is valued at that price.
+        return LineDetail(
+            kind, market, round(amount_micros * QWH_PER_KWH / site_price), site_price, amount_micros
+        )
     energy_qwh = {
         LineKind.TRADE: bill.scheduled_w[market],
         LineKind.DEVIATION_ADDER: abs(deviation_qwh) + abs(correction_qwh),

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec import structs
 
 from gridquorum.audit.statement.collection import Records, Trade
+from gridquorum.market.arithmetic import ZERO_PAIR
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import add_spans, create_usage, settle_usage
 from gridquorum.market.schedule import Plan
@@ -20,6 +21,7 @@ from gridquorum.market.settlement.bills import (
     compute_weights,
 )
 from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
+from gridquorum.market.settlement.prices import compute_price_limits, convert_prices
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.genesis import MeterCard
@@ -46,10 +48,8 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     change_heights = [applied.height for applied in members.changes]
     topology, change_count = _isolate_site(members, site), len(change_heights)
     trades, is_member = deque(records.trades), not topology.grid_sites
-    caps_by_interval = {
-        item.bill.interval: item.summary.price_caps_micros_per_kwh for item in records.intervals
-    }
     feeder = Topology(members, quorum=1).site_feeders[site]
+    caps_by_interval = {item.bill.interval: _list_caps(item.summary, feeder) for item in records.intervals}
     positions: dict[int, Position] = {}
     usage, base, base_service_count = create_usage(1, 0), None, 0
     for index, (height, summary, bill, readings) in enumerate(records.intervals):
@@ -60,7 +60,7 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         # A correction begins one interval before the plans that it follows.
         while trades and trades[0].summary.first_interval <= bill.interval + (trades[0].height < height):
             trade = trades.popleft()
-            caps = _stack_caps(caps_by_interval, trade.summary.first_interval)
+            caps = _compute_site_caps(caps_by_interval, trade)
             positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval, caps, {})
         for service_count, reading in readings:
             if service_count != base_service_count:
@@ -122,11 +122,21 @@ def _isolate_site(members: Members, site: int) -> Topology:
     return Topology(Members(genesis), quorum=1)
 
 
-def _stack_caps(caps_by_interval: dict[int, tuple[int, ...]], first_interval: int) -> Int64Array:
-    caps = np.zeros((MARKET_COUNT, HORIZON), np.int64)
+def _list_caps(summary: BillsSummary, feeder: int | None) -> list[tuple[int, ...]]:
+    """Return the district's caps and the feeder's."""
+    by_feeder: dict[int | None, tuple[int, ...]] = dict(summary.feeder_caps_micros_per_kwh)
+    return [summary.price_caps_micros_per_kwh or ZERO_PAIR, by_feeder.get(feeder, ZERO_PAIR)]
+
+
+def _compute_site_caps(caps_by_interval: dict[int, list[tuple[int, ...]]], trade: Trade) -> Int64Array:
+    """Return the caps of the one price zone in the result of `_create_plan`."""
+    caps, summary = np.zeros((2, MARKET_COUNT, HORIZON), np.int64), trade.summary
     for column in range(HORIZON):
-        caps[:, column] = caps_by_interval.get(first_interval + column) or 0
-    return caps
+        caps[..., column] = caps_by_interval.get(summary.first_interval + column, 0)
+    prices = np.stack(
+        [decode_vector64(item) for item in (summary.prices, trade.row.add_premiums(summary.prices))]
+    )
+    return compute_price_limits(convert_prices(prices), caps)[1:]
 
 
 def _compute_shares(

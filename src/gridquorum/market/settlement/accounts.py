@@ -39,6 +39,7 @@ from gridquorum.market.settlement.positions import (
     compute_billed_prices,
     compute_open_losses,
     compute_shadow_prices,
+    stack_caps,
     trade_plan,
 )
 from gridquorum.market.settlement.prices import PriceHistory, choose_caps
@@ -132,9 +133,10 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
     price_history, caps = choose_caps(
         topology.members.parameters.billing,
         accounts.price_history,
-        {interval: position.price_caps for interval, position in old_positions.items()},
+        [feeder for feeder, _ in plan.premiums],
         plan.first_interval,
-        np.abs(compute_shadow_prices(plan)).max(0),
+        stack_caps(old_positions, plan),
+        compute_shadow_prices(plan),
         get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
     )
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)

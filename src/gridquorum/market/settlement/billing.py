@@ -101,6 +101,7 @@ def bill_interval(
         clearing.batch_number,
         reference_prices,
         draft.feeder_rent_micros,
+        tuple((feeder, item.price_caps) for feeder, item in position.feeders.items() if any(item.price_caps)),
     )
     feeder_prices: dict[int | None, FeederPrices] = {
         feeder: FeederPrices(item.prices_micros_per_kwh, item.shadow_prices)

@@ -12,7 +12,7 @@ from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import sum_rows
 from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.amounts import compute_values
-from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
+from gridquorum.market.settlement.prices import compute_price_limits, convert_prices
 from gridquorum.market.settlement.rent import Rent, Tariffs, get_terms, trade_rent
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, Int64Array
@@ -30,6 +30,7 @@ class FeederTrades(Record, frozen=True):
     highest_prices: tuple[int, ...]
     # What its sites' trades have paid beyond the district's prices.
     rent_micros: int
+    price_caps: tuple[int, ...]
 
 
 class Position(Record, frozen=True):
@@ -97,9 +98,23 @@ def compute_shadow_prices(plan: Plan) -> Int64Array:
 
 
 def compute_billed_prices(plan: Plan, caps: Int64Array) -> Int64Array:
-    """Like `compute_shadow_prices`. `caps` has the shape of one item, and 0 for none."""
-    limits = np.where(caps > 0, caps, MAX_PRICE_MICROS_PER_KWH)
-    return compute_shadow_prices(plan).clip(-limits, limits)
+    """Like `compute_shadow_prices`. `caps` has the same shape, and 0 for none."""
+    shadow_prices = compute_shadow_prices(plan)
+    limits = compute_price_limits(shadow_prices, caps)
+    return shadow_prices.clip(-limits, limits)
+
+
+def stack_caps(positions: Mapping[int, Position], plan: Plan) -> Int64Array:
+    """Return the caps that earlier plans have fixed, like `compute_shadow_prices`."""
+    caps = np.zeros((1 + len(plan.premiums), MARKET_COUNT, HORIZON), np.int64)
+    zones = {feeder: zone for zone, (feeder, _) in enumerate(plan.premiums, 1)}
+    for column in range(HORIZON):
+        if position := positions.get(plan.first_interval + column):
+            caps[0, :, column] = position.price_caps
+            for feeder, trades in position.feeders.items():
+                if any(trades.price_caps) and feeder in zones:
+                    caps[zones[feeder], :, column] = trades.price_caps
+    return caps
 
 
 def find_price_zones(topology: Topology, plan: Plan) -> Int64Array:
@@ -145,7 +160,9 @@ def trade_plan(
         site_prices = zone_prices.take(zones, 0) if plan.premiums else zone_prices
         if plan.premiums or old.feeders:
             flows_w = sum_rows(change_w[congested_sites], zones[congested_sites], len(zone_prices))
-            feeders = _trade_feeders(old, plan, flows_w, zone_prices, shadow_prices[..., column])
+            feeders = _trade_feeders(
+                old, plan, flows_w, zone_prices, shadow_prices[..., column], caps[..., column]
+            )
         traded[interval] = Position(
             pack_array(power_w),
             pack_array(old.traded_micros + compute_values(change_w, site_prices)),
@@ -153,7 +170,7 @@ def trade_plan(
             tuple(shadow_prices[0, :, column].tolist()),
             tuple(map(min, old.lowest_prices, prices)),
             tuple(map(max, old.highest_prices, prices)),
-            tuple(caps[:, column].tolist()),
+            tuple(caps[0, :, column].tolist()),
             rents,
             shift_w,
             tuple(draw_w[column]),
@@ -166,11 +183,18 @@ def trade_plan(
 
 
 def _trade_feeders(
-    old: Position, plan: Plan, change_w: Int64Array, billed_prices: Int64Array, shadow_prices: Int64Array
+    old: Position,
+    plan: Plan,
+    change_w: Int64Array,
+    billed_prices: Int64Array,
+    shadow_prices: Int64Array,
+    caps: Int64Array,
 ) -> dict[int, FeederTrades]:
     """The arrays are by price zone and market. `change_w` is the change in each feeder's flow."""
     rents_micros = compute_values(change_w, billed_prices - billed_prices[0]).sum(1).tolist()
-    billed, shadow = (list(map(tuple, item.tolist())) for item in (billed_prices, shadow_prices))
+    billed, shadow, zone_caps = (
+        list(map(tuple, item.tolist())) for item in (billed_prices, shadow_prices, caps)
+    )
     zones = {feeder: zone for zone, (feeder, _) in enumerate(plan.premiums, 1) if shadow[zone] != shadow[0]}
     feeders = {}
     for feeder in sorted(zones.keys() | old.feeders.keys()):
@@ -182,6 +206,7 @@ def _trade_feeders(
             tuple(map(min, extremes.lowest_prices, billed[zone])) if old.row_count else billed[zone],
             tuple(map(max, extremes.highest_prices, billed[zone])) if old.row_count else billed[zone],
             rents_micros[zone] + (earlier.rent_micros if earlier else 0),
+            earlier.price_caps if earlier and not zone else zone_caps[zone],
         )
     return feeders
 

@@ -1,10 +1,12 @@
 """The prices that bills use: a plan's shadow prices within a cap, or the usual ones without a plan."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
+from functools import partial
 from statistics import median_low
 from typing import Final
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
@@ -18,6 +20,8 @@ HISTORY_DAY_COUNT: Final = 7
 # No shadow price exceeds this.
 MAX_PRICE_MICROS_PER_KWH: Final = 1 << 30
 
+ScarceIntervals = tuple[tuple[int, ...], ...]
+
 
 class PriceHistory(Record, frozen=True):
     """By market."""
@@ -25,7 +29,9 @@ class PriceHistory(Record, frozen=True):
     # By interval modulo HORIZON: its last prices that were not scarce, oldest first.
     usual_prices: tuple[dict[int, tuple[int, ...]], ...] = ({},) * MARKET_COUNT
     # The scarce intervals of the last week, and of the plan, that have the full cap.
-    scarce_intervals: tuple[tuple[int, ...], ...] = ((),) * MARKET_COUNT
+    scarce_intervals: ScarceIntervals = ((),) * MARKET_COUNT
+    # The same by feeder, of its own price. One feeder's scarcity does not lower the cap elsewhere.
+    feeder_scarce_intervals: dict[int, ScarceIntervals] = field(default_factory=dict)
 
 
 def convert_prices(prices: Int64Array) -> Int64Array:
@@ -40,23 +46,56 @@ def get_scarcity_cap(parameters: BillingParameters) -> int:
 def choose_caps(
     parameters: BillingParameters,
     history: PriceHistory,
-    fixed_caps: Mapping[int, tuple[int, ...]],
+    feeders: Sequence[int],
     first_interval: int,
+    fixed_caps: Int64Array,
     shadow_prices: Int64Array,
     import_prices: Int64Array,
 ) -> tuple[PriceHistory, Int64Array]:
     """Return the caps of the intervals from `first_interval`; 0 where no price has been scarce yet.
 
-    An interval's first scarce price fixes its cap. If a cap could fall, a site could sell at one cap and buy
-    back at the next. `shadow_prices` has the largest magnitude of the district's and the feeders' prices.
-    `import_prices` has the declared tariff, which is no scarcity within the district. The cap does not fall
-    below it, but a tariff that does not explain the price gains nobody the full cap.
+    The caps and `shadow_prices` are the district's, and then those of the congested `feeders`. An interval's
+    first scarce price fixes its cap. If a cap could fall, a site could sell at one cap and buy back at the
+    next. `import_prices` has the declared tariff, which is no scarcity within the district. The cap does not
+    fall below it, but a tariff that does not explain the price gains nobody the full cap.
     """
-    scarcity_cap, caps = get_scarcity_cap(parameters), np.zeros_like(shadow_prices)
-    for column in range(caps.shape[1]):
-        caps[:, column] = fixed_caps.get(first_interval + column, 0)
-    oldest_interval = first_interval - HISTORY_DAY_COUNT * HORIZON
-    scarce = [[item for item in items if item >= oldest_interval] for items in history.scarce_intervals]
+    magnitudes, caps, by_feeder = (
+        np.abs(shadow_prices),
+        fixed_caps.copy(),
+        dict(history.feeder_scarce_intervals),
+    )
+    magnitudes[1:] *= magnitudes[1:] > magnitudes[0]
+    fix_caps = partial(_fix_caps, parameters, first_interval, import_prices)
+    scarce_intervals = fix_caps(history.scarce_intervals, caps[0], magnitudes[0])
+    for zone in np.flatnonzero((magnitudes[1:] > get_scarcity_cap(parameters)).any((1, 2))).tolist():
+        earlier = by_feeder.get(feeders[zone], ((),) * MARKET_COUNT)
+        by_feeder[feeders[zone]] = fix_caps(earlier, caps[1 + zone], magnitudes[1 + zone])
+    return replace(history, scarce_intervals=scarce_intervals, feeder_scarce_intervals=by_feeder), caps
+
+
+def compute_price_limits(shadow_prices: Int64Array, caps: Int64Array) -> Int64Array:
+    """Return the largest magnitudes of the billed prices. The arrays are like those of `choose_caps`.
+
+    A feeder's cap applies only to what its price has beyond the district's.
+    """
+    magnitudes, limits = np.abs(shadow_prices), np.where(caps > 0, caps, MAX_PRICE_MICROS_PER_KWH)
+    limits[1:] = np.maximum(
+        limits[1:] * (magnitudes[1:] > magnitudes[0]), np.minimum(limits[0], magnitudes[0])
+    )
+    return limits
+
+
+def _fix_caps(
+    parameters: BillingParameters,
+    first_interval: int,
+    import_prices: Int64Array,
+    scarce_intervals: ScarceIntervals,
+    caps: Int64Array,
+    shadow_prices: Int64Array,
+) -> ScarceIntervals:
+    """Set in place the missing `caps` of one zone's scarce prices, and return its scarce intervals."""
+    scarcity_cap, oldest_interval = get_scarcity_cap(parameters), first_interval - HISTORY_DAY_COUNT * HORIZON
+    scarce = [[item for item in items if item >= oldest_interval] for items in scarce_intervals]
     for market, column in np.argwhere((caps == 0) & (shadow_prices > scarcity_cap)).tolist():
         tariff = int(import_prices[column]) * (market == ELECTRICITY)
         tariff += tariff // TARIFF_TOLERANCE_DIVISOR
@@ -65,7 +104,7 @@ def choose_caps(
             caps[market, column] = parameters.price_cap_micros_per_kwh
         else:
             caps[market, column] = min(max(tariff, scarcity_cap), parameters.price_cap_micros_per_kwh)
-    return replace(history, scarce_intervals=tuple(map(tuple, scarce))), caps
+    return tuple(map(tuple, scarce))
 
 
 def record_prices(
