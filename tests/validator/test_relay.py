@@ -72,7 +72,8 @@ def test_large_districts_readings_never_share_a_batch_with_bids_and_wait_for_a_s
     assert take_payloads(collection, MAX_DEFERRAL_MS - 1) == [bid]
     assert not take_payloads(collection, MAX_DEFERRAL_MS - 1)
     assert take_payloads(collection, MAX_DEFERRAL_MS) == [reading] * limits.round_window_weight
-    assert take_payloads(None, MAX_DEFERRAL_MS) == [reading] * (100 - limits.round_window_weight)
+    assert not take_payloads(None, MAX_DEFERRAL_MS + 1)
+    assert take_payloads(None, MAX_DEFERRAL_MS + 1000) == [reading] * (100 - limits.round_window_weight)
 
 
 def test_only_a_bid_for_an_ended_solve_is_obsolete():

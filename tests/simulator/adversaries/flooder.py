@@ -49,7 +49,7 @@ class Flooder(Adversary):
         return self.sign_vote(Statement(kind, 0, view, digest))
 
     def create_report(self):
-        message_type = self.random.choice([messages.Acknowledgement, messages.Omission])
+        message_type = self.random.choice([messages.Acknowledgement, messages.Omission, messages.CheckReport])
         return message_type(tuple(self.random.randbytes(32) for _ in range(self.digests_per_message)))
 
     def create_request(self):

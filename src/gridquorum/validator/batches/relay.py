@@ -7,6 +7,7 @@ entries have batches of their own, and wait for the end of a solve unless it is 
 """
 
 from collections.abc import Container
+from math import inf
 from typing import Final, NamedTuple
 
 from gridquorum import market
@@ -32,6 +33,8 @@ FOLLOWING_BATCH_DELAY_MS: Final = 200.0
 # During a solve, other entries wait this long for the next bids. A batch of their own would cost as many
 # system calls, and near a round's end it would spoil the followers' prediction of the block.
 MAX_DELAY_WITHOUT_BIDS_MS: Final = 500.0
+# A large district's deferred entries wait this share of their deferral after a solve, while the rows go out.
+ROW_DELIVERY_SHARE: Final = 0.05
 
 
 class RelayedBatch(NamedTuple):
@@ -60,6 +63,7 @@ class Relay:
         self._first_bid_ms = self._latest_bid_ms = self._first_other_ms = 0.0
         self._latest_rounds: dict[int, RoundId] = {}
         self._awaited_site = -1
+        self._last_round_ms = -inf
         self._sequence = 0
         # By unfinalized batch of this relay, the weight of its entries other than bids, if it has any.
         self._window: dict[Digest, int] = {}
@@ -91,6 +95,8 @@ class Relay:
         return True
 
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
+        if collection is not None:
+            self._last_round_ms = timer.now_ms
         free_weight = self._get_free_weight(collection) if self._others else 0
         has_bids, deferral_ms = bool(self._bids), compute_deferral_ms(self._limits.site_count)
         may_go_alone = free_weight > 0 and (deferral_ms or not has_bids)
@@ -157,7 +163,8 @@ class Relay:
     def _get_other_deadline_ms(self, collection: Collection | None, deferral_ms: int) -> float:
         if collection is not None:
             return self._first_other_ms + (deferral_ms or MAX_DELAY_WITHOUT_BIDS_MS)
-        return self._first_other_ms + (FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS)
+        delay_ms = FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS
+        return max(self._first_other_ms + delay_ms, self._last_round_ms + ROW_DELIVERY_SHARE * deferral_ms)
 
     def _get_bid_deadline_ms(self, collection: Collection | None) -> float:
         if collection is None:
