@@ -44,5 +44,5 @@ $(INSTALLED): requirements.lock pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/python -m pip install --quiet --no-compile --requirement requirements.lock
 	$(BIN)/python -m pip install --quiet --no-deps --no-build-isolation --editable .
-	$(BIN)/python -c 'import gridquorum.validator.hosting.process as process; process.load_kernels()'
+	$(BIN)/python -c 'import gridquorum.site.agent_core, gridquorum.validator.hosting.process as p; p.load_kernels()'
 	touch $@

@@ -1,19 +1,22 @@
 """Applies the markers `district` and `many_cores`, and loads the kernels."""
 
+import importlib
 import os
 
 import pytest
 
 from gridquorum.config.process_settings import count_cores
+from gridquorum.kernels import load_kernels
 from gridquorum.site import agent  # noqa: F401
-from gridquorum.validator.hosting import process
 
 MANY_CORES_COUNT = 24
 
 
 def pytest_sessionstart():
     """Compile before any test's timeout starts."""
-    process.load_kernels()
+    for module in ("validator.hosting.process", "site.agent_core"):
+        importlib.import_module(f"gridquorum.{module}")
+    load_kernels()
 
 
 def pytest_collection_modifyitems(items):

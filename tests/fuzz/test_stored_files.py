@@ -24,14 +24,17 @@ from tests.audit.ledgers import LIMITS, get_ledger, write_copy
 from tests.fuzz.strategies import create_settings, mutate, mutate_bytes
 from tests.storage.simulated_disk import SimulatedDisk
 
-BLOCK_COUNT = 54
+
+def get_block_count():
+    """Enough for a snapshot, whose height depends on the rules."""
+    return min(get_ledger().snapshots) + 4
 
 
 @cache
 def get_files():
     ledger = get_ledger()
     with tempfile.TemporaryDirectory() as name:
-        directory = write_copy(Path(name), ledger._replace(blocks=ledger.blocks[:BLOCK_COUNT]))
+        directory = write_copy(Path(name), ledger._replace(blocks=ledger.blocks[: get_block_count()]))
         paths = sorted(path for path in directory.rglob("*") if path.is_file() and "spare" not in path.name)
         return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
 
@@ -118,7 +121,7 @@ def test_store_returns_no_wrong_value_from_a_damaged_file(data):
     disk = create_disk(get_files() | {name: data.draw(mutate_bytes(get_files()[name]))})
     with suppress(StorageError):
         store = Store.open(disk, ledger.genesis.fingerprint, LIMITS)
-        for height in range(1, BLOCK_COUNT + 1):
+        for height in range(1, get_block_count() + 1):
             assert store.read_block(height) in (None, ledger.blocks[height - 1])
         assert store.read_snapshot() in (None, *ledger.snapshots.items())
 
@@ -150,6 +153,6 @@ def test_archive_index_with_an_unreadable_offset_is_reported_as_damage(tmp_path)
     genesis, name = get_ledger().genesis, "archive/000000000001-000000000032.blocks"
     index = msgspec.msgpack.encode([[list(range(1, 33)), *[[-1, 1, 0]] * 3]])
     index = wrap_payload(index, genesis.fingerprint)
-    write_copy(tmp_path, get_ledger()._replace(blocks=get_ledger().blocks[:BLOCK_COUNT]))
+    write_copy(tmp_path, get_ledger()._replace(blocks=get_ledger().blocks[: get_block_count()]))
     (tmp_path / name).write_bytes(index + len(index).to_bytes(4, "little"))
     assert audit_data_directory(genesis, tmp_path, [], 1).findings.get_first_fault().kind == FaultKind.DAMAGED

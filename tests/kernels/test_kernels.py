@@ -134,7 +134,7 @@ def test_validator_loads_every_kernel_before_it_starts_and_never_imports_numba()
     expected = {
         ".".join(path.relative_to(package.parent).with_suffix("").parts)
         for path in package.rglob("*.py")
-        if "\n@kernel\n" in path.read_text()
+        if "\n@kernel\n" in path.read_text() and not path.is_relative_to(package / "site")
     }
     modules = list_modules("from gridquorum.validator.hosting import process; process.load_kernels()")
     assert len(expected) > 5 and expected <= modules

@@ -37,8 +37,8 @@ def get_entry_point(function: Callable[..., None]) -> Callable[[bytes], None]:
     return _entry_points[function]
 
 
-def load_kernels(data_directory: Path | None = None) -> None:
-    """Load the kernels of all imported modules, so that no later call waits for the compiler.
+def load_kernels(data_directory: Path | None = None, package: str = "") -> None:
+    """Load the kernels of the imported modules of `package`, so that no later call waits for the compiler.
 
     The cache is in the package's `__pycache__`, in `data_directory` or in the user's cache directory.
     New code goes to the first of them that is writable.
@@ -47,7 +47,8 @@ def load_kernels(data_directory: Path | None = None) -> None:
     data_directories = [data_directory / "kernels"] if data_directory else []
     directories = [_PACKAGE_DIRECTORY / "__pycache__", *data_directories, user_directory]
     with _lock:
-        if modules := [name for name, functions in KERNELS.items() if functions[-1] not in _entry_points]:
+        missing = (name for name, functions in KERNELS.items() if functions[-1] not in _entry_points)
+        if modules := [name for name in missing if name.startswith(package)]:
             _link_code(modules, fetch_code(list(map(get_file_name, modules)), directories))
 
 

@@ -52,7 +52,7 @@ async def run_site(setup: SiteSetup, clock: Clock) -> None:
         lock_directory(directory),
         closing(FileSolveStore(solve_path)) as store,
     ):
-        load_kernels(directory)
+        load_kernels(directory, "gridquorum.site")
         monitor = DistrictMonitor(Verifier(setup.genesis), setup.key, clock, directory / CLOCK_FILE_NAME)
         await monitor.poll_validators()
         with closing(LiveSite(setup, store, monitor, monitor)) as site:
