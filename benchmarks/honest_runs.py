@@ -2,7 +2,7 @@
 
 Run it from the repository's root: python -m benchmarks.honest_runs [--sites 100] [--days 30] [--seeds 1 2]
 It also prints each innocent condition as the run showed it. It exits with 1 on a flag, held money, a limit
-within a site's metered range, or a missing condition.
+within a site's metered range, a site that a retry holds, or a condition that no run showed.
 """
 
 import argparse
@@ -13,6 +13,7 @@ import multiprocessing
 import sys
 import tempfile
 from collections import Counter
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -31,7 +32,7 @@ CLOCK_CHANGE_DAY_BY_SEASON = {"winter": 75, "autumn": 19}
 SHUTDOWN_INTERVAL_COUNT = HORIZON + 36
 MIN_RUNNING_KW = 1
 # Bill lines, and solves of a site, that an honest district must not have.
-FAULT_COUNTS = ("penalty", "held", "default", "limited_within_metered_range")
+FAULT_COUNTS = ("penalty", "held", "default", "limited_within_metered_range", "held_in_retry")
 
 
 class HonestRun:
@@ -49,9 +50,12 @@ class HonestRun:
             self._observe_devices(index)
             district.run_until(15 * index + 15)
             for summary, bills in district.bills:
-                self.counts["capped_intervals"] += (
-                    summary.prices_micros_per_kwh != summary.shadow_prices_micros_per_kwh
-                )
+                price, shadow_price = summary.prices_micros_per_kwh, summary.shadow_prices_micros_per_kwh
+                if price != shadow_price:
+                    is_full_cap = (
+                        self.district.state.roster.parameters.billing.price_cap_micros_per_kwh in price
+                    )
+                    self.counts["intervals_at_full_cap" if is_full_cap else "intervals_at_fallen_cap"] += 1
                 metered_wh = np.array([bill.metered_wh[ELECTRICITY] for bill in bills])
                 self._meter_errors.append(np.where(true_wh > 5000, metered_wh / (true_wh + 1e-9) - 1, np.nan))
                 self.counts.update(line.kind.name.lower() for bill in bills for line in bill.lines)
@@ -79,6 +83,10 @@ class HonestRun:
             "feeder_loss_fraction": scenario.feeder_loss_fraction,
             "forecast_error_fraction": scenario.forecast_error_fraction,
             "events": Counter(type(event).__name__ for event in scenario.events),
+            **{key: self.counts[key] for key in ("intervals_at_full_cap", "intervals_at_fallen_cap")},
+            "failed_solves": sum(
+                bool(end.failure) and not end.is_retried for end in self.district.solve_ends
+            ),
             "factory_restart_hour": int(np.argmax(np.array(loads_kw) > MIN_RUNNING_KW)) / 4,
             **{f"first_standby_runs_{market}": first_runs[market] for market in MARKETS},
             "clock_change_hours": (end_offset - start_offset).total_seconds() / 3600,
@@ -102,14 +110,17 @@ class HonestRun:
             connections_w = state.roster.topology.connections_w
             self._envelope_w = np.maximum(self._envelope_w, state.accounts.credit.envelope_w)
             is_within_range = allowed_w < np.minimum(self._envelope_w, connections_w)
+            containment = solve.task.containment
             self.counts.update(
+                narrowed_retries=containment is not None,
+                held_in_retry=len(containment.held_sites) if containment else 0,
                 limited_site_solves=int((allowed_w < connections_w).any((1, 2)).sum()),
                 limited_within_metered_range=int(is_within_range.any((1, 2)).sum()),
             )
 
 
 def run_district(site_count, day_count, events_per_day, season, seed):
-    """Return the faults of one run."""
+    """Return the faults of one run, and its conditions."""
     start_day = max(CLOCK_CHANGE_DAY_BY_SEASON[season] - day_count // 2, 0)
     with tempfile.TemporaryDirectory() as directory:
         generate_scenario(Path(directory), site_count, season, start_day + day_count + 1, seed)
@@ -122,16 +133,20 @@ def run_district(site_count, day_count, events_per_day, season, seed):
         "season": season,
         "seed": seed,
         "flags": Counter(flag.rule for flag in district.flags),
-        **{key: run.counts[key] for key in (*FAULT_COUNTS, "failed_solve", "missed_row", "capped_intervals")},
+        **{
+            key: run.counts[key]
+            for key in (*FAULT_COUNTS, "failed_solve", "missed_row", "silent_premium", "narrowed_retries")
+        },
         "solves": len(district.solve_ends),
-        "failed_solves": sum(end.failure is not None and not end.is_retried for end in district.solve_ends),
         **{key: run.counts[key] for key in ("bids", "notices", "limited_site_solves")},
         **conditions,
     }
     print(json.dumps(result), flush=True)
-    faults = [*map(str, district.flags), *(f"no {key}" for key, value in conditions.items() if not value)]
-    faults += [f"{key} = {run.counts[key]}" for key in FAULT_COUNTS if run.counts[key]]
-    return [f"{season}, seed {seed}: {fault}" for fault in faults]
+    faults = [
+        *map(str, district.flags),
+        *(f"{key} = {run.counts[key]}" for key in FAULT_COUNTS if run.counts[key]),
+    ]
+    return [f"{season}, seed {seed}: {fault}" for fault in faults], conditions
 
 
 def main():
@@ -145,7 +160,11 @@ def main():
     sizes = (arguments.sites, arguments.days, arguments.events_per_day)
     jobs = [(*sizes, season, seed) for season in CLOCK_CHANGE_DAY_BY_SEASON for seed in arguments.seeds]
     with multiprocessing.get_context("fork").Pool(len(jobs)) as pool:
-        faults = [fault for run_faults in pool.starmap(run_district, jobs) for fault in run_faults]
+        faults, conditions = zip(*pool.starmap(run_district, jobs), strict=True)
+    faults = [
+        *chain(*faults),
+        *(f"no {key}" for key in conditions[0] if not any(item[key] for item in conditions)),
+    ]
     sys.exit("\n".join(faults) or 0)
 
 

@@ -2,20 +2,26 @@
 
 import datetime
 import random
+from itertools import cycle
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.protocol.units import HORIZON
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.forecast import Forecast
+from gridquorum.site.specification import Generator
 
 RESTARTING_FACTORY, STANDBY_HOST, ENERGY_CENTRE = 0, -3, -2
-SPIKE_PRICE = 1.5
+# In turn: the tariff, and for how many intervals. The second is above the price cap.
+SPIKES = ((1.5, 4), (8.0, 4), (2.0, 24))
 # After the restart, the tariff spikes and the grid connection fails in turn, this many intervals apart.
-CRISIS_SPACING_INTERVAL_COUNT = 5 * HORIZON // 2 + 7
-GRID_OUTAGE_MINUTES = 45
+CRISIS_SPACING_INTERVAL_COUNT = 3 * HORIZON // 2 + 7
+# In turn: the outage's minutes, and the sites whose generators fail with it. The first should use up the
+# week's intervals at the full cap, and the second should fail solves.
+GRID_OUTAGES = ((300, (STANDBY_HOST,)), (45, (STANDBY_HOST, RESTARTING_FACTORY)))
+# The factory's emergency generator, whose cost is above the cap.
+EMERGENCY_PRICE = 20.0
 
 
 def add_disruptions(scenario, start_day, restart_interval_count, end_minute, events_per_day):
@@ -36,25 +42,32 @@ def add_disruptions(scenario, start_day, restart_interval_count, end_minute, eve
         devices.append(device)
     spike_index = start_day * HORIZON + restart_interval_count + 1
     columns["import_price"] = columns["import_price"].copy()
-    for index in range(spike_index, len(columns["import_price"]), 2 * CRISIS_SPACING_INTERVAL_COUNT):
-        columns["import_price"][index : index + 4] = SPIKE_PRICE
+    spike_indexes = range(spike_index, len(columns["import_price"]), 2 * CRISIS_SPACING_INTERVAL_COUNT)
+    for index, (price, count) in zip(spike_indexes, cycle(SPIKES)):
+        columns["import_price"][index : index + count] = price
     centre_id, restart_minute = scenario.sites[ENERGY_CENTRE].id, 15 * restart_interval_count
     events = [
         DeviceOutage((centre_id,), device_type, at_minute=restart_minute + 2, duration_minutes=180)
         for device_type in ("generator", "chp", "heat_pump")
     ]
     spacing_minutes = 15 * CRISIS_SPACING_INTERVAL_COUNT
-    events += [
-        DeviceOutage((scenario.sites[-1].id,), "grid", at_minute=minute, duration_minutes=GRID_OUTAGE_MINUTES)
-        for minute in range(restart_minute + spacing_minutes + 2, end_minute, 2 * spacing_minutes)
-    ]
+    outage_minutes = range(restart_minute + spacing_minutes + 2, end_minute, 2 * spacing_minutes)
+    for minute, (duration, sites) in zip(outage_minutes, cycle(GRID_OUTAGES)):
+        failures = [(-1, "grid"), (STANDBY_HOST, "chp"), *((site, "generator") for site in sites)]
+        events += [
+            DeviceOutage((scenario.sites[site].id,), device_type, at_minute=minute, duration_minutes=duration)
+            for site, device_type in failures
+        ]
     generator = random.Random(scenario.seed)
     events += [
         _draw_event(scenario, generator, end_minute) for _ in range(events_per_day * end_minute // 1440)
     ]
-    return msgspec.structs.replace(
+    emergency_kw = scenario.sites[-1].electricity.max_supply_kw
+    devices.append(Generator("electricity", emergency_kw, EMERGENCY_PRICE))
+    limits = replace(factory.electricity, max_supply_kw=factory.electricity.max_supply_kw + emergency_kw)
+    return replace(
         scenario,
-        sites=(replace(factory, devices=tuple(devices)), *scenario.sites[1:]),
+        sites=(replace(factory, electricity=limits, devices=tuple(devices)), *scenario.sites[1:]),
         forecast=Forecast(forecast.first_interval, columns, forecast.timezone),
         events=tuple(events),
         meter_error_fraction=0.015,
