@@ -112,7 +112,7 @@ def test_mutated_snapshot_is_refused_and_even_a_certified_one_only_fails_to_deco
     with pytest.raises(VerificationError):
         market.restore_state(ledger.genesis, mutated, ledger.blocks[height - 1].block.header.state_root)
     with suppress(DecodeError):
-        root = compute_checkpoint_root(ledger.genesis.fingerprint, mutated)
+        root = compute_checkpoint_root(ledger.genesis.fingerprint, (mutated,))
         assert market.restore_state(ledger.genesis, mutated, root).root == root
 
 

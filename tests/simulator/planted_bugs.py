@@ -133,7 +133,7 @@ def trust_synced_blocks():
 @register
 def trust_snapshot():
     def restore_state(original, genesis, data, state_root):
-        root = market_state.compute_checkpoint_root(genesis.fingerprint, data)
+        root = market_state.compute_checkpoint_root(genesis.fingerprint, (data,))
         return replace(original(genesis, data, root), root=state_root)
 
     return wrap_method(market, "restore_state", restore_state)
