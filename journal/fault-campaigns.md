@@ -255,3 +255,20 @@ There the slowest solve took 30.4 s, and the longest wait for a block with an ho
 `python -m tests.simulator --validators N --seeds 0:COUNT` passes 90,000 seeds with 4 validators, 9,000 with 7 and
 1,000 with 31, and 1,000 with `--handover`. Each of the first three has at least 50 views under faults. They take about
 38 CPU hours.
+
+## A share per key is no limit on forty keys
+
+Each client's key could take 5% of a core, and the floods used one key. With the owner keys of 40 sites that read the schedule in a loop, two of
+three running validators were so busy that 31 s passed between two blocks, and the campaign never finished. The brief allows that many liars.
+
+| Option | Verdict |
+| --- | --- |
+| Queue the reads, and serve them under one budget | Not built. Subscriptions and refused entries would still have had a share per key. |
+| A smaller share per key | Not built. A bid per round is 0.4% of a core at 400 sites, and 3% in a district whose rounds take 5 ms. |
+| **An allowance per key and block, and one budget for everything beyond it** | A site's bid is always within its allowance, so no flood pauses it. |
+
+With 48 sites and 3 of 4 validators, a solve of 20 rounds now takes 1.1 to 1.2 s under the reads or subscriptions of 40 keys, and 0.3 s without. The
+rest is their allowances, 0.5 ms per key and block. The special cases for idle time and for auditors went away with the old rule.
+
+My first reproduction was wrong. It stalled under the flood of entries, with the fix too, and I took that for the same fault. There the ledger went on, and
+rejected up to 2,500 bids per block; the launcher was waiting for it to become idle before it skipped to the next solve.

@@ -52,8 +52,8 @@ REFUSED_KINDS = (
 
 class Setup(msgspec.Struct):
     genesis: Genesis
-    # A site's owner key, and the keys of the last validators, which the campaign has stopped.
-    site_seed: bytes
+    # Sites' owner keys, and the keys of the last validators, which the campaign has stopped.
+    site_seeds: list[bytes]
     validator_seeds: dict[int, bytes]
 
 
@@ -129,9 +129,11 @@ class Flood:
         self.sent_count = self.refused_count = 0
         self._kind, self._open_count = kind, 0
         genesis, role = setup.genesis, kind.partition("_")[0]
+        # The entries of many keys keep the ledger busy, so the launcher could not skip to the next solve.
+        site_seeds = setup.site_seeds[: 1 if kind == "site_entries" else None]
         keys = {
             "stranger": [(None, SigningKey.generate()) for _ in range(STRANGER_CONNECTION_COUNT)],
-            "site": [(None, SigningKey(setup.site_seed))] * SITE_CONNECTION_COUNT,
+            "site": [(None, SigningKey(seed)) for seed in site_seeds] * SITE_CONNECTION_COUNT,
             "validator": [(index, SigningKey(seed)) for index, seed in setup.validator_seeds.items()],
         }.get(role, [])
         self._frames, self._tasks = {}, []

@@ -9,6 +9,8 @@ import msgspec
 from gridquorum.simulation.progress import PrintingListener
 from tests.promises.flooder import RESET_COMMAND, Setup, has_effect
 
+FLOODING_SITE_COUNT = 40
+
 
 class FloodingListener(PrintingListener):
     def __init__(self, kinds_by_solve, flooding_validators):
@@ -29,7 +31,9 @@ class FloodingListener(PrintingListener):
             text=True,
         )
         seeds = {index: district.keys.validators[index].signing.seed for index in self._flooding_validators}
-        setup = Setup(district.genesis, district.keys.sites[1].owner.seed, seeds)
+        setup = Setup(
+            district.genesis, [site.owner.seed for site in district.keys.sites[:FLOODING_SITE_COUNT]], seeds
+        )
         print(msgspec.json.encode(setup).decode(), file=self._process.stdin)
 
     def handle_header(self, header):
