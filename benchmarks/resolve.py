@@ -26,17 +26,23 @@ from gridquorum.simulation.scenario_events import add_events, create_load_step
 from tests.oracle.checker import check_run
 
 INTERVAL_MINUTES = 15
-LOAD_STEP_MINUTES = 4
 # The rounds that a repeated fault forces must not turn such a district's active sets off.
 ACTIVE_SET_SITE_COUNT = MarketParameters().active_set_min_site_count
 
 
-def create_load_steps(scenario, solve_count):
-    """One load step per interval, so that roll and drift solves alternate. Their signs do too."""
-    return [
-        create_load_step(scenario, INTERVAL_MINUTES * index + 6, LOAD_STEP_MINUTES, sign=(-1) ** index)
-        for index in range(solve_count)
+def create_load_steps(scenario, solve_count, step_count=1):
+    """`step_count` load steps per interval, so that rolls and drift solves alternate. Their signs do too."""
+    timings = (
+        [(6, 4)]
+        if step_count == 1
+        else [(2 + 12 // step_count * index, 6 / step_count) for index in range(step_count)]
+    )
+    steps = [
+        (INTERVAL_MINUTES * interval + start, duration)
+        for interval in range(solve_count)
+        for start, duration in timings
     ]
+    return [create_load_step(scenario, *step, sign=(-1) ** index) for index, step in enumerate(steps)]
 
 
 def format_distribution(values, unit, precision=2):
@@ -119,6 +125,7 @@ def run_benchmark(
         int,
         typer.Option("--healthy-solves", min=0, help="With --every-solve: the re-solves before the faults."),
     ] = 0,
+    step_count: Annotated[int, typer.Option("--steps-per-interval", min=1, max=4)] = 1,
     season: str = "winter",
     seed: int = 1,
     is_flat: Annotated[bool, typer.Option("--flat", help="As for `scenario generate`.")] = False,
@@ -147,7 +154,7 @@ def run_benchmark(
                 scenario_directory, site_count, season, day_count, seed, is_flat, has_feeder_limits
             )
             scenario = load_scenario(scenario_directory)
-            events = create_load_steps(scenario, solve_count + 1)
+            events = create_load_steps(scenario, solve_count + 1, step_count)
             events += create_fault_events(
                 scenario, solve_count + 1, validator_count, faults, is_repeated, 2 + healthy_count
             )
