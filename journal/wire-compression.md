@@ -77,4 +77,4 @@ Three earlier runs at 4,000 sites, with 3 rounds instead of 30, were within thei
 The goal was to receive a round of 4,000 sites in 14 ms. A prototype of the inner work alone (hash, MAC, key check, bidders), over fixed-size rows
 in one buffer, took 16.2 ms against 19.2 with objects, and 112 against 149 at 40,000 sites, on a busy machine. The hash (0.9 us) and the MAC stay per bid, and
 each MAC key is a cache miss. Only two or three rounds of a solve ask every site, so that is 0.1 s of a 40,000-site solve, for a second path through
-authentication and admission. It was not adopted.
+authentication and admission. It was not adopted then; `entry-tables.md` has the version that replaced the objects, and the cost of sending 30 copies.

@@ -27,6 +27,8 @@ of raft's asynchronous storage writes do. The simulator runs the same jobs inlin
 
 ## Signatures
 
+The processes of this section were later replaced by threads (`entry-tables.md`), and the checks of standing bids divided (`signature-checks.md`).
+
 | Option | Verdict |
 | --- | --- |
 | Threads | PyNaCl releases the GIL for each check, and waits for it after each: 845 us per check beside a busy thread, against 46 with processes. |

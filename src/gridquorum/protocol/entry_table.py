@@ -2,10 +2,9 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Annotated, Any, NamedTuple, cast
+from typing import Annotated, Any, Final, NamedTuple, cast
 
 import numpy as np
-from msgspec import Raw
 from numpy.typing import NDArray
 
 from gridquorum.kernels import Indexes, Input, Output, Sum, call_function, get_address, kernel
@@ -38,6 +37,8 @@ from gridquorum.protocol.keys import Purpose
 from gridquorum.protocol.native_functions import get_sodium_address
 from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, VECTOR_SHAPE, Int64Array
+
+_DIGEST_TYPE: Final = np.dtype(f"V{DIGEST_SIZE}")
 
 BoolArray = NDArray[np.bool_]
 EntryRows = Annotated[Int64Array, Input(np.int64, "row", COLUMN_COUNT)]
@@ -80,7 +81,7 @@ class EntryTable(Sequence[Entry]):
     digests: bytes
 
     @classmethod
-    def parse(cls, encoded: bytes | Raw) -> "EntryTable":
+    def parse(cls, encoded: bytes) -> "EntryTable":
         """Keep `encoded`, an array of the entries' bytes, without a copy. Raises DecodeError."""
         data = np.frombuffer(encoded, np.uint8)
         rows, digests, unknown_count = scan_entries(data)
@@ -120,7 +121,7 @@ class EntryTable(Sequence[Entry]):
         return self.data[start : start + self.rows.item(index, SIZE)].tobytes()
 
     def list_digests(self, indexes: Int64Array | slice = slice(None)) -> list[Digest]:
-        digests: list[Digest] = np.frombuffer(self.digests, f"V{DIGEST_SIZE}")[indexes].tolist()
+        digests: list[Digest] = np.frombuffer(self.digests, _DIGEST_TYPE)[indexes].tolist()
         return digests
 
     def find_kind(self, kind: int) -> Int64Array:

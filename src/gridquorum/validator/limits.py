@@ -23,6 +23,7 @@ _EXECUTED_SITES_PER_MS: Final = 8
 _BID_BYTES: Final = 1024
 # Executing these entries checks signatures, which takes as long as this many other entries.
 _COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal)
+_COSTLY_KINDS: Final = tuple(item.__struct_config__.tag for item in _COSTLY_PAYLOAD_TYPES)
 _COSTLY_ENTRY_WEIGHT: Final = 16
 
 
@@ -32,8 +33,7 @@ def get_entry_weight(entry: Entry) -> int:
 
 def _sum_entry_weights(batch: Batch) -> int:
     kinds = batch.table.rows[:, KIND].tolist()
-    costly_count = sum(kinds.count(item.__struct_config__.tag) for item in _COSTLY_PAYLOAD_TYPES)
-    return len(kinds) + (_COSTLY_ENTRY_WEIGHT - 1) * costly_count
+    return len(kinds) + (_COSTLY_ENTRY_WEIGHT - 1) * sum(map(kinds.count, _COSTLY_KINDS))
 
 
 def compute_max_peer_frame_bytes(site_count: int) -> int:
