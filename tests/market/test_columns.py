@@ -1,6 +1,7 @@
 """The columnar forms of admission, readings and snapshots, against plain loops and plain encodings."""
 
 import random
+from collections import Counter
 
 import msgspec
 import numpy as np
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from gridquorum import market
 from gridquorum.market import state as state_rules
 from gridquorum.market.metering.meter_table import Meter, create_rows
-from gridquorum.market.metering.readings import is_next_reading, judge_readings
+from gridquorum.market.metering.readings import judge_readings, predict_change
 from gridquorum.market.settlement.positions import create_empty_position
 from gridquorum.market.solve.admission import EVIDENCE_ROUND_COUNT
 from gridquorum.protocol.encoding import ZERO_DIGEST, encode
@@ -69,20 +70,22 @@ def test_one_kept_bid_does_not_keep_a_padded_block_in_memory():
         assert [entries.get_entry(site) for site in district.sites] == [first, *others]
 
 
-def test_quick_test_passes_only_readings_that_change_the_meter():
-    generator, passed_count, time_ms = random.Random(1), 0, 100 * INTERVAL_MS
+def test_quick_prediction_of_a_change_agrees_with_the_judgement():
+    generator, predictions, time_ms = random.Random(1), Counter(), 100 * INTERVAL_MS
     for _ in range(100):
         table, digest = create_rows((Meter(MeterCard("m", bytes(32), (10**6, 0))),)), ZERO_DIGEST
+        entries = []
         for sequence in range(2, 10):
             reading_ms = time_ms - generator.choice([0, 0, 0, 1, INTERVAL_MS, 3 * INTERVAL_MS])
             reading = Reading(sequence - generator.choice([0, 0, 0, 1, 2]), reading_ms, (0,) * 4, digest)
-            entry, row = parse_entry(bytes(96) + encode(reading)), table[0].tolist()
-            columns, digest = EntryTable.from_entries([entry]).read_readings(), entry.digest
-            judge_readings(table, np.zeros(1, np.int64), columns, 100, time_ms, 1)
-            if is_next_reading(row, reading, time_ms):
-                passed_count += 1
-                assert table[0].tolist() != row
-    assert passed_count > 100
+            entries.append(parse_entry(bytes(96) + encode(reading)))
+            digest = entries[-1].digest
+            for entry in (entries[-1], generator.choice(entries)):
+                row, columns = table[0].tolist(), EntryTable.from_entries([entry]).read_readings()
+                judge_readings(table, np.zeros(1, np.int64), columns, 100, time_ms, 1)
+                predictions[prediction := predict_change(row, entry, time_ms)] += 1
+                assert prediction in (None, table[0].tolist() != row)
+    assert min(predictions[True], predictions[False]) > 100
 
 
 def test_snapshot_shares_the_large_arrays_and_has_the_plain_encoding():

@@ -52,10 +52,6 @@ def stack_bounds(bounds: Sequence[tuple[Bounds, Bounds]]) -> tuple[Int64Array, I
     return limits_w[:, :, :1], limits_w[:, :, 1:]
 
 
-def find_out_of_bounds(power_w: Int64Array, lower_w: Int64Array, upper_w: Int64Array) -> Mask:
-    return np.asarray(((power_w < lower_w) | (power_w > upper_w)).any((1, 2)))
-
-
 def find_rows(sorted_sites: Int64Array, sites: Int64Array) -> Int64Array:
     """Return the index of each of `sites` in the distinct `sorted_sites`, or -1."""
     rows = np.full(max(sorted_sites.max(initial=0), sites.max(initial=0)) + 1, -1)

@@ -4,8 +4,7 @@ from typing import Final
 
 from msgspec import structs
 
-from gridquorum.market.arrays import find_out_of_bounds, stack_bounds, stack_vectors
-from gridquorum.protocol.encoding import ZERO_DIGEST, Record
+from gridquorum.protocol.encoding import ZERO_DIGEST, Record, decode_power_vector
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Bounds, SiteCard
 from gridquorum.protocol.merkle import derive_salt
@@ -67,8 +66,11 @@ def limit_request_rate(standing: SiteDeclarations, time_ms: int) -> tuple[SiteDe
 def _is_within_bounds(card: SiteCard, declaration: Declaration) -> bool:
     if isinstance(declaration, Fallback):
         # A BoundsChange may overtake an honest fallback, so a solve clips it to the bounds instead.
-        power_w = stack_vectors([declaration.power_w])
-        return not find_out_of_bounds(power_w, *stack_bounds([card.bounds]))[0]
+        power_w = decode_power_vector(declaration.power_w)
+        extremes = zip(card.bounds, power_w.min(1).tolist(), power_w.max(1).tolist(), strict=True)
+        return all(
+            -item.max_supply_w <= min_w and max_w <= item.max_draw_w for item, min_w, max_w in extremes
+        )
     if isinstance(declaration, BoundsChange):
         return all(
             bounds.max_draw_w <= limits.max_draw_w and bounds.max_supply_w <= limits.max_supply_w

@@ -1,6 +1,7 @@
 """The meters' part of the market's state, and how a block's readings and an interval's end change it."""
 
 from collections.abc import Collection
+from functools import cached_property
 from typing import Annotated, Final, NamedTuple
 
 import numpy as np
@@ -23,7 +24,7 @@ from gridquorum.market.metering.meter_table import (
     Meter,
     create_rows,
 )
-from gridquorum.market.metering.readings import ACCEPTED, Violation, is_next_reading, judge_readings
+from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.usage import METER, Deliveries, Usage, add_spans, create_usage, settle_usage
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import PublicKey, Record
@@ -31,14 +32,13 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, ReadingColumns
 from gridquorum.protocol.merkle import derive_salt
 from gridquorum.protocol.outcome import Clearance, Flag, Reason, Rejection
-from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS, Int64Array
 
 # The reported time of a suspended meter, for which no interval waits.
 NEVER_MS: Final = (1 << 63) - 1
 
 
-class Metering(Record, frozen=True):
+class Metering(Record, frozen=True, dict=True):
     meters: tuple[Meter, ...]
     meter_by_key: dict[PublicKey, int]
     # By meter, with the columns of `meter_table.py`.
@@ -52,7 +52,7 @@ class Metering(Record, frozen=True):
     # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
     last_interval: tuple[Int64Array, Mask] | None = None
 
-    @property
+    @cached_property
     def reported_until_ms(self) -> Int64Array:
         """By meter: the time of its latest reading."""
         return np.where(self.table[:, IS_SUSPENDED], NEVER_MS, self.table[:, LAST_TIME_MS])
@@ -114,10 +114,8 @@ def apply_readings(
 def is_reading_pending(
     metering: Metering, meter: int, entry: Entry, unsettled_interval: int, time_ms: int
 ) -> bool:
-    if isinstance(entry.payload, Reading) and is_next_reading(
-        metering.table[meter].tolist(), entry.payload, time_ms
-    ):
-        return True
+    if (is_changed := predict_change(metering.table[meter].tolist(), entry, time_ms)) is not None:
+        return is_changed
     row, reading = metering.table[[meter]], EntryTable.from_entries([entry]).read_readings()
     judge_readings(row, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
     return bool((row != metering.table[meter]).any())

@@ -17,7 +17,7 @@ them.
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
 """
 
-from typing import Annotated, Final, NamedTuple
+from typing import Annotated, Final, NamedTuple, cast
 
 import numpy as np
 
@@ -49,6 +49,7 @@ from gridquorum.market.metering.meter_table import (
     TIME_MS,
 )
 from gridquorum.market.metering.usage import END_MS, METER, SPAN_COLUMN_COUNT, START_MS
+from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
@@ -121,11 +122,20 @@ def judge_readings(
     return Verdicts(verdicts[:, _REASON], spans, list(violations))
 
 
-def is_next_reading(meter: list[int], reading: Reading, time_ms: int) -> bool:
-    """A quick test that suffices for `judge_readings` to change `meter`, unless the reading is too early."""
-    last_sequence = meter[LINKS + (meter[LINK_COUNT] - 1) * LINK_SIZE + SEQUENCE] if meter[LINK_COUNT] else -1
-    is_recent = reading.time_ms >= max(meter[LAST_TIME_MS], time_ms - INTERVAL_MS)
-    return is_recent and reading.sequence > last_sequence and not meter[IS_SUSPENDED]
+def predict_change(meter: list[int], entry: Entry, time_ms: int) -> bool | None:
+    """Whether `judge_readings` would change `meter` in a block that is late enough for the entry's reading.
+
+    It is quick, and knows a repeated reading and the next one. For any other it returns None.
+    """
+    reading, links = (
+        cast(Reading, entry.payload),
+        range(LINKS, LINKS + meter[LINK_COUNT] * LINK_SIZE, LINK_SIZE),
+    )
+    if not links or reading.sequence > meter[links[-1] + SEQUENCE]:
+        oldest_ms = 0 if meter[BASE + TIME_MS] != NO_SAMPLE_MS else time_ms - INTERVAL_MS
+        return (reading.time_ms >= max(meter[LAST_TIME_MS], oldest_ms) and not meter[IS_SUSPENDED]) or None
+    digest = np.frombuffer(entry.digest, "<i8").tolist()
+    return False if any(meter[link + DIGEST : link + LINK_SIZE] == digest for link in links) else None
 
 
 def list_last_spans(table: Int64Array, meters: Int64Array) -> Int64Array:
