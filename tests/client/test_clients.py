@@ -9,6 +9,7 @@ from gridquorum.client import links as links_module
 from gridquorum.client import outbox as outbox_module
 from gridquorum.client import relay_monitor as relay_monitor_module
 from gridquorum.client.links import create_validator_order
+from gridquorum.market import Roster
 from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, MacKey, hash_statement
 from gridquorum.protocol.client_messages import ReadResult, Receipt
 from gridquorum.protocol.encoding import encode, encode_vector32
@@ -16,8 +17,9 @@ from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.merkle import Path
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import Bid, SolveRequest
+from gridquorum.protocol.payloads import Bid, Reading, SolveRequest
 from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.reads import answer_read
 from tests.client.fake_ledger import (
     FakeCluster,
     FakeLedger,
@@ -314,6 +316,28 @@ async def test_entries_are_finalized_in_order_with_their_verified_results():
     ]
     assert results[0].height < results[1].height < results[2].height
     assert [cluster.ledger.blocks[result.height].block.entries[0] for result in results] == entries
+
+
+@run_in_loop
+async def test_saved_reading_whose_receipt_was_lost_is_not_reported_as_a_replay():
+    cluster = await FakeCluster.start()
+    ledger, genesis, key = cluster.ledger, cluster.genesis, create_key("meter", SITE)
+    for validator in cluster.validators:
+        validator.answer_read = lambda read, key: answer_read(read, key, ledger, Roster(genesis))
+    client = Client(Verifier(genesis), key, first_validator=2)
+    readings = (Reading(index, index, (1,) * 4, bytes(32)) for index in range(8))
+    entries = [sign_entry(reading, key, genesis.fingerprint) for reading in readings]
+    results = list(map(client.submit, entries))
+    await finalize_until(cluster, results[0])
+    await wait_until(lambda: len(ledger.pending) == 7)
+    ledger.pending.remove(entries[2])
+    saved_height = ledger.finalize().context.height
+    ledger.rejections = {entry.digest: Reason.DUPLICATE for entry in entries}
+    ledger.rejections |= {entry.digest: Reason.REPLAY for entry in entries[:4]}
+    cluster.validators[2].connections[0].close()
+    results = await finalize_until(cluster, asyncio.gather(*results))
+    assert [result.is_saved for result in results] == [index != 2 for index in range(8)]
+    assert results[3] == SubmitResult(saved_height, 1, None)
 
 
 @pytest.mark.parametrize("mode", ["drop", "down"])

@@ -37,7 +37,7 @@ class MeterOutbox:
         self.scheduler = Scheduler(0)
         self.connections = [RecordingConnection(), RecordingConnection()]
         with mock.patch("asyncio.get_running_loop", lambda: VirtualLoop(self.scheduler)):
-            self.outbox = Outbox(lambda: self.connections, lambda _: None, site_count)
+            self.outbox = Outbox(lambda: self.connections, lambda _: None, site_count, None)
         readings = (Reading(index, time_ms, (1,) * 4, ZERO_DIGEST) for index, time_ms in enumerate(times_ms))
         self.entries = [sign_entry(reading, KEY, bytes(32)) for reading in readings]
         self.results = list(map(self.outbox.submit, self.entries))

@@ -2,13 +2,17 @@
 
 import asyncio
 import logging
+from contextlib import closing, suppress
 from typing import ClassVar, Final
 
 from gridquorum.client.links import Links, create_validator_order
-from gridquorum.client.outbox import Outbox, SubmitResult
+from gridquorum.client.outbox import Outbox, SubmitResult, get_result
+from gridquorum.client.reader import Reader
 from gridquorum.client.verifier import Verifier
+from gridquorum.client.verifying_reader import ReadError
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import Refusal, ServerMessage, Update
+from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
@@ -27,12 +31,15 @@ class Client:
     has_standbys: ClassVar[bool] = False
 
     def __init__(self, verifier: Verifier, key: SigningKey, first_validator: int | None = None) -> None:
-        self.verifier = verifier
+        self.verifier, self._key = verifier, key
         committee = verifier.committee
         order = create_validator_order(committee.size, key.public_key, first_validator)
         self.links = Links(committee, key, order, committee.max_faulty + 1, self, len(verifier.genesis.sites))
         self.outbox = Outbox(
-            self.links.get_connections, self._handle_receipt_timeout, len(verifier.genesis.sites)
+            self.links.get_connections,
+            self._handle_receipt_timeout,
+            len(verifier.genesis.sites),
+            self._find_results,
         )
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
@@ -85,6 +92,19 @@ class Client:
     def handle_update(self, validator: int, update: Update) -> None:
         if self.outbox.awaits_any(update.receipts):
             self.outbox.handle_receipts(update.receipts, self.verifier.verify_header(update.proof))
+
+    async def _find_results(self, digests: set[Digest], heights: range) -> dict[Digest, SubmitResult]:
+        """Return the first result of each entry that the validators show this key."""
+        results: dict[Digest, SubmitResult] = {}
+        with closing(Reader(self.verifier, self._key)) as reader, suppress(ReadError):
+            await reader.read_members()
+            for height in heights:
+                own = await reader.read_own_entries(height)
+                for index, entry in own.value.items():
+                    results.setdefault(entry.digest, get_result(own.proof.header, index))
+                if digests <= results.keys():
+                    break
+        return results
 
     def _handle_receipt_timeout(self, connections: list[Connection]) -> None:
         # A site judges its relay by its bids: a stalled ledger times out every site's entries at once.

@@ -3,12 +3,16 @@
 An entry that a later one of its signer overtakes becomes a replay, and a faulty relay can arrange that. So a
 signer has one *flight* of entries under way, and the next starts when all of them have their receipts. Only
 readings share a flight, and only within one interval, where the last one has all the energy of the others.
+
+The ledger remembers fewer readings than a flight has, so it rejects a saved one as a replay if that is resent
+after its receipt was lost. The outbox then looks for the reading in the blocks since the flight began.
 """
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import islice
 from typing import Final, NamedTuple
 
@@ -33,6 +37,8 @@ FANOUT_FACTOR: Final = 4
 # Below a relay's burst and rate for one key, so that it refuses no entry in the middle of a flight.
 MAX_FLIGHT_SIZE: Final = 48
 FLIGHT_ENTRIES_PER_SECOND: Final = 24
+# Longer than a relay holds a reading, in rounds or in idle blocks.
+MAX_SEARCHED_BLOCK_COUNT: Final = 64
 
 
 class QueueFullError(Exception):
@@ -54,12 +60,16 @@ class SubmitResult(NamedTuple):
 def verify_receipt(receipt: Receipt, header: Header) -> SubmitResult:
     if not receipt.path.proves(receipt.entry_digest, header.entries_root):
         raise VerificationError(f"a receipt is not under the entries of height {header.context.height}")
-    index = receipt.path.index
+    return get_result(header, receipt.path.index)
+
+
+def get_result(header: Header, index: int) -> SubmitResult:
     reasons = (rejection.reason for rejection in header.outcome.rejections if rejection.entry_index == index)
     return SubmitResult(header.context.height, index, next(reasons, None))
 
 
-class _Submission(NamedTuple):
+@dataclass(slots=True, eq=False)
+class _Submission:
     entry: Entry
     result: asyncio.Future[SubmitResult]
 
@@ -72,6 +82,8 @@ class _Stream:
     flight_size: int = 0
     # Of the latest entry with a receipt, if that is a reading.
     previous_reading: Reading | None = None
+    # If the flight has several readings: the heights at which they are most likely to be saved.
+    flight_heights: range = range(0)
     timeout_count: int = 0
     # Those on which the current attempt was sent.
     connections: list[Connection] = field(default_factory=list)
@@ -105,7 +117,11 @@ class Outbox:
         get_connections: Callable[[], list[Connection]],
         on_first_timeout: Callable[[list[Connection]], None],
         site_count: int,
+        find_results: Callable[[set[Digest], range], Awaitable[dict[Digest, SubmitResult]]],
     ) -> None:
+        """`find_results` looks for entries in the blocks of a range of heights."""
+        self._find_results = find_results
+        self._searches: set[asyncio.Task[None]] = set()
         self.queued_count = 0
         self._get_connections = get_connections
         self._on_first_timeout = on_first_timeout
@@ -136,7 +152,7 @@ class Outbox:
         stream.queue.append(submission := _Submission(entry, self._loop.create_future()))
         self.queued_count += 1
         if stream.flight_size == 0:
-            self._start_flight(entry.public_key, stream)
+            self._start_flight(entry.public_key, stream, 0)
         return submission.result
 
     def handle_receipts(self, receipts: Iterable[Receipt], header: Header) -> None:
@@ -146,14 +162,18 @@ class Outbox:
             for receipt in receipts
             if receipt.entry_digest in self._awaited
         }
-        keys = [self._complete(self._awaited.pop(digest), result) for digest, result in results.items()]
-        for key in dict.fromkeys(keys):
+        by_key: defaultdict[PublicKey, dict[_Submission, SubmitResult]] = defaultdict(dict)
+        for digest, result in results.items():
+            self._remove_submission(submission := self._awaited.pop(digest))
+            by_key[submission.entry.public_key][submission] = result
+        for key, key_results in by_key.items():
             stream = self._streams[key]
             stream.cancel_timer()
+            self._report_results(key_results, stream.flight_heights)
             if not stream.queue:
                 del self._streams[key]
             elif stream.flight_size == 0:
-                self._start_flight(key, stream)
+                self._start_flight(key, stream, header.context.height)
             else:
                 self._send_flight(stream, self._get_connections())
 
@@ -168,27 +188,54 @@ class Outbox:
             stream.cancel_timer()
             for submission in stream.queue:
                 submission.result.cancel()
+        for search in self._searches:
+            search.cancel()
         self._streams.clear()
         self._awaited.clear()
         self.queued_count = 0
 
-    def _complete(self, submission: _Submission, result: SubmitResult) -> PublicKey:
-        """Return the signer's key."""
-        key, payload = submission.entry.public_key, submission.entry.payload
-        stream = self._streams[key]
+    def _remove_submission(self, submission: _Submission) -> None:
+        stream, payload = self._streams[submission.entry.public_key], submission.entry.payload
         index = stream.queue.index(submission)
         del stream.queue[index]
         stream.flight_size -= index < stream.flight_size
         stream.previous_reading = payload if isinstance(payload, Reading) else None
         self.queued_count -= 1
-        if not submission.result.cancelled():
-            submission.result.set_result(result)
-        return key
 
-    def _start_flight(self, key: PublicKey, stream: _Stream) -> None:
+    def _report_results(self, results: dict[_Submission, SubmitResult], heights: range) -> None:
+        replays = {
+            item: result for item, result in results.items() if heights and result.rejection is Reason.REPLAY
+        }
+        for submission, result in results.items():
+            if submission not in replays and not submission.result.cancelled():
+                submission.result.set_result(result)
+        if replays:
+            search = self._loop.create_task(self._report_earlier_results(replays, heights))
+            self._searches.add(search)
+            search.add_done_callback(partial(self._end_search, replays))
+
+    async def _report_earlier_results(self, replays: dict[_Submission, SubmitResult], heights: range) -> None:
+        end_height = min(heights.stop, *(result.height for result in replays.values()))
+        found = await self._find_results(
+            {item.entry.digest for item in replays}, range(heights.start, end_height)
+        )
+        self._report_results(
+            {item: found.get(item.entry.digest, result) for item, result in replays.items()}, range(0)
+        )
+
+    def _end_search(self, submissions: Iterable[_Submission], search: asyncio.Task[None]) -> None:
+        self._searches.discard(search)
+        for submission in submissions:
+            submission.result.cancel()
+        if not search.cancelled():
+            search.result()  # Passes a SafetyError to the loop's exception handler.
+
+    def _start_flight(self, key: PublicKey, stream: _Stream, previous_height: int) -> None:
         budget = self._flight_budgets[key]
         reading_count = stream.count_interval_readings(int(budget.get_level(self._loop.time())))
         budget.charge(reading_count)
+        searched_count = MAX_SEARCHED_BLOCK_COUNT if reading_count > 1 else 0
+        stream.flight_heights = range(previous_height + 1, previous_height + 1 + searched_count)
         stream.flight_size, stream.timeout_count, stream.connections = max(reading_count, 1), 0, []
         for submission in islice(stream.queue, stream.flight_size):
             self._awaited[submission.entry.digest] = submission

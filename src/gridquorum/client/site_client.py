@@ -77,7 +77,6 @@ class SiteClient(Client):
         # Set this to get the receipts of bids. A bid is not retried once a newer round is open.
         self.on_bid_result: Callable[[Entry, SubmitResult], None] | None = None
         self._on_change = on_change
-        self._key = key
         self._mac_keys = self._derive_mac_keys()
         self._monitor = RelayMonitor(self.links.candidate_count)
         self._clock = SystemClock()
