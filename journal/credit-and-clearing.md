@@ -40,7 +40,7 @@ shared out as the members' loss. Two hours took an honest plant's credit from 1,
 
 The earlier rules had four ranges, suspects, accomplices and defaulters. They held honest sites at rows that those could not follow, and one
 signed request defeated them. `credit` had 763 lines, and has under 500 with the meter cases that moved in. What is lost: attackers that together
-withdraw supply or raise their draw *within* their metered ranges can fail a solve that would balance at their last rows. They are named, and pay.
+withdraw supply or raise their draw *within* their metered ranges can fail a solve that would balance at their last rows. They are named, and pay. [Who may fail a solve](infeasible-solves.md) has the later rule.
 
 The retry first required that the excesses could cover the whole imbalance. Forty of 100 sites at their maximum draw then failed 10 of 13
 solves without one flag: the supply that they had withdrawn was larger than their excess, so no retry ever made them break a limit. Any excess now suffices.
@@ -97,8 +97,29 @@ A four-site district then showed two more gains, for a hospital that bids 2,400 
 | 37,375 by round trips and a default | Delivered energy excused any loss up to the highest price, although it had been bought at 0.2 | It counts as traded at the interval's first price |
 | 4,652 by holding the row | Over half was delivered, so the rest was refunded at the cap. The grid connection paid 3,831 to buy it back. | A row is missed from 1/8, and its premium first covers the connection's negative rent |
 
-That pair now loses 840 and 2,605. With the plant as the partner, holding still gains 151 on a loss of 17,311, probably because the unwind estimates each
-share of the balancing account from one interval's energy. Without any threshold, every forecast error in a shortage would be charged, so a phantom under 1/8 remains.
+That pair then lost 840 and 2,605. With the plant as the partner, holding still gained 151, which was put down to the estimate of the balancing account's shares.
+
+### A second adversary
+That guess was wrong. The same district, with every partner and every mode:
+
+| Coalition | Gain | Cause | Rule | Now |
+| --- | --- | --- | --- | --- |
+| Hospital and plant, `shell_hold` and `shell_ahead` | 151 and 2,573 | The hospital's share of the rent that its own bid caused hid that it had overbid | Overbidding is measured without that share. The threshold of 1/8 became a factor of 8, so it has no edge. | -1,319 and -183 |
+| Hospital and store, with a phantom of 10% | 1,158; the grid connection lost 3,942 | Under 1/8 of a row was refunded at the cap | No threshold, as in two-price imbalance settlement | -932; it loses 101 |
+| Hospital and a shell of 90 kW, in a *real* shortage with five plants | 1,295 on a collateral of 90 | Each plant gave back the whole default, and the surplus refunded the hospital | A surplus refunds only a price that later fell | -51 |
+
+The last gain has no cure that pays the surplus to anybody. If the gainers keep it, a seller profits from a phantom shortage. If the buyers get it, a buyer
+profits from a real one, and the ledger cannot tell which it was while the price stays high. So it stays in a default fund. The cost is that honest buyers get no refund
+when a phantom is held until delivery, which its site can do for about three intervals before it loses its excess.
+
+Unwinding the whole loss of every site was considered again. Honest buyers lose whenever a price falls, so they would fill the 16 tracked unwinds and dilute the pool.
+
+These attempts gained nothing: the grid connection or the hospital as a shell's partner, a shell that really draws its bid, a shell whose false meter shows it, and failing solves.
+All three members together take 100 to 130 from the grid connection, of a loss of 14,000 to 77,000, whether they pay or default.
+
+One attempt gains, and no rule was found for it. A shell offers 115 kW a day ahead in a real shortage of 50 kW, so its partner buys 2,150 kW at 0.2 instead of 5. The shell
+withdraws and pays its 1,104, and the pair gains 12,091 in ten intervals, from the plant. It is the mirror image of a supplier that withholds, and an honest
+plant that fails has the same entries. It is bounded by the partner's own scarcity premium.
 
 ### Withheld readings
 A correction has the mean price of the silent time. A site that drew 1,400 kW through one interval at 4, and stayed silent for six, saved 777, which its
@@ -106,9 +127,12 @@ neighbours paid as feeder losses, with no flag. The highest price instead of the
 Charging the check meter's gap at once would charge a long spike twice. So the premium is recorded, and is charged only as far as the feeder's account
 still lacks it after the corrections. The same site now pays 40 more than with its readings.
 
+That rule needed a check meter and an unusual price, so it missed a site without a feeder, and a spike in the tariff itself. The record is now the whole value of the gap, and the
+district's balance serves the sites without a feeder. Billing a silent site at the edge of its range would need no witness, but a feeder's network outage in a spike would then
+double its honest sites' bills. What remains is within the tolerance, or in heat without a feeder, where a false meter is not found either.
+
 ### Money held from honest sites
-A false check meter makes suspects of honest sites in 98% of trials. That stays: the same rule holds a thief that bids as it meters, and a suspect has
-no flag, no limit, and at most its base collateral held until the ruling. A site with a broken meter had no such bound, and had 1,351 held for a neighbour's
+[Suspects](meter-reconciliation.md#the-suspects-of-a-false-check-meter) have no flag, no limit, and at most their base collateral held until the ruling. A site with a broken meter had no such bound, and had 1,351 held for a neighbour's
 theft, against a collateral of 200. It now has a suspect's bound once the gap has other suspects.
 
 ## Payments
@@ -142,6 +166,10 @@ too late here, because buyers trade 24 hours ahead. The price of that choice is 
 The ledger cannot infer the tariff from bids, since a connection at its limit answers every price alike. The connection declares it. Refunding
 the rent in the same interval would give each buyer the tariff as its effective price, and a reason to overstate its demand, so it is paid
 out over about a day. A feeder's rent can enter the same account.
+
+A false tariff keeps the rent: 900 of 900 in the tested two hours. A holder that declares and bids a cost of 0.48 against the plant's 0.5 gets 840 with entries that are
+consistent, so no rule on the ledger can close this. Disbelieving a tariff at which the connection sells anyway would only make the holder bid consistently. Any tariff
+above the scarcity cap used to keep the full cap for everybody; now the cap falls to the declared tariff. Without any exemption, an honest holder would import at a loss.
 
 ## Failed solves
 Telling a faked outage from a real one is impossible at the time. It is also unnecessary: a real outage that still balances pays scarcity

@@ -207,3 +207,26 @@ loads exceeds that bound, which a district with 2,000 feeders would meet. That w
 Small districts whose honest meters drop out at random then opened `district_gap` in every one of six runs. The range of an absent check meter
 was derived from the feeder's residual, which also contained the corrections of earlier intervals. The 400-site months had no outages, and
 the outage tests had one at a time. That run is now a test.
+
+## The suspects of a false check meter
+The 98% above counted suspects, but a check meter that reads low leaves a gap in the sites' favour, which holds no money. Money is held in half of the trials. To get
+back to 15%, these rules were replayed on 1,000 lies of each kind (seeds 1 and 2). They choose the suspects when no shortfall matches closely.
+
+| Suspects | Large thief held in 2 h | ... that bids as it meters | Honest money held for a check meter |
+| --- | --- | --- | --- |
+| Nobody | 99.7% | 0.1% | 0.5% |
+| Large sites that are off their schedules | 100% | 2% | 8% |
+| A shortfall that explains half, or a fall in energy that explains two thirds | 99.8% | 49% | 15% |
+| The same, with a fall that explains half | 99.8% | 66% | 26% |
+| **Every site that is large enough** | 100% | 99.8% | 49% |
+
+A least-squares fit of each meter's shape removed a quarter of the honest suspects, but hardly any trial's last one. Summing the district's balance with its sign did not help: for a lie
+of 10%, its error is still half of the step, because the baseline's error does not average out. Equal gaps in both markets point to the check meter, but a tenth of the thieves
+have them too, and a tamperer can choose one market.
+
+The rule stays. Every other row lets a thief escape the hold by bidding what its meter shows, which also saves it the deviation fee. Holding only the gap beyond a suspect's collateral would delay
+the honest holds by a day or two, which is still before most inspections. Naming by shape, as 8a07f2c did, would let a check meter's owner frame a site, since that meter sees the
+site's deviations. So names stay with the district's balance and the audit.
+
+The five of 803 thieves that were not held beside a suspended meter all had under 20% of their feeder, and drew under 165 kW. The suspended site's range takes half of the theft, and the rest is
+near the meters' noise.

@@ -71,7 +71,7 @@ def replay_honestly(topology, intervals):
 
 
 def replay_lie(topology, intervals, history, start, lie, interval_count):
-    """Return the result after `interval_count` intervals, and whether an honest site was ever a suspect."""
+    """Return the result after `interval_count` intervals, and whether an honest site's money was held."""
     checks = history[0 if lie.is_since_founding else start - lie.suspended_count]
     result, suspects, has_honest_suspect = "undetected", (), False
     for index in range(-lie.suspended_count, interval_count):
@@ -91,7 +91,8 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
             if flag.site is not None:
                 return "named" if flag.site == lie.meter else "honest site named", has_honest_suspect
             suspects = new_suspects or suspects
-            has_honest_suspect |= bool(set(suspects) - {lie.meter})
+            # A gap in the sites' favour holds no money.
+            has_honest_suspect |= bool(set(suspects) - {lie.meter}) and dict(flag.numbers)["residual_wh"] > 0
             result = "held" if lie.meter in suspects else "gap only"
     return result, has_honest_suspect
 
@@ -138,7 +139,7 @@ def run_trials(topology, intervals, history, start_count, seed):
         start = generator.randrange(HORIZON // 2, len(intervals) - HORIZON)
         for name, lie, count in draw_trials(topology, intervals[start : start + TWO_HOURS], generator):
             result, has_honest_suspect = replay_lie(topology, intervals, history, start, lie, count)
-            results[name].update({"trials": 1, result: 1, "honest suspect": has_honest_suspect})
+            results[name].update({"trials": 1, result: 1, "honest site held": has_honest_suspect})
     return results
 
 
