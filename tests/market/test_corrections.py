@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum import market
+from gridquorum.gateway.timeline import Timeline
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.outcome import FailureCause, Trigger
@@ -366,3 +367,15 @@ def test_a_drift_solve_gives_way_to_the_correction_of_the_same_step():
     district.physics.advance = delay_grid_meter
     run_until(district, 21, spacing_s=1)
     assert [end.trigger for end in district.solve_ends[solve_count:]] == [Trigger.CORRECTION]
+
+
+def test_a_correction_does_not_end_a_streak_of_failed_rolls():
+    district, timeline = (
+        start_infeasible_district("feeder", 98, events=(create_step(300, 35, 45),)),
+        Timeline(),
+    )
+    run_agents = district._run_agents
+    district._run_agents = lambda header: (timeline.add_header(header), run_agents(header))
+    run_until(district, 36)
+    assert [end.failure for end in list_corrections(district)] == [None]
+    assert [streak.recovery for streak in timeline.failure_streaks] == [None]

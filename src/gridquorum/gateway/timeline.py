@@ -38,7 +38,7 @@ class SolveRecord:
 
 @dataclass
 class FailureStreak:
-    """Failed solves with no published one between them."""
+    """Failed solves with no published one between them, except corrections."""
 
     first: SolveRecord
     latest: SolveRecord
@@ -97,7 +97,10 @@ class Timeline:
         is_failing = bool(streaks) and streaks[-1].recovery is None
         if record.outcome == "published":
             self._published_ms = record.end_ms
-            if is_failing:
+            # A correction plans no further ahead than the schedule before it, so the rolls may still fail.
+            if is_failing and (
+                end.trigger != Trigger.CORRECTION or streaks[-1].latest.trigger == end.trigger
+            ):
                 streaks[-1].recovery = record
         elif record.outcome == "failed":
             if not is_failing:

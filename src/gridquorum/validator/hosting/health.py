@@ -8,7 +8,7 @@ from gridquorum import market
 from gridquorum.health.ledger import diagnose_ledger
 from gridquorum.health.problems import Problem, ProblemCode, format_problems
 from gridquorum.protocol.client_messages import LedgerStatus
-from gridquorum.protocol.outcome import SolveEnd
+from gridquorum.protocol.outcome import SolveEnd, Trigger
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.validator.messages import Status
 from gridquorum.validator.node import Node
@@ -182,7 +182,16 @@ class HealthTracker:
                 state.schedule.reference.height,
             )
         if published_height != self._publication[0] and (header := node.store.read_header(published_height)):
-            self._publication, self._failed_solve = (published_height, header.context.time_ms), None
+            end, failed, (old_height, old_ms) = (
+                header.outcome.solve_end,
+                self._failed_solve,
+                self._publication,
+            )
+            # A correction plans no further ahead than the schedule before it, so the rolls may still fail.
+            is_correction = old_height > 0 and end is not None and end.trigger == Trigger.CORRECTION
+            self._publication = published_height, old_ms if is_correction else header.context.time_ms
+            if not (is_correction and failed and failed.trigger != Trigger.CORRECTION):
+                self._failed_solve = None
         if market.get_open_round(state) is not None or state.solve_count == self._checked_solve_count:
             return
         self._checked_solve_count = state.solve_count
