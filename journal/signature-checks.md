@@ -4,7 +4,7 @@
 
 A signature takes 55 us, and about twice that on a loaded machine. Every validator checked every reading and every published bid: at 40,000 sites
 2.2 s of CPU per minute and per solve, of which the second was on the re-solve's critical path. Where 31 validators share a machine, no core is idle, and
-the publishing block of 4,000 sites took 360 ms longer.
+the publishing block of 4,000 sites takes a calculated 360 ms longer.
 
 ## Threads instead of processes
 
@@ -31,12 +31,16 @@ At 4,000 it was 1,300 to 1,650 and 490. The last active round is always checked 
 It is a bet. A solve that alternates full and active rounds checks a part of each full round in vain: one with nine full rounds checked 6,000 signatures at 4,000 sites.
 With f silent validators few batches get enough reports; validators with workers then go on to the others' shares, and those without check the rest when they publish.
 
+The first version took any block with many entries for a full round's. Relays could then have added unthrottled checks to every round, with bids that pass by MAC.
+Now only a full round counts, and its checks have a budget.
+
 Readings are not divided. Their batches would have to wait for the reports before a vote, and they are off the critical path now.
 
 ## Readings
 
 Readings shared their batches with bids, so a bid waited for their checks, and behind every earlier batch of readings from its relay. From 2,000 sites on they have
-their own batches, and wait at the relay for the solve's end. The wait has a limit, so that consecutive solves starve no meter.
+their own batches, and wait at the relay for the solve's end. The wait has a limit, so that consecutive solves starve no meter. After it a round takes an eighth of a minute's
+readings instead of a thirty-second, so that they are saved before their clients time out.
 
 **My first version made it worse.** A client resends an entry without a receipt to four and then eleven relays. In the trace of a 4,000-site run, the six blocks after one
 solve had 9,003 readings, of which 4,802 were rejected, most likely as copies. The narrow window of the earlier design delayed readings as long, so this may also explain the 9,000 to 20,000

@@ -65,7 +65,7 @@ def test_large_districts_readings_never_share_a_batch_with_bids_and_wait_for_a_s
         return [entry.payload for entry in relayed.batch.entries] if relayed else []
 
     bid, reading = Bid(0, 1, 1, bytes(768)), Reading(1, 0, (0, 0, 0, 0), bytes(32))
-    submit(reading, 100, 0)
+    submit(reading, 200, 0)
     submit(bid, MAX_BATCH_ENTRY_COUNT, 0)
     assert take_payloads(collection, 0) == [bid] * MAX_BATCH_ENTRY_COUNT
     submit(bid, 1, MAX_DEFERRAL_MS - 2000)
@@ -73,7 +73,7 @@ def test_large_districts_readings_never_share_a_batch_with_bids_and_wait_for_a_s
     assert not take_payloads(collection, MAX_DEFERRAL_MS - 1)
     assert take_payloads(collection, MAX_DEFERRAL_MS) == [reading] * limits.round_window_weight
     assert not take_payloads(None, MAX_DEFERRAL_MS + 1)
-    assert take_payloads(None, MAX_DEFERRAL_MS + 1000) == [reading] * (100 - limits.round_window_weight)
+    assert take_payloads(None, MAX_DEFERRAL_MS + 1000) == [reading] * (200 - limits.round_window_weight)
 
 
 def test_only_a_bid_for_an_ended_solve_is_obsolete():

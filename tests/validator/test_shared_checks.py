@@ -1,5 +1,6 @@
 """Validators divide the checks of the standing bids, and f of them cannot make a forged bid pass."""
 
+import os
 from dataclasses import replace
 
 import pytest
@@ -13,7 +14,7 @@ from gridquorum.validator.effects import Outbox
 from gridquorum.validator.signatures import cache
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.signatures.shared_checks import SharedChecks
-from tests.market.test_active_sets import SITE_COUNT, create_district
+from tests.market.test_active_sets import ALL_SITES, SITE_COUNT, create_district, run_rounds
 
 VALIDATOR_COUNT, MAX_FAULTY, BATCH_ENTRY_COUNT = 7, 2, 4
 
@@ -24,6 +25,7 @@ class Validators:
     def __init__(self, district, monkeypatch, faulty_count, is_lying, worker_count):
         fingerprint, self._execute_block = district.genesis.fingerprint, market.execute_block
         committee = Committee(fingerprint, 0, (None,) * VALIDATOR_COUNT, 4096)
+        self.padding = []
         self.liars = range(faulty_count if is_lying else 0)
         self.caches = {
             i: SignatureCache(fingerprint, SITE_COUNT) for i in range(faulty_count, VALIDATOR_COUNT)
@@ -35,6 +37,8 @@ class Validators:
         }
         # Per validator: the checks after each block, and in each publishing one that follows an active round.
         self.ahead_counts, self.publishing_counts, self._count = [], [], 0
+        for checks in self.checks.values():
+            checks.record_block((), district.state)
         monkeypatch.setattr(cache, "check_signatures", self._count_checks)
         monkeypatch.setattr(market, "execute_block", self.execute_block)
 
@@ -46,7 +50,7 @@ class Validators:
         if expected.outcome.solve_end and market.find_standing_round(state):
             self.publishing_counts.append(self._count / len(self.caches))
         self._count = 0
-        data = [entry.data for entry in block.entries]
+        data = [entry.data for entry in block.entries] + self.padding
         starts = range(0, len(data), BATCH_ENTRY_COUNT)
         batches = [Batch(0, start, tuple(data[start : start + BATCH_ENTRY_COUNT])) for start in starts]
         for liar in self.liars:
@@ -87,6 +91,17 @@ def test_publishing_block_checks_few_bids_although_each_validator_has_checked_on
     assert not any(run_solves(district))
     assert max(validators.publishing_counts) < SITE_COUNT / 2
     assert max(validators.ahead_counts) == pytest.approx(SITE_COUNT * (MAX_FAULTY + 1) / VALIDATOR_COUNT)
+
+
+def test_padded_blocks_add_few_checks_and_none_after_an_active_round(monkeypatch):
+    district = create_district()
+    validators = Validators(district, monkeypatch, faulty_count=0, is_lying=False, worker_count=0)
+    validators.padding = [
+        entry.data[:40] + os.urandom(8) + entry.data[48:] for entry in district.create_bids() * 5
+    ]
+    asked_sets = run_rounds(district, district.create_bids)
+    full_round_count = asked_sets.count(ALL_SITES)
+    assert 0 < sum(validators.ahead_counts) <= full_round_count * (2 * SITE_COUNT // 3 + BATCH_ENTRY_COUNT)
 
 
 @pytest.mark.parametrize(("is_lying", "worker_count"), [(True, 0), (True, 2), (False, 2)])

@@ -125,8 +125,7 @@ class Outbox:
         self.queued_count = 0
         self._get_connections = get_connections
         self._on_first_timeout = on_first_timeout
-        # A resent entry costs every validator a check, so a backlog gets half as long again to drain.
-        self._deferral_s = 1.5 * compute_deferral_ms(site_count) / 1000
+        self._deferral_s = compute_deferral_ms(site_count) / 1000
         self._streams: dict[PublicKey, _Stream] = {}
         self._flight_budgets = defaultdict[PublicKey, TokenBucket](
             lambda: TokenBucket(FLIGHT_ENTRIES_PER_SECOND, MAX_FLIGHT_SIZE)
@@ -250,9 +249,9 @@ class Outbox:
                     connection.send(encode(Submit(submission.entry.data)))
                 used.append(connection)
         if used and stream.timer is None:
-            timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count] + self._deferral_s * (
-                stream.timeout_count == 0
-            )
+            # Each copy costs a relay a check, so a backlog gets half the deferral to drain.
+            deferral_s = self._deferral_s * (0.5 if stream.timeout_count else 1.5)
+            timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count] + deferral_s
             stream.timer = self._loop.call_later(timeout_s, self._handle_timeout, stream)
 
     def _handle_timeout(self, stream: _Stream) -> None:

@@ -77,9 +77,9 @@ class Limits:
         self.relay_entries_per_tick = 4 * -(-site_count // validator_count) + 16
         self.relay_bytes_per_tick = _BID_BYTES * self.relay_entries_per_tick
         # A relay's window of unfinalized entries other than bids. All windows together hold a block that
-        # takes about as long as a round, and during a solve a quarter of an active round.
+        # takes about as long as a round, and during a solve as many entries as an active round.
         self.idle_window_weight = max(site_count, _MIN_IDLE_BLOCK_WEIGHT) // validator_count
-        self.round_window_weight = max(site_count // (32 * validator_count), _MIN_ROUND_WINDOW_WEIGHT)
+        self.round_window_weight = max(site_count // (8 * validator_count), _MIN_ROUND_WINDOW_WEIGHT)
         self.window_batch_count = min(MAX_BLOCK_BATCH_COUNT // (2 * validator_count), MAX_WINDOW_BATCH_COUNT)
         self.relay_entry_burst = site_count + 256
         # Bids, readings and fallbacks at once, and some of them twice.

@@ -5,7 +5,7 @@ block of the last full round. During the active rounds that follow it, each of i
 validators, who tell everyone. One of any f + 1 is honest, so the others then cache its bids as valid.
 
 Nobody waits for a report. The publishing block checks whatever is not cached, so a silent validator costs the
-others at most the checks that they would otherwise have saved.
+others at most the checks that they would otherwise have saved. Nor can relays add many by padding a block.
 """
 
 from collections.abc import Sequence
@@ -37,7 +37,7 @@ class SharedChecks:
         self._cache = cache
         self._worker_count = worker_count
         self._outbox = outbox
-        self._job_count = 0
+        self._job_count = self._awaited_count = self._entry_budget = 0
         self.start_epoch(committee)
 
     def start_epoch(self, committee: Committee) -> None:
@@ -52,11 +52,13 @@ class SharedChecks:
         """`state` is the finalized block's."""
         self._reports.record_block(())
         self._is_due = market.find_standing_round(state) is not None
-        site_count = len(state.roster.sites)
-        if (open_round := market.get_open_round(state)) is None or open_round.round == 1:
+        site_count, open_round = len(state.roster.sites), market.get_open_round(state)
+        if open_round is None:
             self._select_batches(())
-        elif 2 * sum(len(batch.table) for batch in batches) > site_count:
+        elif batches and 2 * self._awaited_count > site_count:
             self._select_batches(batches)
+            self._entry_budget = site_count if self._worker_count else 2 * site_count // 3
+        self._awaited_count = len(open_round.awaited_sites) if open_round else 0
 
     def receive_report(self, sender: int, digests: Sequence[Digest]) -> None:
         self._reports.add(sender, digests)
@@ -64,12 +66,14 @@ class SharedChecks:
 
     def start_jobs(self) -> None:
         # One worker is left to the bids and to the execution.
-        while self._is_due and self._unchecked and self._job_count < max(self._worker_count - 1, 1):
+        max_job_count = max(self._worker_count - 1, 1)
+        while self._is_due and self._unchecked and self._entry_budget > 0 and self._job_count < max_job_count:
             batches, entry_count = [], 0
-            while self._unchecked and entry_count < JOB_ENTRY_COUNT:
+            while self._unchecked and entry_count < min(JOB_ENTRY_COUNT, self._entry_budget):
                 batches.append(self._unchecked.pop(next(iter(self._unchecked))))
                 entry_count += len(batches[-1].table)
             self._job_count += 1
+            self._entry_budget -= entry_count
             self._is_due = self._worker_count > 0
             self._outbox.start_job(JobKind.SIGNATURES, partial(self._check_batches, batches), self._report)
 
