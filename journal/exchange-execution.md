@@ -90,4 +90,4 @@ about 3.5 ms of CPU, and a full round of 40,000 sites about 0.35 s. That is an e
 
 It was left out for now, for three reasons. A 400-site validator would come close to its 300 MB. A site's agent shares the convexity code and must
 not pay that memory, so those two passes would stay in numpy or exist twice. And Numba's cache needs a writable directory, which the service's
-sandbox gives only below its data directory; without a cache every start compiles. It is the next step for large districts.
+sandbox gives only below its data directory; without a cache every start compiles. `kernels.md` says how these were solved later.

@@ -124,6 +124,13 @@ def test_constant_in_a_called_function_is_part_of_the_file_name(monkeypatch):
     assert loading.get_file_name(update.__name__) != name
 
 
+def test_constant_of_another_module_is_part_of_the_file_name(monkeypatch):
+    monkeypatch.setitem(loading.KERNELS, "sample", [lambda start, stop: update.MAX_PRICE])
+    name = loading.get_file_name("sample")
+    monkeypatch.setattr(update, "MAX_PRICE", 5)
+    assert loading.get_file_name("sample") != name
+
+
 def list_modules(code):
     command = [sys.executable, "-c", f"import sys; {code}; print(*sys.modules)"]
     return set(subprocess.run(command, check=True, capture_output=True, text=True).stdout.split())

@@ -8,12 +8,13 @@ import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from enum import EnumType
 from hashlib import sha256
 from itertools import product
 from pathlib import Path
 from types import FunctionType
 from typing import Any, Final
+
+import numpy as np
 
 _DIGEST_SIZE: Final = 32
 _PACKAGE_DIRECTORY: Final = Path(__file__).parent
@@ -144,9 +145,8 @@ def _describe_function(function: Any) -> Iterator[object]:
     for value in map(function.__globals__.get, code.co_names):
         if isinstance(value, FunctionType):
             yield from _describe_function(value)
-        elif isinstance(value, EnumType):
-            yield repr(list(value))
         else:
-            yield (
-                value if isinstance(value, int | float | bytes | tuple) else getattr(value, "tolist", list)()
-            )
+            # Numba also freezes the constants that a kernel reads from a module or an enumeration.
+            for constant in (value, *(getattr(value, name, None) for name in code.co_names)):
+                if isinstance(constant, int | float | bytes | tuple | np.ndarray):
+                    yield constant.tolist() if isinstance(constant, np.ndarray) else constant
