@@ -139,6 +139,16 @@ def test_site_gets_its_row_although_only_its_last_standby_is_honest(create_clust
         assert site.client.row.row.is_held == site.is_silent
 
 
+def test_standbys_keep_acting_for_a_relay_that_is_up_but_behind(timed_cluster):
+    cluster, laggard = timed_cluster, timed_cluster.hosts[5]
+    laggard.node.receive_from_peer = lambda *_: None
+    run_to_height(cluster, cluster.ledger.height + 8)
+    peers = cluster.hosts[0].node.peers
+    assert (peers.down_indexes, peers.find_failing_relays(-FOREVER_MS)) == (set(), {5})
+    del laggard.node.receive_from_peer
+    wait_until(cluster, "it relays again", 3000, lambda: not peers.find_failing_relays(-FOREVER_MS))
+
+
 def test_peer_that_keeps_going_down_causes_few_updates(timed_cluster):
     cluster, standby, duration_ms = timed_cluster, timed_cluster.hosts[5], 500
     updates, height = record_updates(cluster), cluster.ledger.height

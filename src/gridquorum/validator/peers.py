@@ -13,6 +13,8 @@ FORWARDING_MS: Final = 20_000.0
 DUPLICATE_EXPIRY_MS: Final = 10_000.0
 # On a busy machine, any relay is slow in a round now and then.
 MIN_SLOW_ROUND_COUNT: Final = 2
+# In blocks. A relay that is further behind, as after a pause, delivers stale requests until it catches up.
+MAX_RELAY_LAG: Final = 3
 # A validator that runs takes a step in every status interval.
 _MIN_PAUSE_MS: Final = 3 * STATUS_INTERVAL_MS
 _ROUND_TRIP_WEIGHT: Final = 0.25
@@ -48,9 +50,11 @@ class Peers:
     def __init__(self, committee: Committee, index: int) -> None:
         self._committee = committee
         self.by_index = {peer: Peer() for peer in range(committee.size) if peer != index}
+        self.own_height = 0
         # Disconnected, or silent since `_silence_cutoff_ms`.
         self.down_indexes: frozenset[int] = frozenset()
-        self._slow_relays: frozenset[int] = frozenset()
+        self._slow_relays: set[int] = set()
+        self._lagging_relays: set[int] = set()
         # It never decreases, so a peer stays down until it is heard.
         self._silence_cutoff_ms = float("-inf")
         self._running_ms = self._resumed_ms = float("-inf")
@@ -64,6 +68,10 @@ class Peers:
 
     def record_status(self, index: int, status: Status, now_ms: float) -> None:
         peer = self.by_index[index]
+        if status.height < self.own_height - MAX_RELAY_LAG:
+            self._lagging_relays.add(index)
+        else:
+            self._lagging_relays.discard(index)
         if peer.status and peer.status.instance != status.instance:
             if status.instance == peer.previous_instance:
                 peer.duplicated_ms = now_ms
@@ -103,18 +111,23 @@ class Peers:
         self.down_indexes = self._find_silent(self._silence_cutoff_ms)
 
     def record_relay_paces(self, is_slow_by_relay: Mapping[int, bool]) -> None:
-        """More than f slow relays mean an overload, to which copies of their bids would add."""
         for relay in is_slow_by_relay.keys() & self.by_index.keys():
             peer = self.by_index[relay]
             peer.slow_round_count = peer.slow_round_count + 1 if is_slow_by_relay[relay] else 0
-        relays = [
+        self._slow_relays = {
             index for index, peer in self.by_index.items() if peer.slow_round_count >= MIN_SLOW_ROUND_COUNT
-        ]
-        self._slow_relays = frozenset(relays if len(relays) <= self._committee.max_faulty else ())
+        }
 
     def find_failing_relays(self, since_ms: float) -> frozenset[int]:
-        """Return the peers whose sites need a standby: those that are slow, down or silent `since_ms`."""
-        return self._slow_relays | self._find_silent(since_ms)
+        """Return the peers whose sites need a standby: down, silent `since_ms`, slow or lagging.
+
+        More than f of the last two kinds mean an overload, to which copies of their sites' bids would add.
+        """
+        late_relays = self._slow_relays | self._lagging_relays
+        silent_relays = self._find_silent(since_ms)
+        return (
+            silent_relays | late_relays if len(late_relays) <= self._committee.max_faulty else silent_relays
+        )
 
     def count_late_reports(self, view: int) -> int:
         return sum(peer.status.late_view == view for peer in self.by_index.values() if peer.status)

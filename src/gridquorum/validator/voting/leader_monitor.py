@@ -81,6 +81,7 @@ class LeaderMonitor:
 
     def record_blocks(self, blocks: Sequence[Block], work_ms: float, now_ms: float) -> None:
         """Call before the batches of the finalized `blocks` leave the pool, and the next round opens."""
+        self._peers.own_height = self._chain.height
         context, collection = blocks[-1].header.context, self._dissemination.collection
         is_current_term = self._simplex.committee.get_term(context.view) == self._term
         charge_ms = -inf
