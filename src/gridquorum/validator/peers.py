@@ -51,6 +51,8 @@ class Peers:
         self._committee = committee
         self.by_index = {peer: Peer() for peer in range(committee.size) if peer != index}
         self.own_height = 0
+        # No shorter silence means anything.
+        self.max_busy_ms = 0.0
         # Disconnected, or silent since `_silence_cutoff_ms`.
         self.down_indexes: frozenset[int] = frozenset()
         self._slow_relays: set[int] = set()
@@ -124,7 +126,7 @@ class Peers:
         More than f of the last two kinds mean an overload, to which copies of their sites' bids would add.
         """
         late_relays = self._slow_relays | self._lagging_relays
-        silent_relays = self._find_silent(since_ms)
+        silent_relays = self._find_silent(min(since_ms, self._running_ms - self.max_busy_ms))
         return (
             silent_relays | late_relays if len(late_relays) <= self._committee.max_faulty else silent_relays
         )

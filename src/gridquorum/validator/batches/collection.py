@@ -45,9 +45,11 @@ MAX_WINDOW_MS: Final = 2000.0
 MAX_WINDOW_MS_PER_SITE: Final = 0.1
 # A bid that reaches one validator within this share of its window reaches the others within theirs.
 TIMELY_WINDOW_SHARE: Final = 2 / 3
-# A relay is slow if most of its bids miss this window. Fewer late bids may all be those of slow sites.
+# A relay is slow if nearly all its bids miss this window; one that is merely busy has sent some by then.
+# Fewer late bids than the minimum may all be those of slow sites.
 _RELAY_WINDOW_RULE: Final = _WindowRule(0.5, 0.5, SLACK_MS / 2)
 MIN_LATE_BID_COUNT: Final = 3
+MIN_LATE_BIDS_PER_TIMELY_BID: Final = 8
 
 
 class Collection:
@@ -128,7 +130,7 @@ class Collection:
         return dict.fromkeys(timely_counts, False) | {
             relay: True
             for relay, count in self._late_bid_counts.items()
-            if count >= MIN_LATE_BID_COUNT and count > timely_counts[relay]
+            if count >= max(MIN_LATE_BID_COUNT, MIN_LATE_BIDS_PER_TIMELY_BID * timely_counts[relay])
         }
 
     def find_omitted_relays(self, missing_sites: Set[int]) -> set[int]:

@@ -26,6 +26,8 @@ REJOIN_INTERVAL_MS: Final = 600_000
 REJOIN_BURST: Final = 8
 # During a solve, a peer is down once its status is overdue by an allowance, and at least by this.
 MIN_SILENCE_MARGIN_MS: Final = 100.0
+# A solve's first and last blocks keep a healthy validator's event loop busy for up to this long.
+BUSY_MS_PER_SITE: Final = 0.06
 
 
 def is_term_sampled(committee: Committee, solve: int, term: int) -> bool:
@@ -137,10 +139,9 @@ class LeaderMonitor:
     def detect_down_peers(self, timer: Timer) -> None:
         """Between solves a delay matters less, and with little traffic TCP repairs a loss later."""
         pacemaker, peers = self._pacemaker, self._peers
-        margin_ms = max(pacemaker.peak_allowance_ms, MIN_SILENCE_MARGIN_MS)
-        silence_ms = STATUS_INTERVAL_MS + (
-            margin_ms if self._dissemination.collection else pacemaker.timeout_ms
-        )
+        peers.max_busy_ms = BUSY_MS_PER_SITE * len(self._chain.tip.state.roster.sites)
+        margin_ms = pacemaker.peak_allowance_ms if self._dissemination.collection else pacemaker.timeout_ms
+        silence_ms = STATUS_INTERVAL_MS + max(margin_ms, peers.max_busy_ms, MIN_SILENCE_MARGIN_MS)
         peers.update_down_indexes(silence_ms, timer.now_ms)
         pacemaker.is_quorum_bare = 0 < self._simplex.committee.max_faulty <= len(peers.down_indexes)
         if leader := peers.by_index.get(self._simplex.leader):
