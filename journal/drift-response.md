@@ -131,3 +131,21 @@ with 400 sites and 31 validators on that machine, 12 steps took 5 to 11 s.
 With forecast errors of 3%, the district has about two solves per interval, and a meter signs 68 readings an hour, of 163 bytes each.
 **One lying meter** can add 1,944 solves a day. At 400 sites such a solve has 2.7 MB of bids and rows, or 0.36 MB compressed, which makes 0.7 GB of
 archive a day. It can also send readings at any key's rate, which is 0.4 GB a day through each relay.
+
+## One solve for one change
+
+A needless solve costs a second at 400 sites, but at 40,000 it starts among the last one's rows and late bids. Four sources were found.
+
+| Source | Change | Effect |
+| --- | --- | --- |
+| The roll opened 3 s after a boundary, and the meters' new power came at 4 s | The roll awaits every live meter, until 6 s | Drift solves in a day of the park: about 90 to 3. In the model, 17 to 11 solves in ten intervals, and 12.5 s at most for a step near a boundary. |
+| After a halt, a backlog arrives as one interval per block | A meter that lags by over a minute before the interval is left out for 10 to 20 s | One solve after three hours, against 13 |
+| One step's readings reach a large district's ledger in two blocks | The solve gathers for 0.1 s per 1,000 sites | GATHER |
+| A site's reading comes a block before that of the limit's meter | See [correction-triggers.md](correction-triggers.md) | |
+
+Gathering departs from "at once", so it is 0 below 1,000 sites, and about a quarter of a solve's own time above. A common pause after any backlog would be simpler than leaving out single
+meters, but one liar could then delay everybody.
+
+**Not solved.** A gateway that samples once a second cannot tell where in that second a step began, so up to a quarter of its first 4 s has the old power. In the model a step of 2% opens
+1.0 solves, and one of 10% opens 1.7; spread over ten sites, 1.5 and 2.3. Signing the sample after the step would move that error into the longer span before it. But a large step would then
+open a small correction first, and delay the real one. Sampling ten times a second should leave a tenth of the error; that was not measured.

@@ -33,9 +33,6 @@ A falling limit breaks that. The sites sell back at a premium what they bought w
 With two sites of 400 kW and a limit cut from 800 to 600 kW, each pays half of the buyback, and a site on another feeder pays what it would have anyway.
 A site that can shed cheaply still earns from its neighbours in a restriction, as it does under any binding limit. The firm limit bounds that.
 
-All feeders share an interval's cap, and a feeder's scarcity counts against the district's 16 scarce intervals a week. A budget per feeder
-would be fairer to suppliers elsewhere, but needs a cap per feeder in every bill.
-
 ## A shell that congests a feeder
 A shell bid its feeder up to the cap, never drew, and defaulted on 24,600. Its partner on the feeder then kept 25 more than the collateral of 3,000,
 by the upper bound that the attack tests use. A pair without a feeder limit keeps less than the collateral.
@@ -68,3 +65,10 @@ at 4,000, on a busy machine. Its profile has no single cause. Asking only a cong
 
 The generator first avoided feeders with a CHP. In a small district every feeder has one, and three of five limits did not bind. It now subtracts
 the CHP's output from the peak.
+
+## Scarce intervals per feeder
+
+Curtailment costs more than a quarter of the cap, so one chronically congested feeder used up the district's 16 scarce intervals. A real shortage then paid its suppliers a quarter.
+
+Separate counts with one cap per interval would be smaller. But a supplier could then congest feeder after feeder, and get the full cap on the district's price from each. So a feeder has
+its own count and its own cap, which applies only where its price exceeds the district's. Each is fixed once, so a statement still recomputes every trade from the interval's bills.

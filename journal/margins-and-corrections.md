@@ -21,7 +21,8 @@ Corrections do most of the work, and cost nothing that the study can see. The ma
 the stores that they need. It is therefore modest: the upper quartile of the error. The constants were chosen before the study, and not tuned.
 
 All five remaining intervals are on one feeder, on the two days on which rolls fail for an hour and a half. A later interval of that feeder is then
-infeasible, also without margins, and a correction plans a whole day too. A correction that changes only the next few intervals would avoid that. It was not built.
+infeasible, also without margins, and a correction plans a whole day too. A correction of the current interval alone avoids that; see
+[single-interval-corrections.md](single-interval-corrections.md).
 
 ## Live agents
 
@@ -40,7 +41,7 @@ a reading that waits for its receipt's timeout at a paused relay.
 
 Two earlier runs were worse. With 31 validators at a load of 70, every solve took 2 to 18 s, and two steps took 15 and 22 s; the mean still held.
 With 1 of 4 validators paused, the second of two steps had no correction when the clock skipped ahead 15 s later, and the mean was 1,610 kW. That run's
-logs were not kept, and it did not recur.
+logs were not kept. [correction-triggers.md](correction-triggers.md) has its probable cause, and replaces these figures.
 
 ## Decisions
 
@@ -69,3 +70,44 @@ for 30 s during a real step enlarged it. The liar paid 8 more, because it sold t
 48 more. Now the traded deviations are scaled until their sum is what the limit's meter shows, and the figures are 0.17 and 0.21.
 
 A real step that ends early is still sold back at the correction's price, less the adder, as is any energy that was bought and not drawn.
+
+## Selling a provoked correction
+
+`python -m tests.attacks.provoked_corrections` has a limit of 1,000 kW with 995 kW of fixed load, and one seller that asks 3.00 for energy that costs it 0.30.
+Each attack lasts 70 s, from five minutes into an interval. The figures are the coalition's gain over an honest run, in which the district pays about 25 per interval.
+
+| With the seller | Feeder limit | Grid contract |
+| --- | --- | --- |
+| A site's meter reads 50% high | -1.1, no correction | -1.0, no correction |
+| A real step of 300 kW | -10 | -10 |
+| A real step of 60 kW, and that site's meter reads 50% high | -2.9 | +3.9 |
+| A site's meter and the limit's lie together | -9.6 | -15 |
+| The limit's meter reads 30% high | +23 | +14 |
+| ... while a site withholds its readings, before | +60 | -7.8 |
+| ... and now | +8.6 | -9.6 |
+
+A provoked row that is not drawn forfeits its premium, so a site pays for all that its accomplice earns. The grid's column includes the grid's site where its meter lies.
+
+**A silent site** counted as anywhere within its connection, so the limit's meter alone decided, and the neighbours paid. Counting it at its row would leave
+a real step behind a dead meter uncorrected. It now buys what only it can explain, which serves both cases.
+
+**The limit's own meter** still gains an accomplice the meters' tolerances, 36 kW here. Believing only the recent gap plus the meters' noise would cut that to about a quarter,
+until the liar has raised that gap. Believing no noise would let the metered flow pass the limit in about a fifth of the corrected intervals. Both were reasoned, not built. The same lie
+lowers the limit through the margin anyway, and the owners of both kinds of limit may lower it openly.
+
+**The +3.9** is energy that the site's meter invents within the feeder's tolerance. It fills the missed row, and returns to the feeder's sites as a negative loss at the correction's price.
+
+A first version of the study had a tight contract in all intervals. A site's false meter then gained its accomplice 91 for a loss of 33 without any correction: its drift had to
+be repaid by the only seller. That belongs to [drift-response.md](drift-response.md), where the cap per meter bounds it.
+
+## Checking the optimum
+
+The oracle models a correction's first interval with its own variables, powers weighted by the remaining time, where the sites use energies. It cannot know a feeder's first
+margin, which would reveal readings, so it takes the schedule's flow as the bound where the feeder has a premium. Tests of the metered mean bound the relief from both sides.
+In 210 minutes of the park with 14 load steps, 14 corrections were within 0.015% of the optimum, and every row was within 0.5 W of what its devices can do.
+
+## Planted faults
+
+Seven rules were broken, one at a time, in all validators of a run with a feeder limit, corrections and failing rolls: a limit 5% too high, a correction without a threat, an amendment
+that changes later prices, a corrected interval that is not traded, a correction with other shifts, the district's price on a congested feeder, and a wrong cap for a feeder.
+The promise checker and `audit` each caught all seven. The checker's rule for the second was added for this study.
