@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Final
 
+from gridquorum.meter.policy import POWER_SPAN_MS
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
 from gridquorum.protocol.votes import Committee
@@ -130,7 +131,10 @@ class Pacer:
         return is_strict or now_ms - self._recovery_start_ms < RECOVERY_TIMEOUT_MS
 
     async def _skip(self, limit_ms: float) -> None:
-        time_ms = int(min([limit_ms, self.end_time_ms, *self.injector.list_due_times_ms()]))
+        # A roll awaits the meters' readings after its boundary, and a longer skip would open it without them.
+        now_ms = self.clock.get_time_ms()
+        reading_ms = now_ms + INTERVAL_MS - (now_ms - POWER_SPAN_MS) % INTERVAL_MS
+        time_ms = int(min([limit_ms, reading_ms, self.end_time_ms, *self.injector.list_due_times_ms()]))
         await self.before_skip(time_ms, self._is_idle())
         await self.fleet.set_time(time_ms)
         self.injector.handle_time()
