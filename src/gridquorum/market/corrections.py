@@ -69,11 +69,12 @@ def find_due_correction(state: State, time_ms: int) -> CorrectionTask | None:
     if (watched := _project_open_limits(state, time_ms)) is None:
         return None
     (own, limits_w), interval = watched, time_ms // INTERVAL_MS
-    if time_ms >= get_reading_deadline_ms(state):
-        is_threatened = own.is_known[:, None, None] & (own.unchanged_w > limits_w)
-    else:
-        # A mixed power understates the excess, and each partial correction would mix the next one.
-        is_threatened = (own.is_known & ~own.is_mixed)[:, None, None] & (own.flows_w > limits_w)
+    own_w = own.unchanged_w
+    if time_ms < get_reading_deadline_ms(state):
+        # A mixed power understates the excess, and each small correction would mix the next one. So the
+        # excess must outweigh that uncertainty.
+        own_w = own.flows_w - (own.unchanged_w - own.flows_w) * own.is_mixed[:, None, None]
+    is_threatened = own.is_known[:, None, None] & (own_w > limits_w)
     if is_threatened.any():
         is_threatened &= _project_interval(state, interval, time_ms).flows_w > limits_w
     return CorrectionTask(is_threatened) if is_threatened.any() else None
