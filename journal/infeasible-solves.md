@@ -25,15 +25,16 @@ The guarantee was the wrong guess. All 29 attack modes were published under it, 
 contained nobody who read the source, and it replaced containment within one solve by a day of failures.
 
 ## The rule
-A draw beyond the metered range stands if the site's credit covers its part of the missing energy. Supply beyond the range never stands, because
+A draw beyond the metered range stands if the site's credit covers all of that energy. Supply beyond the range never stands, because
 a plant that has never run can stay off. The price for that cover was chosen from these two cases, so it is tuned to them:
 
 | Claim | Credit per claimed kWh |
 | --- | --- |
-| The hospital, 700 and 1,000 kW more for 11 hours | 2.9 and 0.81 |
-| The eight largest of 40 sites at their maximum draw, of 400 | 0.11 to 0.16 |
+| The hospital, 700 and 1,000 kW more for 11 hours | 0.88 and 0.50 |
+| The eight largest of 40 sites at their maximum draw, of 400 | 0.07 to 0.14 |
 
-At the cap (5) or the scarcity cap (1.25), the hospital's larger need got the wrong row at once. A tenth of the cap is two hours of a site's connection.
+At the cap (5) or the scarcity cap (1.25), the hospital got the wrong row at once. A twentieth of the cap is four hours of a site's connection. The first
+version (commit 8a21c2e) counted only the energy that was missing. Ten sites at their maximum draw left little missing, and failed 8 of 13 solves.
 
 The stake is a fixed eighth of the base collateral. A stake of the missing energy's value would let a liar fail 256 solves with an imbalance just beyond the
 tolerance. A forfeited stake counts against credit until the period ends.

@@ -278,11 +278,11 @@ def test_false_shortage_pays_for_each_failed_solve_until_it_is_held(reading_dela
     assert charges == pytest.approx([failed_count * 300 / 4 * PRICE_CAP, 0, 0, 0], rel=0.02)
 
 
-@pytest.mark.parametrize(("magnitude", "max_failed_count"), [(0.52, 3), (1.0, 0)])
+@pytest.mark.parametrize(("magnitude", "max_failed_count"), [(0.14, 3), (0.2, 0)])
 def test_shell_forfeits_a_stake_for_each_solve_that_its_credit_lets_it_fail(magnitude, max_failed_count):
-    """The district can spare half of the shell's connection."""
+    """The district can spare a ninth of the shell's connection, and its credit covers a sixth for a day."""
     attack = SiteAttack(("shell-buyer",), "false_shortage", magnitude, at_minute=14)
-    district = run_district(add_shells(create_scenario()), 6, attack)
+    district = run_district(add_shells(create_scenario(1250)), 6, attack)
     failed_count = sum(record.failure is not None for record in district.solves)
     assert max_failed_count - 1 <= failed_count <= max_failed_count
     stake = district.state.roster.topology.required_deposits_micros[SHELL_BUYER] / 8e6

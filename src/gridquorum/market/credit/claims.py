@@ -25,8 +25,8 @@ from gridquorum.protocol.units import QWH_PER_KWH, Int64Array
 FORECAST_ERROR_PERCENT: Final = 10
 # A stake is this fraction of the collateral that the site's connection requires.
 STAKES_PER_DEPOSIT: Final = 8
-# The price at which credit must cover claimed energy. By default that is two hours of the site's connection.
-BACKING_PERCENT_OF_CAP: Final = 10
+# The price at which credit must cover claimed energy. By default that is four hours of its connection.
+BACKING_PERCENT_OF_CAP: Final = 5
 
 
 class Claim(Record, frozen=True):

@@ -37,11 +37,12 @@ def plan_containment(
 
 
 def compute_claimed_energy(solve: Solve, tolerance_w: int) -> Int64Array:
-    """Return by site the missing energy, in qWh, that it has bid to draw beyond its metered range."""
-    missing_w = _find_failing_excesses(solve, tolerance_w).clip(0)
-    excess_w = _compute_excess(solve, solve.exchange.zones.spread_signs(np.sign(missing_w)))
+    """Return by site all energy, in qWh, that it bid to draw beyond its metered range, if any is missing."""
+    signs = solve.exchange.zones.spread_signs(np.sign(_find_failing_excesses(solve, tolerance_w)))
+    excess_w = _compute_excess(solve, np.ones((), np.int64))
     # A silent site claims nothing.
-    return np.asarray(np.minimum(excess_w, missing_w.max(0)).sum((1, 2)) * (solve.bids.accepted_rounds > 0))
+    is_claiming = (excess_w * signs > 0).any((1, 2)) & (solve.bids.accepted_rounds > 0)
+    return np.asarray(excess_w.sum((1, 2)) * is_claiming)
 
 
 def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> SolveFailure | None:
