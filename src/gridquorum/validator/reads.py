@@ -11,6 +11,7 @@ from gridquorum.protocol.access import find_denial_cause, find_own_site, get_own
 from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE, Query, Read, ReadFailure, ReadResult
 from gridquorum.protocol.encoding import Digest, PublicKey
+from gridquorum.protocol.entries import SIGNATURE_OFFSET
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.merkle import SUMMARY_INDEX, Document, Inclusion, get_leaf_index
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
@@ -105,9 +106,9 @@ def _read(
     if read.query is Query.BLOCK:
         return ReadResult(read.request_id, proof, batches=block.batches)
     inclusions = tuple(
-        Inclusion(entry.data, block.entry_tree.get_path(index))
-        for index, entry in enumerate(block.entries)
-        if entry.public_key in own_keys
+        Inclusion(data, block.entry_tree.get_path(index))
+        for index, data in enumerate(data for batch in block.batches for data in batch.entry_bytes)
+        if data[:SIGNATURE_OFFSET] in own_keys
     )
     return ReadResult(read.request_id, proof, entries=inclusions)
 
