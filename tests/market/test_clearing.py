@@ -123,6 +123,18 @@ def test_unpaid_energy_falls_on_the_collateral_and_then_on_everyone_until_it_is_
     district.check_bank_account()
 
 
+def test_default_fund_is_not_paid_out_until_it_covers_a_default(district):
+    unpaid_micros, accounts = INVOICES_MICROS[1] - COLLATERAL_MICROS[1], district.accounts
+    funds = replace(accounts.funds, balancing_micros=2 * unpaid_micros, default_fund_micros=2 * unpaid_micros)
+    district.accounts = replace(accounts, funds=funds)
+    district.run(2)
+    district.pay({0: INVOICES_MICROS[0]}, is_complete=True)
+    district.run(2)
+    assert district.sum_lines(0, LineKind.DEFAULT, LineKind.BALANCING) == 0
+    funds = district.accounts.funds
+    assert funds.default_fund_micros == funds.balancing_micros == unpaid_micros
+
+
 def test_district_that_records_no_payment_has_no_default_and_keeps_its_credit():
     district = ClearedDistrict()
     district.run_days(MAX_CLOSED_PERIOD_COUNT + 2)

@@ -328,7 +328,7 @@ class Draft:
         old = self._funds
         surplus = sum_amounts(self.sum_lines()) - sum_amounts(self._held - old.held_micros)
         balancing = old.balancing_micros + surplus + sum_amounts(self._unexplained - old.unexplained_micros)
-        default_fund = old.default_fund_micros + sum_amounts(self.sum_lines(LineKind.DEFAULT))
+        default_fund = max(old.default_fund_micros + sum_amounts(self.sum_lines(LineKind.DEFAULT)), 0)
         parts = self._district_gap, self._rent, default_fund
         return Funds(self._held, self._unexplained, self._silent_premiums, balancing, *parts)
 

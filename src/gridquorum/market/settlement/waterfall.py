@@ -102,7 +102,7 @@ def allocate_default(
     # A site that covered its own invoice owes the rest of its charge with its next one.
     is_defaulter = shortfalls_micros > 0
     write_offs_micros = np.maximum((shortfalls_micros + charges_micros) * is_defaulter, unwound_micros)
-    rest_micros = max(sum_amounts(write_offs_micros) - sum_amounts(charges_micros) - max(fund_micros, 0), 0)
+    rest_micros = max(sum_amounts(write_offs_micros) - sum_amounts(charges_micros) - fund_micros, 0)
     return Allocation(
         write_offs_micros, charges_micros + share_amount(rest_micros, energy_qwh * ~is_defaulter)
     )
