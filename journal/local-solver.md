@@ -136,3 +136,19 @@ in its process, gains and loses nothing. A later check with 200 rounds on anothe
 
 Pauses of 50-80 ms in single steps were full garbage collections, not the solver: they occurred with PIQP
 too, and vanished with the collector off. A process that hosts sites should call `gc.freeze()` after setup.
+
+## One kernel
+At 4,000 sites the step was 26 to 36% of a site host's time, and building problems 14% in a roll. The headroom above needed compiled code, which
+the kernels now allow without loading Numba into an agent. The active-set and interior-point methods became one kernel, with a banded LDL factorization instead of LAPACK's.
+CPU ms from `benchmarks.local_solver`, for 400 sites of seed 7 on a busy machine:
+
+| | numpy and scipy | Kernel |
+| --- | --- | --- |
+| Mean step, cold solve | 0.43 | 0.19 to 0.20 |
+| Mean step, two rolls | 0.27 and 0.23 | 0.12 and 0.09 |
+| p99 step, cold solve | 2.6 | 1.1 to 1.3 |
+| `create_problem`, two rolls | 0.33 and 0.61 | 0.23 and 0.23 |
+
+I had expected a factor of four. A roll's step is now half kernel and half the conversions around it, and the kernel's loops run over columns of two or three entries.
+In 27,000 steps on new random sites, 237 reached PIQP against 238 before, and the same three sequences, all of one site with extreme steps, failed the convexity check.
+The price is 9 s of compilation at an agent's first start.
