@@ -10,6 +10,7 @@ from gridquorum.client import outbox as outbox_module
 from gridquorum.client import relay_monitor as relay_monitor_module
 from gridquorum.client.links import create_validator_order
 from gridquorum.market import Roster
+from gridquorum.market.metering.meter_table import RECENT_READING_COUNT
 from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, MacKey, hash_statement
 from gridquorum.protocol.client_messages import ReadResult, Receipt
 from gridquorum.protocol.encoding import encode, encode_vector32
@@ -333,7 +334,8 @@ async def test_saved_reading_whose_receipt_was_lost_is_not_reported_as_a_replay(
     ledger.pending.remove(entries[2])
     saved_height = ledger.finalize().context.height
     ledger.rejections = {entry.digest: Reason.DUPLICATE for entry in entries}
-    ledger.rejections |= {entry.digest: Reason.REPLAY for entry in entries[:4]}
+    ledger.rejections |= {entry.digest: Reason.REPLAY for entry in entries[:-RECENT_READING_COUNT]}
+    assert outbox_module.REMEMBERED_READING_COUNT == RECENT_READING_COUNT
     cluster.validators[2].connections[0].close()
     results = await finalize_until(cluster, asyncio.gather(*results))
     assert [result.is_saved for result in results] == [index != 2 for index in range(8)]

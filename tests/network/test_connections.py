@@ -50,6 +50,20 @@ def test_frames_arrive_whole_and_in_order_in_both_directions(run):
     run(exchange_frames())
 
 
+@pytest.mark.parametrize("keepalive_s", [1, 41])
+@run_in_loop
+async def test_idle_connection_outlasts_two_lost_probes(keepalive_s):
+    _, card = await start_server(RecordingHandler())
+    limits = LIMITS._replace(keepalive_s=keepalive_s)
+    connection = await connect(card, MEMBER_KEY, DISTRICT, limits, RecordingHandler())
+    idle_s, interval_s, timeout_ms = (
+        connection._transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, option)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL, socket.TCP_USER_TIMEOUT)
+    )
+    assert idle_s == keepalive_s
+    assert timeout_ms > 1000 * (idle_s + 2 * interval_s)
+
+
 @run_in_loop
 async def test_corked_frames_leave_in_order_in_one_record():
     server = RecordingHandler()

@@ -12,7 +12,7 @@ from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import Refusal, ServerMessage, Update
-from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
@@ -64,6 +64,9 @@ class Client:
         self.outbox.close()
         self.links.set_width(0)
 
+    def may_read_entries(self, signer: PublicKey) -> bool:
+        return signer == self._key.public_key
+
     def handle_connect(self, validator: int) -> None:
         self.outbox.resend_entries()
 
@@ -93,16 +96,18 @@ class Client:
         if self.outbox.awaits_any(update.receipts):
             self.outbox.handle_receipts(update.receipts, self.verifier.verify_header(update.proof))
 
-    async def _find_results(self, digests: set[Digest], heights: range) -> dict[Digest, SubmitResult]:
-        """Return the first result of each entry that the validators show this key."""
+    async def _find_results(self, entries: list[Entry], heights: range) -> dict[Digest, SubmitResult]:
+        """Return the first result of each entry that the validators show this key. All have one signer."""
         results: dict[Digest, SubmitResult] = {}
+        if not self.may_read_entries(entries[0].public_key):
+            return results
         with closing(Reader(self.verifier, self._key)) as reader, suppress(ReadError):
             await reader.read_members()
             for height in heights:
                 own = await reader.read_own_entries(height)
                 for index, entry in own.value.items():
                     results.setdefault(entry.digest, get_result(own.proof.header, index))
-                if digests <= results.keys():
+                if all(entry.digest in results for entry in entries):
                     break
         return results
 

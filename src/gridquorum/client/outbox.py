@@ -37,8 +37,10 @@ FANOUT_FACTOR: Final = 4
 # Below a relay's burst and rate for one key, so that it refuses no entry in the middle of a flight.
 MAX_FLIGHT_SIZE: Final = 48
 FLIGHT_ENTRIES_PER_SECOND: Final = 24
-# Longer than a relay holds a reading, in rounds or in idle blocks.
-MAX_SEARCHED_BLOCK_COUNT: Final = 64
+# The ledger knows a duplicate of a meter's latest readings.
+REMEMBERED_READING_COUNT: Final = 4
+# Each costs a validator the decoding of a block, so a client also runs only one search at a time.
+MAX_SEARCHED_BLOCK_COUNT: Final = 32
 
 
 class QueueFullError(Exception):
@@ -82,7 +84,7 @@ class _Stream:
     flight_size: int = 0
     # Of the latest entry with a receipt, if that is a reading.
     previous_reading: Reading | None = None
-    # If the flight has several readings: the heights at which they are most likely to be saved.
+    # If the flight has more readings than the ledger remembers: the heights at which to look for them.
     flight_heights: range = range(0)
     timeout_count: int = 0
     # Those on which the current attempt was sent.
@@ -117,7 +119,7 @@ class Outbox:
         get_connections: Callable[[], list[Connection]],
         on_first_timeout: Callable[[list[Connection]], None],
         site_count: int,
-        find_results: Callable[[set[Digest], range], Awaitable[dict[Digest, SubmitResult]]],
+        find_results: Callable[[list[Entry], range], Awaitable[dict[Digest, SubmitResult]]],
     ) -> None:
         """`find_results` looks for entries in the blocks of a range of heights."""
         self._find_results = find_results
@@ -168,7 +170,7 @@ class Outbox:
         for key, key_results in by_key.items():
             stream = self._streams[key]
             stream.cancel_timer()
-            self._report_results(key_results, stream.flight_heights)
+            self._report_results(key_results, range(0) if self._searches else stream.flight_heights)
             if not stream.queue:
                 del self._streams[key]
             elif stream.flight_size == 0:
@@ -215,9 +217,7 @@ class Outbox:
 
     async def _report_earlier_results(self, replays: dict[_Submission, SubmitResult], heights: range) -> None:
         end_height = min(heights.stop, *(result.height for result in replays.values()))
-        found = await self._find_results(
-            {item.entry.digest for item in replays}, range(heights.start, end_height)
-        )
+        found = await self._find_results([item.entry for item in replays], range(heights.start, end_height))
         self._report_results(
             {item: found.get(item.entry.digest, result) for item, result in replays.items()}, range(0)
         )
@@ -233,7 +233,7 @@ class Outbox:
         budget = self._flight_budgets[key]
         reading_count = stream.count_interval_readings(int(budget.get_level(self._loop.time())))
         budget.charge(reading_count)
-        searched_count = MAX_SEARCHED_BLOCK_COUNT if reading_count > 1 else 0
+        searched_count = MAX_SEARCHED_BLOCK_COUNT if reading_count > REMEMBERED_READING_COUNT else 0
         stream.flight_heights = range(previous_height + 1, previous_height + 1 + searched_count)
         stream.flight_size, stream.timeout_count, stream.connections = max(reading_count, 1), 0, []
         for submission in islice(stream.queue, stream.flight_size):

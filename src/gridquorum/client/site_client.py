@@ -22,7 +22,7 @@ from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator, find_attesters
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import RowRequest, Submit, Subscribe, Update
-from gridquorum.protocol.encoding import Digest, encode
+from gridquorum.protocol.encoding import Digest, PublicKey, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
@@ -122,6 +122,10 @@ class SiteClient(Client):
         if self._row_timer is not None:
             self._row_timer.cancel()
         super().close()
+
+    def may_read_entries(self, signer: PublicKey) -> bool:
+        """A site submits only its own entries and its meter's."""
+        return True
 
     def handle_connect(self, validator: int) -> None:
         self._update_subscriptions()

@@ -4,7 +4,7 @@ from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from typing import Final, Generic, TypeVar
 
 from gridquorum.client import answers
@@ -53,11 +53,14 @@ class VerifyingReader(ABC):
         self.invalid_counts: Counter[int] = Counter()
         # If set, it is awaited before each request, so that a service can limit its load on the validators.
         self.throttle: Callable[[], Awaitable[None]] | None = None
-        # The latest that were read. A key that is not in the genesis needs `read_members` before `read_own_`.
-        self.members = Members(verifier.genesis)
         self._verifier, self._public_key = verifier, public_key
         self._order = create_validator_order(verifier.committee.size, public_key, None)
         self._heights = [0] * verifier.committee.size
+
+    @cached_property
+    def members(self) -> Members:
+        """The latest that were read. A key that the genesis lacks needs `read_members` before `read_own_`."""
+        return Members(self._verifier.genesis)
 
     async def read_header(self, height: int | None = None, validator: int | None = None) -> Verified[Header]:
         return await self._read(Query.HEADER, height, validator, lambda header, _: header)

@@ -14,7 +14,7 @@ from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import Compressor
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import ConnectionLimits, Handler, Traffic
-from gridquorum.network.tcp import LISTENER_KEEPALIVE_S, configure_socket
+from gridquorum.network.tcp import configure_socket
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
 
@@ -57,7 +57,6 @@ class TlsConnection(asyncio.Protocol):
 
     def __init__(self, context: ssl.SSLContext, is_server: bool, handshake: Handler) -> None:
         self.remote_key: PublicKey = b""
-        self.keepalive_s = LISTENER_KEEPALIVE_S
         self.close_cause = "the remote end closed the connection"
         self._loop = asyncio.get_running_loop()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -81,6 +80,8 @@ class TlsConnection(asyncio.Protocol):
         self.remote_key, self._budget, self._handler = remote_key, budget, handler
         self.max_frame_size = budget.limits.max_frame_size
         self.max_send_buffer_size = budget.limits.max_send_buffer_size
+        if budget.limits.keepalive_s != HANDSHAKE_LIMITS.keepalive_s and not self._transport.is_closing():
+            configure_socket(self._transport.get_extra_info("socket"), budget.limits.keepalive_s)
         handler.handle_connect(self)
 
     def get_unsent_size(self) -> int:
@@ -135,7 +136,7 @@ class TlsConnection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         # Above the high-water mark uvloop writes at once, not at the end of the loop's iteration.
         self._transport.set_write_buffer_limits(high=0)
-        configure_socket(transport.get_extra_info("socket"), self.keepalive_s)
+        configure_socket(transport.get_extra_info("socket"), HANDSHAKE_LIMITS.keepalive_s)
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close, "the handshake timed out")
         self.data_received(b"")
 

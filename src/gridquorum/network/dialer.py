@@ -37,7 +37,6 @@ class DialedConnection(TlsConnection):
         super().__init__(get_client_context(), is_server=False, handshake=self)
         self._card, self._key, self._district = card, key, district
         self._limits, self._final_handler = limits, handler
-        self.keepalive_s = limits.keepalive_s
         self._has_responded = False
         self.mismatch: HandshakeError | None = None
         self.handshake_ended = asyncio.Event()

@@ -17,7 +17,7 @@ class ConnectionLimits(NamedTuple):
     max_send_buffer_size: int
     # Decompressing takes up to 1 MB per connection.
     accepts_compression: bool = False
-    # The idle time after which a dialer probes the connection.
+    # The idle time after which the connection is probed.
     keepalive_s: int = 1
 
 

@@ -8,10 +8,8 @@ from typing import Final
 
 # Covers the kernel's first SYN retransmission, after 1 s. Its later ones back off more than a redial does.
 CONNECT_TIMEOUT_S: Final = 1.3
-# The kernel closes a connection whose data or keepalive probes stay unacknowledged this long.
-ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 4000
-# Only the dialer can reconnect, so only it needs to notice a dead peer quickly.
-LISTENER_KEEPALIVE_S: Final = 30
+# An idle connection gets this many probes, a second apart, before the kernel closes it.
+KEEPALIVE_PROBE_COUNT: Final = 3
 # A round's messages are single segments, so only the retransmission timer repairs a loss. Its default floor
 # is 200 ms, the time of several rounds. The kernel shortens its delay of acknowledgements to match.
 MIN_RETRANSMISSION_TIMEOUT_US: Final = 20_000
@@ -37,13 +35,22 @@ async def open_transport(host: str, port: int) -> asyncio.Transport:
     raise last_error
 
 
+def compute_acknowledgement_timeout_ms(keepalive_s: int) -> int:
+    """Return how long data may stay unacknowledged.
+
+    Linux counts that timeout from the last received packet for probes too. If it were not longer than
+    `keepalive_s`, one lost probe would close the connection.
+    """
+    return 1000 * (keepalive_s + KEEPALIVE_PROBE_COUNT)
+
+
 def configure_socket(tcp_socket: socket.socket, keepalive_s: int) -> None:
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     options = {
         "TCP_NODELAY": 1,
         "TCP_KEEPIDLE": keepalive_s,
         "TCP_KEEPINTVL": 1,
-        "TCP_USER_TIMEOUT": ACKNOWLEDGEMENT_TIMEOUT_MS,
+        "TCP_USER_TIMEOUT": compute_acknowledgement_timeout_ms(keepalive_s),
     }
     for name, value in options.items():
         if hasattr(socket, name):  # Only Linux has all of them.

@@ -57,7 +57,7 @@ def _compute_rank(subscription: Subscribe | None, down_validators: Set[int]) -> 
     if subscription is None or subscription.is_relay:
         return 0
     preferred = subscription.preferred_validators
-    return sum(item not in down_validators for item in preferred) if preferred else MAX_VALIDATOR_COUNT
+    return len(set(preferred) - down_validators) if preferred else MAX_VALIDATOR_COUNT
 
 
 def _is_row_due(session: Session, state: market.State) -> bool:
@@ -176,11 +176,15 @@ class ClientService:
         )
         clients = []
         for client, session in self._sessions.items():
-            subscription, previous_rank = session.subscription, session.rank
-            if subscription and not changed.isdisjoint(subscription.preferred_validators):
-                self._set_subscription(client, subscription)
-                if session.rank == 0 < previous_rank:
-                    clients.append(client)
+            subscription = session.subscription
+            if subscription is None or changed.isdisjoint(subscription.preferred_validators):
+                continue
+            rank = _compute_rank(subscription, down_validators)
+            if rank and session.rank:
+                session.rank = rank  # The table's indexes only tell rank 0 from the others.
+            elif rank != session.rank:
+                self._sessions.set_subscription(client, subscription, rank)
+                clients += [client] * (rank == 0)
         return clients
 
     def _announce_block(self, executed: ExecutedBlock, proof: Proof) -> None:

@@ -6,7 +6,7 @@ import sys
 from random import Random
 from typing import NamedTuple
 
-from gridquorum.network.tcp import ACKNOWLEDGEMENT_TIMEOUT_MS, CONNECT_TIMEOUT_S
+from gridquorum.network.tcp import CONNECT_TIMEOUT_S, compute_acknowledgement_timeout_ms
 from gridquorum.protocol.encoding import ZERO_DIGEST
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.payloads import Bid, Reading
@@ -116,7 +116,7 @@ def time_recovery(seed, validator_count, site_count, split_ms, reading_period_ms
             scheduler.call_later(reading_period_ms * random.random(), site.run_meter, reading_period_ms)
         cut_hosts = random.sample(cluster.hosts, cluster.committee.max_faulty + 1)
         cut_sites = random.sample(sites, round(CUT_SITE_SHARE * site_count))
-        cluster.network.split(cut_hosts + cut_sites, ACKNOWLEDGEMENT_TIMEOUT_MS)
+        cluster.network.split(cut_hosts + cut_sites, compute_acknowledgement_timeout_ms(1))
         scheduler.run_for(split_ms)
         cluster.start_next_interval()
         return _heal_split(cluster)

@@ -16,7 +16,12 @@ from gridquorum.validator.hosting.throttle import TRANSPORT_S_PER_BYTE, ClientTh
 from gridquorum.validator.node import Node
 
 CLIENT_LIMITS: Final = network.ConnectionLimits(
-    MAX_CLIENT_MESSAGE_SIZE, bytes_per_second=2 << 20, frames_per_second=4000, max_send_buffer_size=16 << 20
+    MAX_CLIENT_MESSAGE_SIZE,
+    bytes_per_second=2 << 20,
+    frames_per_second=4000,
+    max_send_buffer_size=16 << 20,
+    # Only the client can reconnect, so only it needs to notice a dead connection quickly.
+    keepalive_s=60,
 )
 PROOF_HISTORY_BYTES: Final = 16_000
 # A key that is paused for longer gets no new connection, whose first message would escape the pause.
