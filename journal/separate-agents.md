@@ -54,6 +54,9 @@ Whoever has stolen a site's bidding key could forge tags for that site, but can 
 A tag has 8 bytes, which adds 3 kB to what a validator sends its peers in a round. The tags are for all sites, since a list by asked site would need the
 block's state at both ends. A site that has changed relay gets none. Past 2,000 sites there are none: 2 ms no longer count there, and 40,000 MACs would.
 
+The tags also help where sites share a check, since each host then still made one per round. On one 32-vCPU machine with a busy host, 200 forced rounds took
+21.7, 16.5 and 15.5 s before 2f1a884, and 15.8, 14.2 and 13.4 s with it, alternating. The site hosts' CPU time per round fell from 490-562 to 413-427 ms, and a validator's did not rise.
+
 ## The disk
 All of an agent's files but the solve's number now go through one thread, in order (c9cc780). An input is acknowledged, and set-points are served, only
 when they are durable, as before. Serving them first would save the two syncs, but a crash in between would replace them by the nearest plan to the row.
@@ -81,3 +84,6 @@ and a full round's 1,290 updates are about 60 ms, of which the proof's encoding 
 Opening standbys lazily was rejected. A site whose connected validators all lie never learns that a solve has begun, and after ten failures each
 survivor would spend 0.8 s on the handshakes of 600 sites. What did hurt was the redialing: every 0.8 s, with a swap of the validator after 3 or 10 s, so 14,000 dialers
 asked an overloaded validator for 23 s of handshakes per second. Those times now grow with the district (cd54bd9).
+
+A healthy validator still spent 8% of its loop on handshakes. I had blamed the swaps, but the kernel's source shows another cause: it counts `TCP_USER_TIMEOUT` from the last received packet, so with
+a keepalive interval above that timeout, the first probe that is not answered within a second resets the connection. The timeout is now the interval plus 3 s.
