@@ -35,16 +35,14 @@ class FinalityTags:
         """Votes that share a sync share a write too, and are late anyway."""
         statement, signer, signature = votes[0].statement, votes[0].signer, votes[0].signature
         is_tagged = len(votes) == 1 < self._size and statement.kind == VoteKind.FINALIZE
-        if not is_tagged or not len(
-            tags := self._compute_tags(hash_statement(statement), MAX_TAGGED_SITE_COUNT)
-        ):
+        tags = self._compute_tags(hash_statement(statement), MAX_TAGGED_SITE_COUNT) if is_tagged else None
+        if tags is None or not len(tags):
             self._outbox.broadcast(*votes)
             return
         by_site = np.ascontiguousarray(tags[:, :VOTE_TAG_SIZE]).view(f"V{VOTE_TAG_SIZE}")
         for peer in list_peers(self._index, self._size):
-            self._outbox.send(
-                peer, TaggedVote(statement, signer, signature, by_site[peer :: self._size].tobytes())
-            )
+            peer_tags = by_site[peer :: self._size].tobytes()
+            self._outbox.send(peer, TaggedVote(statement, signer, signature, peer_tags))
         self._latest_by_signer[signer] = statement, by_site[self._index :: self._size].tobytes()
 
     def take_tags(self, vote: Vote) -> Vote:
