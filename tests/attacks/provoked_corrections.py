@@ -43,6 +43,7 @@ ATTACKS = {
     "real step": Attack(step_kw=300),
     "small real step": Attack(step_kw=60),
     "real step, site meter": Attack(plant_factor=1.5, step_kw=60),
+    "hidden real step": Attack(plant_factor=500 / 540, step_kw=40),
 }
 
 

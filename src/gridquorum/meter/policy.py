@@ -20,6 +20,8 @@ from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS
 READING_PERIOD_MS: Final = 60_000
 POWER_SPAN_MS: Final = 4_000
 STEP_FRACTION: Final = 0.0075
+# A correction aims this far below a limit, so the limit's meter must report any larger change.
+LIMIT_STEP_FRACTION: Final = 0.0025
 # A small step needs a long window to exceed the registers' resolution. 1 ms selects the previous sample.
 STEP_WINDOWS_MS: Final = (1, POWER_SPAN_MS, 8_000, 16_000, 32_000)
 # Smaller steps spend an allowance, so that a fluctuating load settles at one reading per refill period.
@@ -50,6 +52,7 @@ class SigningPolicy:
         guards_limit: bool = False,
     ) -> None:
         self._offset_ms, self._period_ms, self._resolution_wh = offset_ms, period_ms, resolution_wh
+        self._step_fraction = LIMIT_STEP_FRACTION if guards_limit else STEP_FRACTION
         self._large_step_w = 0 if guards_limit else LARGE_STEP_W
         self._allowance = TokenBucket(1 / SMALL_STEP_REFILL_MS, SMALL_STEP_BURST_COUNT)
         # The last signed sample and those after it.
@@ -118,7 +121,7 @@ class SigningPolicy:
             ):
                 rate = earlier_wh / reference_ms
                 error_wh = abs(later_wh - rate * span_ms)
-                if error_wh > STEP_FRACTION * abs(rate) * tolerance_ms + rounding_wh:
+                if error_wh > self._step_fraction * abs(rate) * tolerance_ms + rounding_wh:
                     return error_wh * HOUR_MS / tolerance_ms
         return 0
 
