@@ -81,6 +81,7 @@ Each attack lasts 70 s, from five minutes into an interval. The figures are the 
 | A site's meter reads 50% high | -1.1, no correction | -1.0, no correction |
 | A real step of 300 kW | -10 | -10 |
 | A real step of 60 kW, and that site's meter reads 50% high | -2.9 | +3.9 |
+| A real step of 40 kW that the site's meter hides | +7.7 | +15 |
 | A site's meter and the limit's lie together | -9.6 | -15 |
 | The limit's meter reads 30% high | +23 | +14 |
 | ... while a site withholds its readings, before | +60 | -7.8 |
@@ -91,9 +92,9 @@ A provoked row that is not drawn forfeits its premium, so a site pays for all th
 **A silent site** counted as anywhere within its connection, so the limit's meter alone decided, and the neighbours paid. Counting it at its row would leave
 a real step behind a dead meter uncorrected. It now buys what only it can explain, which serves both cases.
 
-**The limit's own meter** still gains an accomplice the meters' tolerances, 36 kW here. Believing only the recent gap plus the meters' noise would cut that to about a quarter,
+**The limit's own meter** still gains an accomplice the meters' tolerances, 36 kW here. So does a short real step that its site's meter hides, since nobody can be made to buy it. Believing only the recent gap plus the meters' noise would cut that to about a quarter,
 until the liar has raised that gap. Believing no noise would let the metered flow pass the limit in about a fifth of the corrected intervals. Both were reasoned, not built. The same lie
-lowers the limit through the margin anyway, and the owners of both kinds of limit may lower it openly.
+of a limit's meter lowers the limit through the margin anyway, and the owners of both kinds of limit may lower it openly.
 
 **The +3.9** is energy that the site's meter invents within the feeder's tolerance. It fills the missed row, and returns to the feeder's sites as a negative loss at the correction's price.
 
