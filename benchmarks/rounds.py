@@ -2,10 +2,10 @@
 
     OPENBLAS_NUM_THREADS=1 python -m benchmarks.rounds 400:winter:31 100:summer:32 SCENARIO_DIRECTORY --check
 
-A district is a scenario directory, SITES:SEASON:SEED for a generated one, or random:SEED for a small one
-with arbitrary devices and tariffs. Each letter of --steps is a solve after the cold one: r rolls, d shifts
-the target by up to 4% of the draw, and o rolls while the energy centre's CHP units fail or return. --check
-measures every schedule with the central oracle.
+A district is a scenario directory, SITES:SEASON:SEED for a generated one, which may end in :flat or :limits,
+or random:SEED for a small one with arbitrary devices and tariffs. Each letter of --steps is a solve after the
+cold one: r rolls, d shifts the target by up to 4% of the draw, and o rolls while the energy centre's CHP
+units fail or return. --check measures every schedule with the central oracle.
 """
 
 import argparse
@@ -15,7 +15,7 @@ from functools import partial
 
 import numpy as np
 
-from tests.oracle.comparison import measure_schedule
+from tests.oracle.comparison import MAX_PRICE_ERROR, measure_price_error, measure_schedule
 from tests.oracle.driver import FAULTS, KINDS, Driver, Result, load_district
 
 
@@ -25,7 +25,9 @@ def run_district(options, name):
     for step in "c" + options.steps:
         result = driver.run_step(step)
         if options.check and result.is_published:
-            result = Result(*result[:4], *measure_schedule(driver)[:2])
+            cost_gap, lost_opportunity, errors = measure_schedule(driver)
+            price_error = measure_price_error(driver, errors)
+            result = Result(*result[:5], cost_gap, lost_opportunity, price_error)
         results.append(result)
     counts = " ".join(f"{r.kind[0]}{r.round_count}{'' if r.is_published else '(failed)'}" for r in results)
     print(f"{name}: {counts}; worst gap {np.fmax.reduce([abs(r.cost_gap) for r in results]):.3%}", flush=True)
@@ -33,16 +35,21 @@ def run_district(options, name):
 
 
 def print_summary(results):
-    print("kind    solves failed  rounds: p50  p99  max   gap: mean    max   lost opportunity: mean    max")
+    print(f"{'rounds':>42}{'full rounds':>12}{'asked':>7}{'cost gap':>16}{'lost opp.':>16}{'price':>14}")
+    print(
+        f"kind    solves failed  mean  p50  p99  max   mean  max   mean{'    mean     max' * 2}  misses   max"
+    )
     groups = {kind: [r for r in results if r.kind == kind] for kind in KINDS.values()}
     for kind, group in (groups | {"warm": groups["roll"] + groups["drift"]}).items():
         if group:
-            median, tail, maximum = np.percentile([r.round_count for r in group], [50, 99, 100])
-            measures = [(r.cost_gap, r.lost_opportunity) for r in group if r.is_published]
-            gaps, losses = np.abs(measures or [(np.nan, np.nan)]).T
+            counts, full_counts = np.array([(r.round_count, r.asked_shares.count(1)) for r in group]).T
+            median, tail, maximum = np.percentile(counts, [50, 99, 100])
+            gaps, losses, errors = np.abs([r[5:] for r in group if r.is_published] or [[np.nan] * 3]).T
             print(
-                f"{kind:8}{len(group):6}{sum(not r.is_published for r in group):7}{median:13.0f}{tail:5.0f}"
-                f"{maximum:5.0f}{gaps.mean():12.3%}{gaps.max():7.3%}{losses.mean():25.3%}{losses.max():7.3%}"
+                f"{kind:8}{len(group):6}{sum(not r.is_published for r in group):7}{counts.mean():6.1f}"
+                f"{median:5.0f}{tail:5.0f}{maximum:5.0f}{full_counts.mean():7.1f}{full_counts.max():5}"
+                f"{np.mean([sum(r.asked_shares) for r in group]):7.1f}{gaps.mean():8.3%}{gaps.max():8.3%}"
+                f"{losses.mean():8.3%}{losses.max():8.3%}{sum(errors > MAX_PRICE_ERROR):8}{errors.max():6.1%}"
             )
     rounds_ms = [ms for result in results for ms in result.execution_ms[:-1]]
     last_ms = [result.execution_ms[-1] for result in results]

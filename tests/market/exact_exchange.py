@@ -37,35 +37,59 @@ def compute_gradient(power_w, requests):
     return (offset_w * PRICE_SCALE // np.maximum(step_w, 1) - requests.prices) * (step_w > 0)
 
 
-def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale, min_weights):
-    """Return the prices, references, steps and weights after a relaxed round."""
-    is_accepted, has_previous, is_held = (mask[:, None, None] for mask in masks)
-    requests, power_w, width_w = (
-        exchange.requests,
-        convert_exactly(power_w),
-        convert_exactly(exchange.width_w),
-    )
-    prices, step_w = convert_exactly(requests.prices), get_steps(requests.step_bits)
-    gradient = compute_gradient(power_w, requests)
-    assumed_w = np.where(is_accepted | is_held, power_w, convert_exactly(requests.reference_w))
+def compute_next_round(exchange, power_w, previous, target_w, masks, step_scale, pace, min_weights):
+    """Return the prices, references, steps, requested steps and weights. `pace` is a name."""
+    is_accepted, has_previous, is_held, is_late = (mask[:, None, None] for mask in masks)
+    requests, power_w, width_w = exchange.requests, *map(convert_exactly, (power_w, exchange.width_w))
+    prices, gradient = convert_exactly(requests.prices), compute_gradient(power_w, requests)
+    step_w, request_step_w = get_steps(exchange.step_bits), get_steps(requests.step_bits)
+    probe_ratio = np.maximum(request_step_w, 1) // np.maximum(step_w, 1)
+    is_following = ~(is_accepted | is_held | exchange.is_anchored)
+    assumed_w = power_w + (requests.reference_w - power_w) // probe_ratio * is_following
     is_exhausted = prices * np.sign(power_w.sum(0) - target_w) >= 2**34
     imbalance_w = (assumed_w.sum(0) - target_w) * ~is_exhausted
     imbalance_price = divide(imbalance_w, (step_w * ~is_held).sum(0), prices)
 
-    cost_change = abs(gradient - previous.gradient) * has_previous + abs(imbalance_price)
-    movement = clip(step_w * clip(abs(gradient + prices + imbalance_price), 2**29), 2**60)
-    movement += (abs(power_w - previous.power_w) * has_previous + 8) * PRICE_SCALE
-    resistance = clip(step_w * clip(cost_change, 2**29), 2**60) + 8 * PRICE_SCALE
-    weights = exchange.weights + 2 * movement // ((movement + resistance) // 32) - 32
-    weights = np.where(is_accepted, np.clip(weights, min_weights, 40), exchange.weights)
-    logarithms = get_logarithm(width_w) + weights + get_logarithm(step_scale * 2**8)
-    logarithms -= get_logarithm(np.maximum(abs(prices), PRICE_SCALE))
-    step_w = 2 ** np.clip((logarithms + 8) // 16, 0, 35) * (width_w > 0)
+    def scale(price, step_w):
+        return clip(step_w * clip(price, 2**29), 2**60) + 8 * PRICE_SCALE
 
-    response_w = multiply(step_w, clip(gradient + prices, 2**30))
-    response_w = clip(response_w, np.minimum(4 * width_w, MAX_POWER_W)) * (is_accepted & ~is_held)
+    power_change_w = abs(power_w - previous.power_w) * has_previous
+    cost_change, is_free = abs(gradient - previous.gradient) * has_previous, not exchange.is_anchored
+    movement = (
+        scale(3 * abs(gradient + prices + imbalance_price) * is_free, step_w) + power_change_w * PRICE_SCALE
+    )
+    resistance = scale(cost_change + abs(imbalance_price) * is_free, step_w)
+    is_still, old_weights = (power_change_w <= 2).astype(bool), exchange.weights.logarithms
+    weights = (
+        old_weights
+        + 2 * movement // ((movement + resistance) // 32)
+        - 32
+        - 16 * (is_still & has_previous) * is_free
+    )
+    ratio = 1 + scale(cost_change, request_step_w) // np.maximum(power_change_w * PRICE_SCALE, 1)
+    slope_weights = old_weights + get_logarithm(probe_ratio) - get_logarithm(ratio) // 16 * 16
+    weights = np.where((probe_ratio > 1) & ~is_still, np.maximum(weights, slope_weights), weights)
+    weights = np.where(is_accepted, np.clip(weights, min_weights, 56), old_weights)
+
+    if pace == "ANCHORED":
+        width_w = np.where(is_late, (width_w + 15) // 16, width_w)
+    offsets = get_logarithm(width_w) + get_logarithm(step_scale * 2**8) + 8
+    offsets = offsets - get_logarithm(np.maximum(abs(prices), PRICE_SCALE))
+    step_w, probe_w = (2 ** np.clip((offsets + item) // 16, 0, 35) * (width_w > 0) for item in (weights, 56))
     free_step_w = (step_w * ~is_held).sum(0)
-    price_change = divide(-response_w.sum(0), free_step_w, prices) * ~is_exhausted
-    correction = divide(imbalance_w, free_step_w, prices) * 5 // 4 + price_change // 2
-    reference_w = clip(assumed_w - (multiply(step_w, correction) + response_w // 2) * ~is_held, MAX_POWER_W)
-    return clip(prices + price_change, 2**34), reference_w, step_w, weights
+    max_probe_w = 2 ** (get_logarithm(np.maximum(free_step_w // 2**exchange.probe_shift, 1)) // 16)
+    request_step_w = np.maximum(step_w, np.minimum(probe_w, max_probe_w) * (is_still & is_accepted))
+
+    def respond(prices, step_w, width_w):
+        return clip(multiply(step_w, clip(gradient + prices, 2**30)), np.minimum(4 * width_w, MAX_POWER_W))
+
+    response_w = respond(prices, step_w, convert_exactly(exchange.width_w)) * (is_accepted & ~is_held)
+    next_prices = clip(prices + divide(-response_w.sum(0), free_step_w, prices) * ~is_exhausted, 2**34)
+    correction = divide(imbalance_w, free_step_w, prices) * (6 if pace == "ANCHORED" else 5) // 5
+    term_w = {
+        "PLAIN": 0,
+        "RELAXED": -(respond(next_prices, step_w, width_w) // 2) * is_accepted,
+        "ANCHORED": respond(next_prices, request_step_w, width_w),
+    }[pace]
+    reference_w = assumed_w + (term_w - multiply(request_step_w, correction)) * ~is_held
+    return next_prices, clip(reference_w, MAX_POWER_W), step_w, request_step_w, weights

@@ -6,7 +6,7 @@ import pytest
 from gridquorum import market
 from gridquorum.market.solve import active_set
 from gridquorum.market.solve.active_set import MAX_ACTIVE_ROUND_COUNT, MIN_OVERDUE_ROUND_COUNT
-from gridquorum.market.solve.participation import MAX_LATE_ROUND_COUNT
+from gridquorum.market.solve.participation import FULL_ROUND_LENGTH, MAX_LATE_ROUND_COUNT
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.outcome import Reason
@@ -130,8 +130,11 @@ def test_omitted_site_stays_asked_and_the_others_miss_no_round():
 def test_active_rounds_do_not_shorten_the_time_for_a_late_bid():
     district, late_site = create_district(), SITE_COUNT - 2
     late_bid = district.create_bid(late_site)
-    for _ in range(2 * MAX_LATE_ROUND_COUNT):
+    lengths = []
+    while sum(lengths) <= (MAX_LATE_ROUND_COUNT - 1) * FULL_ROUND_LENGTH:
+        lengths.append(FULL_ROUND_LENGTH if get_asked_sites(district) == ALL_SITES else 1)
         district.commit(district.create_bids(excluded=[late_site]))
+    assert len(lengths) > 1.5 * MAX_LATE_ROUND_COUNT
     assert market.is_pending(district.state, late_bid)
     assert district.commit([late_bid, *district.create_bids(excluded=[late_site])]).rejections == ()
 

@@ -58,12 +58,12 @@ def test_rounds_without_bids_do_not_pass_for_convergence(get_commit_round):
     assert compute_max_price_error(district) < 0.003
 
 
-def test_closing_lowers_the_scale_only_after_answers_to_it():
-    district = open_solve_after_demand_change()
+def test_delaying_the_bids_of_closing_changes_no_price():
+    honest, district = open_solve_after_demand_change(), open_solve_after_demand_change()
+    run_delayed_solve(honest, lambda solve: solve.round)
     scales = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
-    passed_scales = list(dict.fromkeys(scales))[1:-1]
-    assert passed_scales
-    assert all(scales.count(scale) > MAX_DELAY_ROUND_COUNT for scale in passed_scales)
+    assert scales.count(scales[-1]) > MAX_DELAY_ROUND_COUNT
+    assert (district.state.schedule.plan.prices == honest.state.schedule.plan.prices).all()
 
 
 def test_closing_does_not_wait_for_delayed_bids_after_the_closing_deadline():

@@ -1,5 +1,7 @@
 """The integer arithmetic of the exchange and of the convexity check."""
 
+import itertools
+
 import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
@@ -58,7 +60,9 @@ def answer_requests(requests, power_w):
 
 
 @pytest.mark.parametrize("bits", [0, 12])
-@pytest.mark.parametrize(("site_count", "step_scales"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1001, [2**28])])
+@pytest.mark.parametrize(
+    ("site_count", "step_scales"), [(5, [2**28, 4, 2**28, 2**16] * 3), (401, [2**28, 2**16])]
+)
 def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scales, bits):
     random = np.random.default_rng(site_count)
     width_w = draw_extremes(random, site_count, 1, 2 * MAX_POWER_W)[:, :, -1:]
@@ -71,20 +75,24 @@ def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scale
         MarketParameters(warm_level=2**28, infeasible_price=exchange.MAX_PRICE), width_w, warm_start, 0
     )
     previous = draw_answers(random, site_count)
-    for step_scale in step_scales:
+    paces = itertools.cycle([exchange.Pace.RELAXED, exchange.Pace.ANCHORED, exchange.Pace.PLAIN])
+    for step_scale, pace in zip(step_scales, paces, strict=False):
         power_w = (draw_vectors(random, site_count) >> bits) * (width_w > 0)
+        power_w = np.where(random.random(power_w.shape) < 0.3, previous.power_w * (width_w > 0), power_w)
         target_w = draw_vectors(random, 1)[0] >> bits
-        masks = random.random((3, site_count)) < [[0.9], [0.9], [0.1]]
+        masks = random.random((4, site_count)) < [[0.8], [0.9], [0.1], [0.3]]
         answers = answer_requests(state.requests, power_w)
         assert_array_equal(answers.gradient, exact_exchange.compute_gradient(power_w, state.requests))
-        observation = exchange.observe_round(state, target_w, answers, previous, *masks, adapts_weights=True)
-        updated = exchange.update_exchange(state, observation, step_scale, is_relaxed=True)
-        prices, reference_w, step_w, expected_weights = exact_exchange.compute_next_round(
-            state, power_w, previous, target_w, masks, step_scale, updated.min_weights[0]
+        observation = exchange.observe_round(state, target_w, answers, masks[0], masks[2])
+        adapted = exchange.adapt_exchange(state, observation, previous, masks[1], masks[0])
+        updated = exchange.update_exchange(adapted, observation, step_scale, pace, masks[3])
+        prices, reference_w, step_w, request_step_w, expected_weights = exact_exchange.compute_next_round(
+            state, power_w, previous, target_w, masks, step_scale, pace.name, updated.min_weights[0]
         )
         # The weights of a market in which a site cannot trade have no effect.
-        assert_array_equal(updated.weights * (width_w > 0), expected_weights * (width_w > 0))
-        assert_array_equal(expand_steps(updated.requests.step_bits), step_w)
+        assert_array_equal(updated.weights.logarithms * (width_w > 0), expected_weights * (width_w > 0))
+        assert_array_equal(expand_steps(updated.step_bits), step_w)
+        assert_array_equal(expand_steps(updated.requests.step_bits), request_step_w)
         assert_array_equal(updated.total_step_w[0], step_w.sum(0))
         assert_array_equal(updated.requests.prices, prices)
         assert_array_equal(updated.requests.reference_w, reference_w)
@@ -95,14 +103,16 @@ def observe_answers(state, power_w, gradient):
     shape, is_accepted = state.requests.step_bits.shape, np.ones(len(state.width_w), bool)
     power_w, gradient = np.broadcast_to(power_w, shape), np.broadcast_to(gradient, shape)
     answers = create_answers(power_w.astype(np.int64), gradient.astype(np.int64), state.requests.step_bits)
-    return exchange.observe_round(state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted, False)
+    return exchange.observe_round(state, 0, answers, is_accepted, ~is_accepted)
 
 
 @pytest.mark.parametrize(("difference", "is_accurate"), [(0, True), (2**60, False), (-(2**60), False)])
 def test_error_does_not_overflow_at_the_largest_step(difference, is_accurate):
     state = start_exchange(MarketParameters(cold_level=2**28), np.full((60, 2, 1), 2**36), None, 0)
     observation = observe_answers(state, 0, difference - state.requests.prices)
-    assert (measure_accuracy(state, observation, np.ones(60, bool)).error_percent == 0) == is_accurate
+    max_supply_w, estimate = np.full((60, 2), 2**35), state.requests.zone_prices
+    accuracy = measure_accuracy(state, observation, np.ones(60, bool), max_supply_w, estimate)
+    assert (accuracy.error_percent == 0) == is_accurate
 
 
 @pytest.mark.parametrize(("cost", "is_proven"), [(256, True), (255, True), (100, False), (5, False)])
@@ -177,17 +187,17 @@ def test_history_keeps_each_sites_last_accepted_answers():
 
 
 def test_with_unchanged_steps_the_price_update_is_admms():
-    state = start_exchange(MarketParameters(), np.full((4, 2, 1), 2**20), None, 0)
-    requests, is_accepted = state.requests, np.ones(4, bool)
-    power_w = np.random.default_rng(4).integers(0, 2**19, (4, *VECTOR_SHAPE), np.int32)
+    state = start_exchange(MarketParameters(), np.full((3, 2, 1), 2**20), None, 0)
+    requests, is_accepted = state.requests, np.ones(3, bool)
+    power_w = np.random.default_rng(4).integers(0, 2**19, (3, *VECTOR_SHAPE), np.int32)
     answers = answer_requests(requests, power_w)
-    observation = exchange.observe_round(
-        state, 0, answers, answers, is_accepted, is_accepted, ~is_accepted, False
+    observation = exchange.observe_round(state, 0, answers, is_accepted, ~is_accepted)
+    updated = exchange.update_exchange(
+        state, observation, state.step_scale, exchange.Pace.PLAIN, ~is_accepted
     )
-    updated = exchange.update_exchange(state, observation, state.step_scale, is_relaxed=False)
     expected = requests.prices + power_w.sum(0) * PRICE_SCALE / state.total_step_w[0]
     np.testing.assert_allclose(updated.requests.prices, expected, atol=8)
-    np.testing.assert_allclose(updated.requests.reference_w, power_w - power_w.mean(0) * 5 / 4, atol=1)
+    np.testing.assert_allclose(updated.requests.reference_w, power_w - power_w.mean(0), atol=1)
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ from tests.oracle.model import DT
 from tests.oracle.program import InfeasibleError
 from tests.oracle.site_fit import fit_site
 
+MAX_COST_GAP, MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR = 0.001, 0.002, 0.05
 # Small enough to change no optimum, and large enough for the solver to resolve.
 ROUNDING_KW = 0.02
 # In units of account, in which a typical kWh costs 0.06 to 0.6. A price of 0 has no relative error.
@@ -56,10 +57,14 @@ def measure_schedule(driver):
     )
 
 
-def measure_price_errors(driver, imbalance_kw):
-    """Return the distance from the nearest prices that are optimal for a target within `imbalance_kw`."""
-    optimum = solve_central(driver.scenario, _describe_inputs(driver), imbalance_kw, _get_prices(driver))
-    return _compare_prices(driver, optimum)
+def measure_price_error(driver, price_errors):
+    """Return the largest of `price_errors`, unless that is a miss. Then return the distance from the nearest
+    prices that are optimal for a target within the balance tolerance, since those are not unique."""
+    if price_errors.max() > MAX_PRICE_ERROR:
+        tolerance_kw = driver.scenario.balance_tolerance_kw
+        optimum = solve_central(driver.scenario, _describe_inputs(driver), tolerance_kw, _get_prices(driver))
+        price_errors = _compare_prices(driver, optimum)
+    return price_errors.max()
 
 
 def _describe_inputs(driver):

@@ -15,12 +15,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tests.oracle.comparison import is_feasible, measure_price_errors, measure_schedule
+from tests.oracle.comparison import (
+    MAX_COST_GAP,
+    MAX_LOST_OPPORTUNITY,
+    MAX_PRICE_ERROR,
+    is_feasible,
+    measure_price_error,
+    measure_schedule,
+)
 from tests.oracle.driver import KINDS
 from tests.oracle.program import InfeasibleError
 from tests.oracle.stressed_districts import MAX_SITE_COUNT, StressedDistrict
-
-MAX_COST_GAP, MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR = 0.001, 0.002, 0.05
 
 
 class Verdict(NamedTuple):
@@ -58,10 +63,8 @@ def judge_solve(driver, is_published):
         cost_gap, lost_opportunity, errors = measure_schedule(driver)
     except InfeasibleError:
         return False, is_feasible(driver, tolerance_kw)
-    inexact_share = np.mean(errors > MAX_PRICE_ERROR)
-    if inexact_share:
-        errors = measure_price_errors(driver, tolerance_kw)
-    return True, True, *map(float, (cost_gap, lost_opportunity, errors.max(), inexact_share))
+    price_error, inexact_share = measure_price_error(driver, errors), np.mean(errors > MAX_PRICE_ERROR)
+    return True, True, *map(float, (cost_gap, lost_opportunity, price_error, inexact_share))
 
 
 def run_district(seed, solve_count, max_site_count=MAX_SITE_COUNT):

@@ -36,6 +36,7 @@ from tests.site.builders import set_outage
 ROUND_MS = 50
 SHIFT_INTERVAL_COUNT = 8
 KINDS = {"c": "cold", "r": "roll", "d": "drift", "o": "outage"}
+VARIANT_OPTIONS = {"flat": "is_flat", "limits": "has_feeder_limits"}
 FAULTS = {
     "none": "every site answers every round",
     "missing": "20% of the bids are lost at random",
@@ -50,9 +51,12 @@ class Result(NamedTuple):
     round_count: int
     is_published: bool
     execution_ms: list
+    # By round: the share of the sites that it asked.
+    asked_shares: list
     cost_gap: float = np.nan
     # What the sites would gain by leaving the schedule at its prices, relative to the cost like the gap.
     lost_opportunity: float = np.nan
+    price_error: float = np.nan
 
 
 class Driver:
@@ -75,6 +79,7 @@ class Driver:
         # The site index and device type of each outage.
         self.outages = set()
         self.state = market.create_state(self.genesis)
+        self._founding_credit = self.state.accounts.credit
         self.height, self.time_ms = 0, 0
         self.problems, self.previous_w, self.solve_end = [], None, None
         self._owners = FeederOwners(scenario, District(self.genesis, district.keys))
@@ -84,28 +89,29 @@ class Driver:
         return self.run_solve(step)
 
     def run_solve(self, step):
-        self.problems = [
-            self.create_problem(site, self.shift_w[ELECTRICITY] != 0) for site in range(len(self.keys))
-        ]
         self.time_ms = max(self.time_ms, (self.interval - 1) * INTERVAL_MS)
         faulty_sites = np.flatnonzero(self.is_faulty & (self.fault == "silent")).tolist()
         restrictions = [item.entry for item in self._owners.advance(self.time_ms)]
         self._commit([*map(self._sign_fallback, faulty_sites), *restrictions], closes_round=False)
         block = market.BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(()))
-        # The oracle knows no credit limits, and losses can limit a draw beyond the last row.
-        accounts = self.state.accounts
-        credit = structs.replace(accounts.credit, available_micros=np.full(len(self.keys), 1 << 60))
-        parent = structs.replace(self.state, solve=None, accounts=structs.replace(accounts, credit=credit))
+        # No meter runs, so settlement would count every row as undelivered, and use up the credit.
+        accounts = structs.replace(self.state.accounts, credit=self._founding_credit)
+        parent = structs.replace(self.state, solve=None, accounts=accounts)
         self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
+        self.problems = list(map(self.create_problem, range(len(self.keys))))
         result = Result(KINDS[step], *self._run_rounds())
         if not result.is_published:
             # A retry would solve another problem than the oracle.
             self.state = structs.replace(parent, solve_count=self.state.solve_count)
         return result
 
-    def create_problem(self, site, shifted_mask):
+    def create_problem(self, site):
+        """The oracle knows no trading limits, so one that binds shows as a cost gap."""
         previous_w = None if self.previous_w is None else self.previous_w[site]
-        return self.planners[site].create_problem(self.interval, shifted_mask, previous_w)
+        limits_w = self.state.solve.bids.limits.allowed_w[site] * [-1, 1]
+        return self.planners[site].create_problem(
+            self.interval, self.shift_w[ELECTRICITY] != 0, previous_w, limits_w
+        )
 
     def solve_step(self, site, reference_w, step_w, prices):
         return self.problems[site].solve_step(reference_w, step_w, prices)
@@ -165,11 +171,12 @@ class Driver:
 
     def _run_rounds(self):
         outcome, _ = self._commit([], closes_round=False)
-        plans, arrivals, execution_ms = {}, defaultdict(list), []
+        plans, arrivals, execution_ms, asked_shares = {}, defaultdict(list), [], []
         histories = [SolveHistory(outcome.open_solve.solve, problem) for problem in self.problems]
         busy_until = np.zeros(len(self.keys), np.int64)
         while outcome.solve_end is None:
             solve = outcome.open_solve
+            asked_shares.append(len(self.state.solve.bids.sites) / len(self.keys))
             is_answering, delays = self._draw_faults(solve.round)
             for site in np.flatnonzero(is_answering & (busy_until < solve.round)).tolist():
                 if (inclusion := market.get_request(self.state, site)) is None:
@@ -194,7 +201,7 @@ class Driver:
             for site, round_number in enumerate(self.state.schedule.plan.rounds.tolist()):
                 if round_number:
                     self.planners[site].adopt_plan(self.interval, plans[site, round_number])
-        return outcome.solve_end.round_count, is_published, execution_ms
+        return outcome.solve_end.round_count, is_published, execution_ms, asked_shares
 
     def _draw_faults(self, round_number):
         count = len(self.keys)
@@ -234,7 +241,8 @@ def load_district(name):
         if name.startswith("random:"):
             scenario = RandomDistrict(int(name.removeprefix("random:"))).build(Path(directory))
             return scenario, scenario.start_interval
-        site_count, season, seed = name.split(":")
-        generate_scenario(Path(directory), int(site_count), season, seed=int(seed))
+        site_count, season, seed, *variants = name.split(":")
+        options = {VARIANT_OPTIONS[variant]: True for variant in variants}
+        generate_scenario(Path(directory), int(site_count), season, seed=int(seed), **options)
         scenario = load_scenario(Path(directory))
     return scenario, scenario.start_interval + int(np.random.default_rng(int(seed)).integers(HORIZON))

@@ -44,7 +44,8 @@ def list_rules_heights(copy: LedgerCopy) -> dict[int, range]:
 
     heights = range(1, copy.height + 1)
     starts = [1 + bisect_left(heights, version, key=read_version) for version in range(1, RULES_VERSION + 2)]
-    if starts[-1] <= copy.height:
+    # Versions only rise, so a later one below the last header is damage, which that height's audit reports.
+    if read_version(copy.height) > RULES_VERSION:
         raise InputError(
             f"{copy}: heights from {starts[-1]} on need {describe_rules(read_version(starts[-1]))}"
         )

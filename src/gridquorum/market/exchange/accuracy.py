@@ -7,10 +7,12 @@ difference between its marginal cost and the price. Steps adapt to how freely a 
 - the residual over the sum of the steps is the uncertainty of that price, and
 - the residuals at a step scale of 1 are proportional to what the sites could gain by leaving the schedule.
 
-journal/solve-phases.md has the evidence for the constants.
+The prices to publish are an *estimate*: a moving average of the mean marginal costs. Its distance from the
+latest mean adds to the uncertainty, so a price that is still moving does not pass by chance.
+
+journal/solve-phases.md and journal/probes-and-closing.md have the evidence for the constants.
 """
 
-from math import isqrt
 from operator import mul
 from typing import Final
 
@@ -37,18 +39,25 @@ from gridquorum.market.exchange.weights import (
 )
 from gridquorum.market.exchange.zones import Congestion, multiply_by_total_steps
 from gridquorum.protocol.steps import StepBits
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_SCALE, VECTOR_SHAPE, Int64Array
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, PRICE_SCALE, Int64Array
 
 TARGET_ERROR_PERCENT: Final = 100
-# A price's uncertainty may be its magnitude plus a floor, divided by this.
-PRICE_UNCERTAINTY_DIVISOR: Final = 50
 # A small district's rounds take less time, and one site's error weighs more in it. So each pair below goes
 # from its first value to its second one with the square of the site count, up to LARGE_SITE_COUNT.
-PRICE_FLOORS: Final = (0, 3 * PRICE_SCALE // 4)
-# The residuals, and the imbalance, may be worth the traded value divided by these.
-RESIDUAL_VALUE_DIVISORS: Final = (160, 110)
-IMBALANCE_VALUE_DIVISOR: Final = 16_000
+# A price's uncertainty may be its magnitude plus the floor, divided by the divisor.
+PRICE_FLOORS: Final = (PRICE_SCALE // 25, PRICE_SCALE // 6)
+PRICE_DIVISORS: Final = (96, 68)
 LARGE_SITE_COUNT: Final = 120
+# The residuals, and the imbalance, may be worth the traded value divided by these.
+RESIDUAL_VALUE_DIVISORS: Final = (320, 110)
+IMBALANCE_VALUE_DIVISOR: Final = 16_000
+# So may one interval's imbalance at the maximum price, which removing it could cost.
+MAX_PRICE_VALUE_DIVISOR: Final = 300
+# A round moves the estimate by this many eighths of its distance from the mean.
+ESTIMATE_EIGHTHS: Final = 5
+# A supplier is dominant where its signed bound is this share of all, and this many times the traded volume.
+DOMINANT_SHARE_DIVISOR: Final = 4
+DOMINANT_VOLUME_FACTOR: Final = 2
 # A scarcity price is mostly a transfer between sites, while the cost target is relative to what they spend.
 SCARCITY_VALUE_DIVISOR: Final = 32
 # Marginal costs this close to a price, relative to the maximum price, count as equal to it in a certificate.
@@ -88,54 +97,38 @@ class AnswerSums(Struct, frozen=True):
 
 class Accuracy(Struct, frozen=True):
     congestion: Congestion
-    # By zone: the step-weighted mean of the marginal costs, and its uncertainty.
+    # By zone: the step-weighted mean of the marginal costs, and the prices to publish.
     prices: Int64Array
-    price_uncertainties: Int64Array
+    estimate: Int64Array
     # The largest ratio of a price's uncertainty, or of the residuals' value, to its target.
     error_percent: int
-    # Whether the imbalance is worth little, and sites move wherever it remains. Where nobody moves, removing
-    # even a small one may cost any price.
     is_imbalance_negligible: bool
     # Of all sites, at `prices`.
     sums: AnswerSums
     # By asked site: the sum of its price responses' magnitudes.
     site_residuals_w: Int64Array
+    dominant_rows: Int64Array
     # By asked site: the steps of the adapted weights, at which `sums` were taken.
     step_bits: StepBits
 
 
-class PriceMean(Struct, frozen=True):
-    """Smaller steps make prices swing more, so their rounds count for less."""
-
-    price_sum: Int64Array = np.zeros(VECTOR_SHAPE, np.int64)
-    weight_sum: int = 0
-
-    def add_round(self, exchange: Exchange, observation: Observation) -> "PriceMean":
-        prices = (
-            observation.congestion.share_pool(exchange.requests.zone_prices) + observation.imbalance_price
-        )
-        weight = isqrt(exchange.step_scale)
-        return PriceMean(self.price_sum + weight * prices, self.weight_sum + weight)
-
-    def compute_prices(self, accuracy: Accuracy, max_price: int) -> Int64Array:
-        """Return the mean by zone, as far as the last answers agree with it."""
-        change = self.price_sum // self.weight_sum - accuracy.prices
-        limit = accuracy.price_uncertainties
-        return accuracy.congestion.order_prices(
-            clip_values(accuracy.prices + change.clip(-limit, limit), max_price)
-        )
-
-
 def measure_accuracy(
-    exchange: Exchange, observation: Observation, is_counted: Mask, standing: AnswerSums | None = None
+    exchange: Exchange,
+    observation: Observation,
+    is_counted: Mask,
+    max_supply_w: Int64Array,
+    estimate: Int64Array,
+    standing: AnswerSums | None = None,
 ) -> Accuracy:
     """A counted site's last answer stands in for a missing one, so omitting it cannot hide a disagreement.
 
-    `standing` has the sums of the sites that are not in `exchange`.
+    `max_supply_w` has the rows of `select_large_supplies`, and `estimate` is the last round's.
+    `standing` has the sums of the sites
+    that are not in `exchange`.
     """
     zones, congestion, answers = exchange.zones, observation.congestion, observation.answers
     prices, step_scale = exchange.requests.zone_prices, exchange.step_scale
-    step_bits = compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
+    step_bits = compute_steps(exchange.width_w, exchange.weights.logarithms, step_scale, prices, zones)
     responses = sum_responses(exchange, answers, prices, step_bits, is_counted)
     response_w, total_step_w = responses.response_w, responses.step_w
     if standing is not None:
@@ -145,23 +138,71 @@ def measure_accuracy(
     sums, site_residuals_w = sum_answers(exchange, answers, mean_prices, step_bits, is_counted)
     if standing is not None:
         sums = sums.combine(standing.extrapolate(step_scale, mean_prices), 1)
-    imbalance_w, prices = observation.accepted_imbalance_w, congestion.share_pool(prices)
+    imbalance_w = observation.accepted_imbalance_w
     residual_w = congestion.sum_pool(sums.residual_w) + np.abs(imbalance_w)
-    uncertainties, error_percent = compute_error(congestion, prices, sums, residual_w)
-    is_static = np.abs(imbalance_w) > _get_rounding_w(sums) + 4 * observation.movement_w
-    imbalance_value = abs(_multiply_exactly(prices, congestion.count_pool_once(imbalance_w)))
-    is_small = IMBALANCE_VALUE_DIVISOR * imbalance_value <= _compute_traded_value(prices, sums)
-    is_negligible = is_small and not is_static.any()
+    dominant_rows, excess = _find_dominant_suppliers(observation, sums, max_supply_w * is_counted[:, None])
+    drift = np.abs(mean_prices - estimate)
+    if not exchange.is_anchored:
+        drift += excess
+        limit = 2 * _compute_max_uncertainties(mean_prices, sums)
+        change = (mean_prices - np.minimum(excess, limit) - estimate) * ESTIMATE_EIGHTHS >> 3
+        # Smaller steps make the mean swing more.
+        estimate = estimate + change * (step_scale >> 2) // max(exchange.full_step_scale >> 2, 1)
+        estimate = np.where(observation.is_exhausted, congestion.share_pool(prices), estimate)
+        estimate = congestion.order_prices(clip_values(estimate, exchange.max_price))
+    rounding = divide_by_steps(
+        np.full_like(drift, _get_rounding_w(sums)), congestion.sum_pool(sums.step_w), prices
+    )
+    error_percent = compute_error(congestion, mean_prices, sums, residual_w, (drift - rounding).clip(0) >> 1)
+    is_negligible = _is_negligible(
+        congestion.count_pool_once(imbalance_w), estimate, sums, exchange.max_price
+    )
     return Accuracy(
         congestion,
         mean_prices,
-        uncertainties,
+        estimate,
         error_percent,
         is_negligible,
         sums,
         site_residuals_w,
+        dominant_rows,
         step_bits,
     )
+
+
+def _is_negligible(imbalance_w: Int64Array, prices: Int64Array, sums: AnswerSums, max_price: int) -> bool:
+    imbalance_w = imbalance_w - imbalance_w.clip(-_get_rounding_w(sums), _get_rounding_w(sums))
+    return _compute_traded_value(prices, sums) >= max(
+        IMBALANCE_VALUE_DIVISOR * abs(_multiply_exactly(prices, imbalance_w)),
+        MAX_PRICE_VALUE_DIVISOR * max_price * int(np.abs(imbalance_w).max()),
+    )
+
+
+def select_large_supplies(max_supply_w: Int64Array) -> Int64Array:
+    """Return all sites' bounds by market, with 0 for those that are too small to be dominant."""
+    large_w: Int64Array = max_supply_w * (DOMINANT_SHARE_DIVISOR * max_supply_w >= max_supply_w.sum(0))
+    return large_w
+
+
+def _find_dominant_suppliers(
+    observation: Observation, sums: AnswerSums, max_supply_w: Int64Array
+) -> tuple[Int64Array, Int64Array]:
+    """Return their rows, and by zone how far the mean prices exceed the lowest of their marginal costs.
+
+    A site that could supply the district several times over would gain much from a slight excess, even if its
+    steps are small. A peak charge, for one, lets a grid connection move in all intervals together only.
+    """
+    congestion, min_supply_w = observation.congestion, DOMINANT_VOLUME_FACTOR * sums.volume_w.sum(0)
+    excess, dominant_rows = np.zeros_like(sums.prices), set()
+    for market, supply_w in enumerate(max_supply_w.T):
+        for row in np.flatnonzero(supply_w > min_supply_w[market].min()).tolist():
+            index = congestion.zones.site_zones[row], market
+            difference = sums.prices[index] + observation.answers.gradient[row, market]
+            difference = difference.clip(0, MAX_PRICE) * (supply_w[row] > min_supply_w[market])
+            excess[index] = np.maximum(excess[index], difference)
+            dominant_rows.add(row)
+    excess = np.where(congestion.sides, excess, excess.max(0, initial=0, where=congestion.sides == 0))
+    return np.array(sorted(dominant_rows), np.int64), excess * ~observation.is_exhausted
 
 
 def sum_answers(
@@ -185,19 +226,25 @@ def _sum_magnitudes(start: int, stop: int, zones: RowZones, power_w: Rows, volum
 
 
 def compute_error(
-    congestion: Congestion, prices: Int64Array, sums: AnswerSums, residual_w: Int64Array
-) -> tuple[Int64Array, int]:
-    """Return the price uncertainties and the error in percent that each pool's `residual_w` causes."""
+    congestion: Congestion, prices: Int64Array, sums: AnswerSums, residual_w: Int64Array, drift: Int64Array
+) -> int:
+    """Return the error in percent that each pool's `residual_w` causes. `drift` adds to the uncertainty."""
     residual_w, magnitudes = (residual_w - _get_rounding_w(sums)).clip(0), np.abs(prices)
-    uncertainties = divide_by_steps(residual_w, congestion.sum_pool(sums.step_w), prices)
-    floor, divisor = (_interpolate(pair, sums.site_count) for pair in (PRICE_FLOORS, RESIDUAL_VALUE_DIVISORS))
-    price_error_percent = int((100 * PRICE_UNCERTAINTY_DIVISOR * uncertainties // (magnitudes + floor)).max())
+    uncertainties = divide_by_steps(residual_w, congestion.sum_pool(sums.step_w), prices) + drift
+    errors = 100 * uncertainties // _compute_max_uncertainties(prices, sums)
     residual_value = _multiply_exactly(
         np.maximum(magnitudes, SCARCITY_PRICE), congestion.count_pool_once(residual_w)
     )
     residual_value = (residual_value << STEP_SCALE_BITS) // sums.step_scale
+    divisor = _interpolate(RESIDUAL_VALUE_DIVISORS, sums.site_count)
     value_error_percent = 100 * divisor * residual_value // _compute_traded_value(prices, sums)
-    return uncertainties, max(price_error_percent, value_error_percent)
+    return max(int(errors.max()), value_error_percent)
+
+
+def _compute_max_uncertainties(prices: Int64Array, sums: AnswerSums) -> Int64Array:
+    floor, divisor = (_interpolate(pair, sums.site_count) for pair in (PRICE_FLOORS, PRICE_DIVISORS))
+    uncertainties: Int64Array = (np.abs(prices) + floor) // divisor
+    return uncertainties
 
 
 def _get_rounding_w(sums: AnswerSums) -> int:

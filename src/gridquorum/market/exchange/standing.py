@@ -7,16 +7,20 @@ from typing import Annotated, Any, Final
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from gridquorum.kernels import Input, kernel
-from gridquorum.market.arrays import Mask, NewRowValues, StepRows
+from gridquorum.market.arrays import Mask, NewRowValues, RowZones, StepRows
 from gridquorum.market.exchange.accuracy import Accuracy, AnswerSums, compute_error, sum_answers
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.update import Exchange, Requests
+from gridquorum.market.exchange.weights import Weights
+from gridquorum.market.exchange.zones import ArrayT
 from gridquorum.protocol.steps import StepBits, compute_step_bits
 from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
 
+# A standing site may have a cost that the price has passed, so this part of the change counts as an error.
+STANDING_DRIFT_DIVISOR: Final = 8
 _WHOLE_SHARE: Final = 1 << 30
 
 
@@ -36,21 +40,27 @@ class StandingSites(Struct, frozen=True):
         """Return the part of `accuracy.error_percent` that these sites' answers cause."""
         sums = self.sums.extrapolate(accuracy.sums.step_scale, accuracy.prices)
         residual_w = accuracy.congestion.sum_pool(sums.residual_w)
-        return compute_error(accuracy.congestion, accuracy.prices, accuracy.sums, residual_w)[1]
+        drift = np.abs(accuracy.prices - self.sums.prices) // STANDING_DRIFT_DIVISOR
+        return compute_error(accuracy.congestion, accuracy.prices, accuracy.sums, residual_w, drift)
 
     def merge_exchange(self, active: Exchange, sites: Int64Array) -> Exchange:
         """The inverse of `split_exchange`."""
         full, requests = self.exchange, active.requests
-        reference_w, step_bits = full.requests.reference_w.copy(), full.requests.step_bits.copy()
-        reference_w[sites], step_bits[sites] = requests.reference_w, requests.step_bits
-        weights = full.weights.copy()
-        weights[sites] = active.weights
+
+        def merge_rows(rows: ArrayT, active_rows: ArrayT) -> ArrayT:
+            merged = rows.copy()
+            merged[sites] = active_rows
+            return merged
+
+        reference_w = merge_rows(full.requests.reference_w, requests.reference_w)
+        request_bits = merge_rows(full.requests.step_bits, requests.step_bits)
         return replace(
             active,
-            requests=Requests(requests.zone_prices, reference_w, step_bits),
+            requests=Requests(requests.zone_prices, reference_w, request_bits),
             zones=full.zones,
             width_w=full.width_w,
-            weights=weights,
+            weights=Weights(*map(merge_rows, astuple(full.weights), astuple(active.weights))),
+            step_bits=merge_rows(full.step_bits, active.step_bits),
             total_step_w=active.total_step_w + self.total_step_w,
         )
 
@@ -73,8 +83,9 @@ def split_exchange(
         requests=requests,
         zones=zones.select(sites, standing_w),
         width_w=exchange.width_w[sites],
-        weights=exchange.weights[sites],
-        total_step_w=row_zones.sum_steps(requests.step_bits),
+        weights=Weights(*(values[sites] for values in astuple(exchange.weights))),
+        step_bits=exchange.step_bits[sites],
+        total_step_w=row_zones.sum_steps(exchange.step_bits[sites]),
     )
     sums = accuracy.sums
     row_sums, _ = sum_answers(active, rows, sums.prices, accuracy.step_bits[sites], is_counted[sites])
@@ -90,10 +101,10 @@ def split_exchange(
 
 
 def compute_step_shares(accuracy: Accuracy) -> Int64Array:
-    """Return each site's share of all steps, to a power of two, summed over the markets and intervals."""
-    shares = np.empty(len(accuracy.step_bits), np.int64)
-    total_bits = compute_step_bits(accuracy.sums.step_w.sum(0, keepdims=True))
-    _sum_step_shares(0, len(shares), accuracy.step_bits, total_bits, shares)
+    """Return each site's share of its pool's steps, to a power of two, summed over markets and intervals."""
+    shares, congestion = np.empty(len(accuracy.step_bits), np.int64), accuracy.congestion
+    total_bits = compute_step_bits(congestion.sum_pool(accuracy.sums.step_w))
+    _sum_step_shares(0, len(shares), congestion.zones.site_zones, accuracy.step_bits, total_bits, shares)
     return shares
 
 
@@ -101,14 +112,15 @@ def compute_step_shares(accuracy: Accuracy) -> Int64Array:
 def _sum_step_shares(
     start: int,
     stop: int,
+    zones: RowZones,
     step_bits: StepRows,
-    total_bits: Annotated[StepBits, Input(np.uint8, 1, MARKET_COUNT, HORIZON)],
+    total_bits: Annotated[StepBits, Input(np.uint8, "zone", MARKET_COUNT, HORIZON)],
     shares: NewRowValues,
 ) -> None:
     for row in range(start, stop):
-        share = 0
+        zone, share = zones[row], 0
         for market in range(MARKET_COUNT):
             for interval in range(HORIZON):
-                bits: Any = np.int64(total_bits[0, market, interval]) - step_bits[row, market, interval]
+                bits: Any = np.int64(total_bits[zone, market, interval]) - step_bits[row, market, interval]
                 share += _WHOLE_SHARE >> max(bits, 0)
         shares[row] = share

@@ -1,33 +1,38 @@
 """The exchange update in integers: relaxed ADMM with a step for each site, market and interval.
 
-journal/exchange-algorithm.md has the evidence for the constants.
+journal/exchange-algorithm.md and journal/probes-and-closing.md have the evidence for the constants.
 The limits below keep every intermediate value within int64.
 
-Power is in W, and prices are in 2^-24 units of account per kWh. The reference z, step d and weight w exist
-per site, market and interval. A site answers
+Power is in W, and prices are in 2^-24 units of account per kWh. The reference z, weight w, step d and
+requested step D exist per site, market and interval. A site answers
 
-    x = argmin  cost(x) / dt + price . x + sum((x - z)^2 / (2 d))
+    x = argmin  cost(x) / dt + price . x + sum((x - z)^2 / (2 D))
 
 and validators compute, with sums over sites:
 
-    g  = (z - x) / d - price                 # marginal cost, from the request that x answers
+    g  = (z - x) / D - price                 # marginal cost, from the request that x answers
     s  = (sum(x) - target) / sum(d)
-    a  = d |g + price + s| + |x - previous x| + 8
+    a  = 3 d |g + price + s| + |x - previous x| + 8
     b  = d |g - previous g| + d |s| + 8
-    w  = clip(w 4^((a - b) / (a + b)), minimum, 5.7)
+    w  = clip(w 4^((a - b) / (a + b)), minimum, 11.3), and half of that where x did not move
     d' = width * w * step_scale / max(1, |price|), rounded to a power of two
+    D' = d', or a probe where x did not move (see weights.py)
     price' = -sum(d' g) / sum(d')
-    z' = x - 5/4 d' (sum(x) - target) / sum(d') - r d' (g + price')
+    z' = x - D' (sum(x) - target) / sum(d') + the pace's term
 
-With d' = d, r = 0 and 1 in place of 5/4, this is the exchange form of ADMM. r is 1/2 while searching after
-round 1, and otherwise 0. width is the distance between the site's signed bounds. A price moves by the
-imbalance over the sum of the steps, so the minimum weight halves wherever an imbalance persists, and a small
-shortage soon reaches a costly device. At infeasible_price the price stays, and the imbalance counts as 0.
+With D' = d' = d and no further term, this is the exchange form of ADMM. A RELAXED round adds
+-d' (g + price') / 2, which speeds up a site that is moving towards its optimum. An ANCHORED one adds
+D' (g + price'), with which the site stays at x except for its share of the imbalance, and has 6/5 of that.
+
+width is the distance between the site's signed bounds. A price moves by the imbalance over the sum of the
+steps, so the minimum weight falls wherever an imbalance persists, and a small shortage soon reaches a costly
+device. At infeasible_price the price stays, and the imbalance counts as 0.
 
 A cold solve starts from z = 0, w = 1 and starting_prices. A warm one starts from the last published vectors,
 prices and weights, never from a failed solve.
 """
 
+from enum import Enum, auto
 from typing import Annotated, Final, cast
 
 import numpy as np
@@ -52,7 +57,7 @@ from gridquorum.market.arrays import (
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.exchange import weights as weight_rules
 from gridquorum.market.exchange.convexity import Answers
-from gridquorum.market.exchange.weights import Logarithms
+from gridquorum.market.exchange.weights import Logarithms, Weights
 from gridquorum.market.exchange.zones import (
     MAX_IMBALANCE_W,
     ArrayT,
@@ -81,6 +86,14 @@ MAX_PRICE_DIFFERENCE: Final = 1 << 30
 BASE_PRICE_CHANGE: Final = 4 * PRICE_SCALE
 # A late answer revealed its cost under a smaller step, which must not multiply its share in the price.
 MAX_RESPONSE_PER_WIDTH: Final = 4
+# In an anchored round, a late site's steps are shifted by this, so that punctual ones take its share.
+LATE_STEP_SHIFT: Final = 4
+
+
+class Pace(Enum):
+    PLAIN = auto()
+    RELAXED = auto()
+    ANCHORED = auto()
 
 
 class WarmStart(Record, frozen=True):
@@ -112,11 +125,15 @@ class Exchange(Struct, frozen=True):
     requests: Requests
     zones: Zones
     width_w: Int64Array
-    weights: Logarithms
+    weights: Weights
+    # The requests' steps without their probes.
+    step_bits: StepBits
+    is_anchored: bool
     step_scale: int
     # The step scale of the first round.
     full_step_scale: int
     max_price: int
+    probe_shift: int
     # By zone, market and interval.
     total_step_w: Int64Array
     min_weights: Logarithms
@@ -134,12 +151,14 @@ class Responses(Struct, frozen=True):
 
 
 class Observation(Struct, frozen=True):
-    """What a round has shown. A site that is neither accepted nor held is assumed to follow its request."""
+    """What a round has shown."""
 
     # Each site's last accepted answer.
     answers: Answers
     is_accepted: Mask
     is_held: Mask
+    # Neither of these, and assumed to follow its request. In an anchored round it is assumed to stay.
+    is_following: Mask
     target_w: Int64Array
     # The rest is by zone, market and interval. This is the sum of the assumed vectors, and that of `answers`.
     flow_w: Int64Array
@@ -155,10 +174,6 @@ class Observation(Struct, frozen=True):
     imbalance_price: Int64Array
     # That of `answers`, which an assumption about a missing site cannot hide.
     accepted_imbalance_w: Int64Array
-    # How far the sites have moved between their last two answers, in total.
-    movement_w: Int64Array
-    # Adapted to this round's answers. `weights` is by site.
-    weights: Logarithms
     min_weights: Logarithms
 
 
@@ -187,15 +202,24 @@ def start_exchange(
         weights.clip(*np.array(weight_rules.WARM_WEIGHT_RANGE, np.int16), out=weights)
     prices = clip_values(prices, parameters.infeasible_price)
     step_bits = weight_rules.compute_steps(width_w, weights, step_scale, prices, zones)
+    total_step_w, is_rigid = zones.sum_steps(step_bits), np.ones(weights.shape, np.bool_)
+    probe_shift = weight_rules.get_probe_shift(len(width_w))
+    max_probe_w = np.broadcast_to(total_step_w.sum(0) >> probe_shift, zones.shape)
+    request_bits = weight_rules.add_probes(
+        step_bits, is_rigid, width_w, max_probe_w, step_scale, prices, zones
+    )
     return Exchange(
-        Requests(prices, reference_w, step_bits),
+        Requests(prices, reference_w, request_bits),
         zones,
         width_w,
-        weights,
+        Weights(weights, is_rigid, weights),
+        step_bits,
+        False,
         step_scale,
         step_scale,
         parameters.infeasible_price,
-        zones.sum_steps(step_bits),
+        probe_shift,
+        total_step_w,
         np.full(zones.shape, weight_rules.MIN_WEIGHT, np.int16),
         np.zeros(zones.shape, np.int64),
     )
@@ -210,29 +234,20 @@ def _align_intervals(values: ArrayT, elapsed_count: int) -> ArrayT:
 
 
 def observe_round(
-    exchange: Exchange,
-    target_w: Int64Array,
-    answers: Answers,
-    previous: Answers,
-    is_accepted: Mask,
-    has_previous: Mask,
-    is_held: Mask,
-    adapts_weights: bool,
+    exchange: Exchange, target_w: Int64Array, answers: Answers, is_accepted: Mask, is_held: Mask
 ) -> Observation:
-    """`previous` has the accepted answers before `answers`, of the sites in `has_previous`."""
-    requests, zones = exchange.requests, exchange.zones
-    flow_w = accepted_flow_w = zones.split_total(answers.total_w, answers.power_w)
-
-    def sum_offsets(is_selected: Mask) -> Int64Array:
-        return zones.sum_rows(requests.reference_w, is_selected) - zones.sum_rows(
-            answers.power_w, is_selected
-        )
-
-    flow_w = flow_w + sum_offsets(~(is_accepted | is_held))
-    zone_step_w = exchange.total_step_w - zones.sum_steps(requests.step_bits, is_held)
-    # An answer to this round's request is its price response away from the reference.
-    response_w = sum_offsets(is_accepted & ~is_held) if zones.feeders else 0
-    prices = requests.zone_prices
+    zones, prices = exchange.zones, exchange.requests.zone_prices
+    accepted_flow_w = zones.split_total(answers.total_w, answers.power_w)
+    flow_w = accepted_flow_w.copy()
+    is_following = ~(is_accepted | is_held | exchange.is_anchored)
+    if is_following.any():
+        rows = answers.power_w, exchange.requests.reference_w, exchange.step_bits, exchange.requests.step_bits
+        _sum_assumed_changes(0, len(is_following), zones.site_zones, is_following, *rows, flow_w)
+    zone_step_w = exchange.total_step_w - zones.sum_steps(exchange.step_bits, is_held)
+    response_w: Int64Array | int = 0
+    if zones.feeders and not exchange.is_anchored:
+        is_moving = is_accepted & ~is_held
+        response_w = sum_responses(exchange, answers, prices, exchange.step_bits, is_moving).response_w
     congestion = find_congestion(zones, flow_w - response_w, zone_step_w, prices, target_w)
     free_step_w = congestion.sum_pool(zone_step_w)
     accepted_imbalance_w = congestion.compute_imbalances(accepted_flow_w, target_w)
@@ -240,27 +255,14 @@ def observe_round(
     imbalance_w = congestion.compute_imbalances(flow_w, target_w) * ~is_exhausted
     accepted_imbalance_w *= ~is_exhausted
     imbalance_price = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices))
-    weights, movement_w = exchange.weights, np.zeros(zones.shape, np.int64)
     min_weights = weight_rules.adapt_min_weights(
         exchange.min_weights, accepted_imbalance_w, exchange.accepted_imbalance_w, prices, imbalance_price
     )
-    if adapts_weights:
-        weights, movement_w = weight_rules.adapt_weights(
-            weights,
-            min_weights,
-            requests.step_bits,
-            prices,
-            imbalance_price,
-            answers,
-            previous,
-            is_accepted,
-            has_previous,
-            zones,
-        )
     return Observation(
         answers,
         is_accepted,
         is_held,
+        is_following,
         target_w,
         flow_w,
         accepted_flow_w,
@@ -270,10 +272,28 @@ def observe_round(
         imbalance_w,
         imbalance_price,
         accepted_imbalance_w,
-        congestion.sum_pool(movement_w),
-        weights,
         min_weights,
     )
+
+
+def adapt_exchange(
+    exchange: Exchange, observation: Observation, previous: Answers, has_previous: Mask, is_adapted: Mask
+) -> Exchange:
+    """`previous` has the accepted answers before the observed ones, of the sites in `has_previous`."""
+    weights = weight_rules.adapt_weights(
+        exchange.weights,
+        observation.min_weights,
+        exchange.step_bits,
+        exchange.requests.zone_prices,
+        observation.imbalance_price,
+        observation.answers,
+        previous,
+        observation.is_accepted & is_adapted,
+        has_previous,
+        exchange.is_anchored,
+        exchange.zones,
+    )
+    return replace(exchange, weights=weights)
 
 
 def _find_exhausted(
@@ -285,7 +305,7 @@ def _find_exhausted(
 
 
 def update_exchange(
-    exchange: Exchange, observation: Observation, step_scale: int, is_relaxed: bool
+    exchange: Exchange, observation: Observation, step_scale: int, pace: Pace, is_late: Mask
 ) -> Exchange:
     """Return the next round's exchange.
 
@@ -294,30 +314,59 @@ def update_exchange(
     """
     zones, prices, target_w = exchange.zones, exchange.requests.zone_prices, observation.target_w
     is_moving = observation.is_accepted & ~observation.is_held
-    step_bits = weight_rules.compute_steps(exchange.width_w, observation.weights, step_scale, prices, zones)
+    width_w, weights, is_anchored = exchange.width_w, exchange.weights, pace == Pace.ANCHORED
+    if is_anchored:
+        width_w = -(-width_w >> LATE_STEP_SHIFT * is_late[:, None, None])
+    step_bits = weight_rules.compute_steps(width_w, weights.logarithms, step_scale, prices, zones)
     responses = sum_responses(exchange, observation.answers, prices, step_bits, is_moving)
     zone_response_w = responses.response_w
     zone_step_w = responses.step_w + zones.sum_steps(step_bits, ~(is_moving | observation.is_held))
     total_step_w = zone_step_w + zones.sum_steps(step_bits, observation.is_held)
-    congestion = find_congestion(zones, observation.flow_w - zone_response_w, zone_step_w, prices, target_w)
+    expected_w = observation.flow_w - zone_response_w * (not is_anchored)
+    congestion = find_congestion(zones, expected_w, zone_step_w, prices, target_w)
     free_step_w = congestion.sum_pool(zone_step_w)
     accepted_imbalance_w = congestion.compute_imbalances(observation.accepted_flow_w, target_w)
     is_exhausted = _find_exhausted(exchange, congestion, accepted_imbalance_w, free_step_w)
     next_prices = average_costs(congestion, prices, zone_response_w, zone_step_w, is_exhausted)
+    next_prices = clip_values(next_prices, exchange.max_price)
     imbalance_w = congestion.compute_imbalances(observation.flow_w, target_w) * ~is_exhausted
-    # Some sites cannot move, so the shares of the imbalance sum to 5/4 of it.
-    correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices)) * 5 // 4
-    if is_relaxed:
-        correction += clip_values(next_prices - prices, MAX_PRICE_DIFFERENCE) >> 1
-    answers, reference_w = observation.answers, np.empty(step_bits.shape, np.int64)
-    masks = observation.is_accepted, observation.is_held
-    rows = exchange.width_w, answers.power_w, answers.gradient, exchange.requests.reference_w, step_bits
-    arguments = zones.site_zones, *masks, *rows, prices, correction, is_relaxed, reference_w
+    correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices))
+    if is_anchored:  # Some sites cannot move, and the price no longer makes up for them.
+        correction = correction * 6 // 5
+    request_bits = weight_rules.add_probes(
+        step_bits, weights.is_rigid, width_w, free_step_w >> exchange.probe_shift, step_scale, prices, zones
+    )
+    answers, requests, reference_w = (
+        observation.answers,
+        exchange.requests,
+        np.empty(step_bits.shape, np.int64),
+    )
+    has_term = (
+        answers.step_bits[:, :, :1] > 0 if is_anchored else is_moving[:, None, None] & (pace == Pace.RELAXED)
+    )
+    assumptions = (
+        observation.is_following,
+        answers.power_w,
+        requests.reference_w,
+        exchange.step_bits,
+        requests.step_bits,
+    )
+    terms = (
+        width_w * has_term,
+        answers.gradient,
+        step_bits,
+        request_bits,
+        next_prices,
+        correction,
+        is_anchored,
+    )
+    arguments = zones.site_zones, *assumptions, observation.is_held, *terms, reference_w
     _compute_references(0, len(step_bits), *arguments)
     return replace(
         exchange,
-        requests=Requests(clip_values(next_prices, exchange.max_price), reference_w, step_bits),
-        weights=observation.weights,
+        requests=Requests(next_prices, reference_w, request_bits),
+        step_bits=step_bits,
+        is_anchored=is_anchored,
         step_scale=step_scale,
         total_step_w=total_step_w,
         min_weights=observation.min_weights,
@@ -380,38 +429,71 @@ def _sum_responses(
 
 
 @kernel
+def _sum_assumed_changes(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    is_following: RowMask,
+    power_w: Rows,
+    reference_w: Rows,
+    step_bits: StepRows,
+    request_bits: StepRows,
+    flow_w: ZoneSums,
+) -> None:
+    for row in range(start, stop):
+        for market in range(MARKET_COUNT * is_following[row]):
+            for interval in range(HORIZON):
+                index = (row, market, interval)
+                change_w = _assume_change(
+                    power_w[index], reference_w[index], step_bits[index], request_bits[index]
+                )
+                flow_w[zones[row], market, interval] += change_w
+
+
+@kernel
 def _compute_references(
     start: int,
     stop: int,
     zones: RowZones,
-    is_accepted: RowMask,
-    is_held: RowMask,
-    width_w: RowWidths,
+    is_following: RowMask,
     power_w: Rows,
-    gradient: Rows,
     reference_w: Rows,
     step_bits: StepRows,
-    prices: ZoneValues,
+    request_bits: StepRows,
+    is_held: RowMask,
+    width_w: RowWidths,
+    gradient: Rows,
+    next_step_bits: StepRows,
+    next_request_bits: StepRows,
+    next_prices: ZoneValues,
     correction: ZoneValues,
-    is_relaxed: int,
+    is_anchored: int,
     next_reference_w: NewRows,
 ) -> None:
+    """`width_w` is 0 where the pace adds no term."""
     for row in range(start, stop):
-        zone = zones[row]
-        assumed_w = power_w if is_accepted[row] or is_held[row] else reference_w
+        zone, follows = zones[row], is_following[row]
         for market in range(MARKET_COUNT):
-            if is_held[row] or step_bits[row, market, 0] == 0:
-                for interval in range(HORIZON):
-                    next_reference_w[row, market, interval] = assumed_w[row, market, interval]
-                continue
-            # A width of 0 leaves no response.
-            site_width_w = width_w[row, market, 0] * is_relaxed * is_accepted[row]
+            site_width_w, is_free = (
+                width_w[row, market, 0],
+                not is_held[row] and step_bits[row, market, 0] > 0,
+            )
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
-                bits = step_bits[index]
-                response_w = _compute_response(gradient[index] + prices[zone_index], bits, site_width_w)
-                share_w = _multiply_by_step(correction[zone_index], bits) + (response_w >> 1)
-                next_reference_w[index] = clamp(assumed_w[index] - share_w, MAX_POWER_W)
+                bits = next_request_bits[index] if is_anchored else next_step_bits[index]
+                response_w = _compute_response(gradient[index] + next_prices[zone_index], bits, site_width_w)
+                change_w = response_w if is_anchored else -(response_w >> 1)
+                change_w -= _multiply_by_step(correction[zone_index], next_request_bits[index])
+                if follows:
+                    change_w += _assume_change(
+                        power_w[index], reference_w[index], step_bits[index], request_bits[index]
+                    )
+                next_reference_w[index] = clamp(power_w[index] + change_w * is_free, MAX_POWER_W)
+
+
+def _assume_change(power_w: int, reference_w: int, step_bits: int, request_bits: int) -> int:
+    """A site follows its reference as far as its step would take it, but not its probe."""
+    return (reference_w - power_w) >> (request_bits - step_bits)
 
 
 def divide_by_steps(power_w: Int64Array, total_step_w: Int64Array, prices: Int64Array) -> Int64Array:

@@ -1,13 +1,18 @@
 """Adapts the step of each site, market and interval: step = width * weight * step_scale.
 
+The step is the response to a price that the exchange expects. It is small where a site is *rigid*, that is,
+did not move. With that step the site would also move slowly once the price has passed its cost. So its
+request has a larger one, a *probe*, and the weight jumps to the slope that the answer shows.
+
 The factors are base-2 logarithms in 1 / OCTAVE, so a product is a sum of 16-bit integers.
-update.py gives the formulas, and journal/exchange-algorithm.md the evidence for the constants.
+update.py gives the formulas, and journal/probes-and-closing.md the evidence for the constants.
 """
 
 from math import isqrt
 from typing import Annotated, Final
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from gridquorum.kernels import Input, Output, kernel
@@ -19,12 +24,11 @@ from gridquorum.market.arrays import (
     RowWidths,
     RowZones,
     StepRows,
-    ZoneSums,
     ZoneValues,
 )
 from gridquorum.market.exchange.convexity import Answers
 from gridquorum.market.exchange.zones import Zones
-from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits
+from gridquorum.protocol.steps import MAX_STEP_BITS, StepBits, compute_step_bits
 from gridquorum.protocol.units import (
     HORIZON,
     MARKET_COUNT,
@@ -37,23 +41,28 @@ from gridquorum.protocol.units import (
 
 Logarithms = NDArray[np.int16]
 _WeightRows = Annotated[Logarithms, Input(np.int16, "row", *VECTOR_SHAPE)]
+_WidthLogarithms = Annotated[Logarithms, Input(np.int16, "row", MARKET_COUNT, 1)]
 _ZoneLogarithms = Annotated[Logarithms, Input(np.int16, "zone", *VECTOR_SHAPE)]
 
 _OCTAVE_BITS: Final = 4
 OCTAVE: Final = 1 << _OCTAVE_BITS
 STEP_SCALE_BITS: Final = 16
 MIN_WEIGHT: Final = -6 * OCTAVE
-MAX_WEIGHT: Final = 5 * OCTAVE // 2
+MAX_WEIGHT: Final = 7 * OCTAVE // 2
 # What the last solve learned holds only in part, so a warm start limits the weights to this range.
-WARM_WEIGHT_RANGE: Final = (-5 * OCTAVE, 3 * OCTAVE // 2)
+WARM_WEIGHT_RANGE: Final = (-5 * OCTAVE, 3 * OCTAVE)
 # The minimum weight of an interval in which an imbalance above MIN_PERSISTENT_IMBALANCE_W persists.
 LOWEST_MIN_WEIGHT: Final = -15 * OCTAVE
-MIN_PERSISTENT_IMBALANCE_W: Final = 100
+MIN_PERSISTENT_IMBALANCE_W: Final = 32
+_MIN_WEIGHT_CHANGE: Final = 3 * OCTAVE // 2
 # A price moves too fast if a round changes it by 1 / _SPEED_DIVISOR of itself, and of _MIN_SPEED_PRICE.
-_SPEED_DIVISOR: Final = 4
+_SPEED_DIVISOR: Final = 3
 _MIN_SPEED_PRICE: Final = PRICE_SCALE // 4
 # Movements of a few W are rounding, and leave a weight unchanged.
 WEIGHT_DAMPING_W: Final = 8
+# A site is rigid where it has moved by at most this much, and its weight then falls by this much more.
+MAX_RIGID_CHANGE_W: Final = 2
+_RIGID_WEIGHT_CHANGE: Final = OCTAVE
 # Above this price, steps shrink as the price grows, so that a shortage raises it geometrically.
 SCARCITY_PRICE: Final = PRICE_SCALE
 # A round changes a weight by at most this much, which is a factor of 4.
@@ -69,6 +78,15 @@ _MAX_WIDTH_W: Final = MAX_POWER_W + 1
 _THRESHOLDS: Final = np.array(
     [isqrt(isqrt(isqrt(isqrt((1 << exponent) - 1)))) + 1 for exponent in range(37 * OCTAVE)], np.int64
 )
+
+
+class Weights(Struct, frozen=True):
+    """By site, market and interval."""
+
+    logarithms: Logarithms
+    is_rigid: Mask
+    # The last ones before an anchored round, which start the next solve. Closing's suit only its hard pushes.
+    searched: Logarithms
 
 
 def limit_widths(width_w: Int64Array) -> Int64Array:
@@ -87,14 +105,38 @@ def compute_steps(
     width_w: Int64Array, weights: Logarithms, step_scale: int, prices: Int64Array, zones: Zones
 ) -> StepBits:
     """Return the nearest powers of two: at least 1, except where `width_w` is 0."""
+    step_bits, offsets = np.empty(weights.shape, np.uint8), _compute_offsets(step_scale, prices)
+    widths = width_w, compute_logarithms(width_w)
+    _compute_steps(0, len(weights), zones.site_zones, *widths, weights, offsets, step_bits)
+    return step_bits
+
+
+def get_probe_shift(site_count: int) -> int:
+    """Many sites may pass their costs at once, so the sum of all steps is divided by sqrt(sites) / 2."""
+    return max(site_count.bit_length() // 2 - 1, 1)
+
+
+def add_probes(
+    step_bits: StepBits,
+    is_rigid: Mask,
+    width_w: Int64Array,
+    max_probe_w: Int64Array,
+    step_scale: int,
+    prices: Int64Array,
+    zones: Zones,
+) -> StepBits:
+    """Return the requests' steps. A probe is that of MAX_WEIGHT, up to `max_probe_w`, which is by zone."""
+    offsets = _compute_offsets(step_scale, prices) + np.int16(MAX_WEIGHT)
+    by_zone = offsets, compute_step_bits(max_probe_w)
+    request_bits, rows = np.empty_like(step_bits), (compute_logarithms(width_w), step_bits, is_rigid)
+    _add_probes(0, len(step_bits), zones.site_zones, *rows, *by_zone, request_bits)
+    return request_bits
+
+
+def _compute_offsets(step_scale: int, prices: Int64Array) -> Logarithms:
     scarcity = compute_logarithms(np.maximum(np.abs(prices), SCARCITY_PRICE))
     # Half an octave rounds, and a whole one turns an exponent into a bit length.
-    offset = compute_logarithms(step_scale * SCARCITY_PRICE >> STEP_SCALE_BITS) + 3 * OCTAVE // 2
-    step_bits, logarithms = np.empty(weights.shape, np.uint8), compute_logarithms(width_w)
-    _compute_steps(
-        0, len(weights), zones.site_zones, width_w, logarithms, weights, offset - scarcity, step_bits
-    )
-    return step_bits
+    return compute_logarithms(step_scale * SCARCITY_PRICE >> STEP_SCALE_BITS) + 3 * OCTAVE // 2 - scarcity
 
 
 @kernel
@@ -103,7 +145,7 @@ def _compute_steps(
     stop: int,
     zones: RowZones,
     width_w: RowWidths,
-    width_logarithms: Annotated[Logarithms, Input(np.int16, "row", MARKET_COUNT, 1)],
+    width_logarithms: _WidthLogarithms,
     weights: _WeightRows,
     offsets: _ZoneLogarithms,
     step_bits: NewStepRows,
@@ -117,6 +159,28 @@ def _compute_steps(
                 step_bits[row, market, interval] = min(max(logarithm >> _OCTAVE_BITS, 1), max_bits)
 
 
+@kernel
+def _add_probes(
+    start: int,
+    stop: int,
+    zones: RowZones,
+    width_logarithms: _WidthLogarithms,
+    step_bits: StepRows,
+    is_rigid: Annotated[Mask, Input(np.bool_, "row", *VECTOR_SHAPE)],
+    offsets: _ZoneLogarithms,
+    max_bits: Annotated[StepBits, Input(np.uint8, "zone", *VECTOR_SHAPE)],
+    request_bits: NewStepRows,
+) -> None:
+    for row in range(start, stop):
+        zone = zones[row]
+        for market in range(MARKET_COUNT):
+            width, can_trade = width_logarithms[row, market, 0], step_bits[row, market, 0] > 0
+            for interval in range(HORIZON):
+                index, zone_index = (row, market, interval), (zone, market, interval)
+                bits = min((width + offsets[zone_index]) >> _OCTAVE_BITS, np.int64(max_bits[zone_index]))
+                request_bits[index] = max(np.int64(step_bits[index]), bits * (is_rigid[index] & can_trade))
+
+
 def adapt_min_weights(
     min_weights: Logarithms,
     imbalance_w: Int64Array,
@@ -124,7 +188,7 @@ def adapt_min_weights(
     prices: Int64Array,
     imbalance_price: Int64Array,
 ) -> Logarithms:
-    """Halve the minimum where an imbalance keeps its sign and half of its size; double it after a reversal.
+    """Lower the minimum where an imbalance keeps its sign and half of its size; double it after a reversal.
 
     A price moves by the imbalance over the sum of the steps. With a fixed minimum, a small shortage would
     take hundreds of rounds to reach a costly device. A price that moves too fast doubles the minimum too,
@@ -135,32 +199,45 @@ def adapt_min_weights(
     is_persistent = np.abs(imbalance_w) > np.maximum(
         np.abs(previous_imbalance_w) >> 1, MIN_PERSISTENT_IMBALANCE_W
     )
-    change = np.where(has_same_sign & is_slow, is_persistent * -OCTAVE, OCTAVE)
+    change = np.where(has_same_sign & is_slow, is_persistent * -_MIN_WEIGHT_CHANGE, OCTAVE)
     return (min_weights + change).clip(LOWEST_MIN_WEIGHT, MIN_WEIGHT).astype(np.int16)
 
 
 def adapt_weights(
-    weights: Logarithms,
+    last: Weights,
     min_weights: Logarithms,
     step_bits: StepBits,
     prices: Int64Array,
     imbalance_price: Int64Array,
     answers: Answers,
     previous: Answers,
-    is_accepted: Mask,
+    is_adapted: Mask,
     has_previous: Mask,
+    is_anchored: bool,
     zones: Zones,
-) -> tuple[Logarithms, Int64Array]:
+) -> Weights:
     """Raise a weight where the power moves and the marginal cost does not; lower it in the reverse case.
 
-    Also returns each zone's sum of absolute changes in power.
+    An anchored request cancels the difference between a marginal cost and the price, which then counts as 0.
+    Nor does it move any site in an interval that balances, so standing still lowers no weight by itself.
     """
-    adapted, total_change_w = np.empty(weights.shape, np.int16), np.zeros(zones.shape, np.int64)
-    by_zone = min_weights, prices + imbalance_price, np.abs(imbalance_price)
-    rows = answers.power_w, answers.gradient, previous.power_w, previous.gradient, step_bits, weights
-    arguments = zones.site_zones, is_accepted, has_previous, *by_zone, *rows, adapted, total_change_w
-    _adapt_weights(0, len(weights), *arguments)
-    return adapted, total_change_w
+    weights = last.logarithms
+    adapted, is_rigid = np.empty_like(weights), np.empty_like(weights, np.bool_)
+    by_zone = min_weights, prices + imbalance_price, np.abs(imbalance_price) * (not is_anchored)
+    masks = is_adapted, has_previous
+    vectors = answers.power_w, answers.gradient, previous.power_w, previous.gradient
+    arguments = (
+        zones.site_zones,
+        *masks,
+        is_anchored,
+        *by_zone,
+        *vectors,
+        step_bits,
+        answers.step_bits,
+        weights,
+    )
+    _adapt_weights(0, len(weights), *arguments, adapted, is_rigid)
+    return Weights(adapted, is_rigid, last.searched if is_anchored else adapted)
 
 
 @kernel
@@ -168,8 +245,9 @@ def _adapt_weights(
     start: int,
     stop: int,
     zones: RowZones,
-    is_accepted: RowMask,
+    is_adapted: RowMask,
     has_previous: RowMask,
+    is_anchored: int,
     min_weights: _ZoneLogarithms,
     balancing_prices: ZoneValues,
     price_changes: ZoneValues,
@@ -178,26 +256,48 @@ def _adapt_weights(
     previous_power_w: Rows,
     previous_gradient: Rows,
     step_bits: StepRows,
+    request_bits: StepRows,
     weights: _WeightRows,
     adapted: Annotated[Logarithms, Output(np.int16, "row", *VECTOR_SHAPE)],
-    total_change_w: ZoneSums,
+    is_rigid: Annotated[Mask, Output(np.bool_, "row", *VECTOR_SHAPE)],
 ) -> None:
     """Movement and resistance are in W / (2 * PRICE_SCALE), the unit of a price shifted by `step_bits`."""
+    offset_factor, rigid_change = (0, 0) if is_anchored else (3, _RIGID_WEIGHT_CHANGE)
     for row in range(start, stop):
-        zone, is_adapted, is_compared = zones[row], is_accepted[row], has_previous[row]
+        zone, adapts, is_compared = zones[row], is_adapted[row], has_previous[row]
         for market in range(MARKET_COUNT):
             for interval in range(HORIZON):
                 index, zone_index = (row, market, interval), (zone, market, interval)
                 bits = np.int64(step_bits[index])
                 power_change_w = abs(power_w[index] - previous_power_w[index]) * is_compared
                 cost_change = abs(gradient[index] - previous_gradient[index]) * is_compared
-                total_change_w[zone_index] += power_change_w
-                movement = _scale_by_step(abs(gradient[index] + balancing_prices[zone_index]), bits)
-                movement += power_change_w << (PRICE_BITS + 1)
+                offset = min(abs(gradient[index] + balancing_prices[zone_index]), _MAX_COST_CHANGE)
+                movement = _scale_by_step(offset * offset_factor, bits) + (power_change_w << (PRICE_BITS + 1))
                 resistance = _scale_by_step(cost_change + price_changes[zone_index], bits)
+                is_still = power_change_w <= MAX_RIGID_CHANGE_W
                 change = _compute_share(movement, movement + resistance) - _MAX_WEIGHT_CHANGE
+                change -= rigid_change * (is_still & is_compared)
                 weight = min(max(weights[index] + change, min_weights[zone_index]), MAX_WEIGHT)
-                adapted[index] = weight if is_adapted else weights[index]
+                adapted[index] = weight if adapts else weights[index]
+                is_rigid[index] = is_still & adapts
+            # Few probes move a site, and a branch would keep the loop above from being vectorized.
+            for interval in range(HORIZON * (adapts & is_compared)):
+                index = (row, market, interval)
+                if request_bits[index] > step_bits[index] and not is_rigid[index]:
+                    probe_bits = np.int64(request_bits[index])
+                    movement = abs(power_w[index] - previous_power_w[index]) << (PRICE_BITS + 1)
+                    resistance = _scale_by_step(abs(gradient[index] - previous_gradient[index]), probe_bits)
+                    slope_bits = probe_bits - _count_doublings(movement, resistance)
+                    weight = weights[index] + OCTAVE * (slope_bits - np.int64(step_bits[index]))
+                    adapted[index] = max(adapted[index], min(weight, MAX_WEIGHT))
+
+
+def _count_doublings(movement: int, resistance: int) -> int:
+    """Return log2((movement + resistance) / movement), rounded down, for a positive `movement`."""
+    count, total = 0, movement + resistance
+    while total >= 2 * movement:
+        count, total = count + 1, total >> 1
+    return count
 
 
 def _scale_by_step(magnitude: int, bits: np.int64) -> int:

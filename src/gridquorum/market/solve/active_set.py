@@ -1,13 +1,13 @@
 """Which sites a round asks. A *full* round asks all. An *active* one asks a few; the others' answers stand.
 
 1. Round 1 is full. The block that closes a full round selects the *active set*: the sites that have no
-   accepted answer to that round, the members of congested feeders, the sites with the largest shares of the
-   steps, and those whose marginal costs are furthest from the prices. If that is over half of the district,
-   the next round is full too.
-2. The error covers the standing answers at each round's prices. So the active set cannot publish prices that
-   the others' signed marginal costs contradict, whoever is in it.
-3. A full round follows once the standing answers cause a large error, unless closing is within its target. A
-   smaller one suffices after PROMPT_ROUND_COUNT active rounds, in which the set has done what it can. An
+   accepted answer to that round, dominant suppliers, the sites with the largest shares of their pools' steps,
+   and those whose marginal costs are furthest from the prices. A congested feeder is a pool of its own, so
+   its most flexible sites are among them. If that is over half of the district, the next round is full too.
+2. The error covers the standing answers at each round's prices. So the active set cannot end the search at
+   prices that the others' signed marginal costs contradict, whoever is in it.
+3. A full round follows once the standing answers cause a large error, unless the solve is CLOSING. A smaller
+   one suffices after PROMPT_ROUND_COUNT active rounds, in which the set has done what it can. An
    overdue solve has time for few full rounds, so it first runs MIN_OVERDUE_ROUND_COUNT active ones.
 4. A full round follows after MAX_ACTIVE_ROUND_COUNT active rounds in any case, and `phases.py` can demand it.
 
@@ -20,17 +20,17 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.exchange.accuracy import TARGET_ERROR_PERCENT, Accuracy
+from gridquorum.market.exchange.accuracy import Accuracy
 from gridquorum.market.exchange.standing import compute_step_shares, split_exchange
 from gridquorum.market.solve.solve import Phase, Solve
 from gridquorum.protocol.units import Int64Array
 
-# Each of the two scores selects one in this many sites.
-SELECTION_DIVISOR: Final = 16
+# The step shares and the residuals each select one in this many sites.
+SELECTION_DIVISORS: Final = (16, 12)
 MAX_ACTIVE_ROUND_COUNT: Final = 24
 # The standing answers' error that ends the active rounds: in the first PROMPT_ROUND_COUNT of them, and later.
-PROMPT_ROUND_COUNT: Final = 3
-STANDING_ERROR_PERCENTS: Final = (70, 35)
+PROMPT_ROUND_COUNT: Final = 5
+STANDING_ERROR_PERCENTS: Final = (85, 35)
 MIN_OVERDUE_ROUND_COUNT: Final = 8
 
 
@@ -42,8 +42,7 @@ def choose_asked_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> So
     if solve.progress.phase == Phase.OVERDUE and round_count < MIN_OVERDUE_ROUND_COUNT:
         return solve
     max_error_percent = STANDING_ERROR_PERCENTS[round_count >= PROMPT_ROUND_COUNT]
-    is_accurate = solve.is_closing and accuracy.error_percent <= TARGET_ERROR_PERCENT
-    is_stale = not is_accurate and standing.measure_error(accuracy) > max_error_percent
+    is_stale = solve.progress.phase != Phase.CLOSING and standing.measure_error(accuracy) > max_error_percent
     return include_all_sites(solve) if is_stale or round_count >= MAX_ACTIVE_ROUND_COUNT else solve
 
 
@@ -70,11 +69,12 @@ def _start_active_rounds(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> 
 
 
 def _select_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Int64Array:
-    exchange, bids = solve.exchange, solve.bids
-    is_congested = np.asarray(accuracy.congestion.sides.any((1, 2)))[exchange.zones.site_zones]
-    is_selected = ((bids.answered_rounds < solve.round) | is_congested) & ~bids.is_contained
-    for scores in (compute_step_shares(accuracy), accuracy.site_residuals_w):
+    bids = solve.bids
+    is_selected = (bids.answered_rounds < solve.round) & ~bids.is_contained
+    is_selected[accuracy.dominant_rows] = True
+    all_scores = compute_step_shares(accuracy), accuracy.site_residuals_w
+    for scores, divisor in zip(all_scores, SELECTION_DIVISORS, strict=True):
         candidates = np.flatnonzero(is_counted & ~is_selected)
         ranking = candidates[np.argsort(-scores[candidates], kind="stable")]
-        is_selected[ranking[: 1 + solve.site_count // SELECTION_DIVISOR]] = True
+        is_selected[ranking[: 1 + solve.site_count // divisor]] = True
     return np.flatnonzero(is_selected)

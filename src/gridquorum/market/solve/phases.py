@@ -12,27 +12,29 @@ Each block that closes a round admits its bids, measures the error of the standi
    `participation.py`). A waiting solve is SEARCHING, and ends only by rule 7. A site that was silent in the
    last solve delays only the end, until RETURN_ROUND_COUNT.
 2. A round is a *step* if sites with 7/8 of the step weight have answered since the last step. Only steps
-   shrink the step scale or use up MAX_STEP_COUNT, so delaying bids gains a leader nothing.
-3. SEARCHING uses the full step scale. It becomes CLOSING once the error is within its target, or somewhat
-   below that if the district has active sets.
-4. CLOSING shrinks the step scale in each step until the vectors balance within the feeders' limits, and then
-   enlarges it while the error exceeds its target. When neither applies the solve is PUBLISHED, unless a
-   signature is invalid: that contains its site, and restarts the search. Small steps cannot move a site far,
-   so an error beyond REOPENING_ERROR_PERCENT restarts the search too. If closing lacked a bid, that halves
-   the search's step scale, or a site that withholds its bids could repeat the same cycle for ever.
+   move the prices to publish, use up MAX_STEP_COUNT, or shrink the step scale, so delaying
+   bids gains a leader nothing.
+3. SEARCHING determines the prices. It becomes CLOSING once the error is within its target, unless an
+   imbalance remains at the maximum price.
+4. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
+   and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED,
+   unless a signature is invalid: that contains its site, and restarts the search. So does an error beyond
+   REOPENING_ERROR_PERCENT, which shows that the imbalance costs far more than the price, or a closing of over
+   MAX_CLOSING_STEP_COUNT steps. Both also halve the step scale, or a site that withholds its bids in closing
+   could repeat the same cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
-   step. OVERDUE is CLOSING that ignores the error and admits no further site.
+   step. OVERDUE shrinks the steps until the vectors balance, ignores the error, and admits no further site.
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
    maximum price, and the answers prove that nobody can remove it. Without that proof it has FAILED as
    UNCONVERGED once it is OVERDUE at the smallest step scale. A site that has stopped answering cannot move,
    so its vector is first replaced by its held one if that helps.
 7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile.
 8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is early in
-   a cold start, is closing and awaits a step, has used half of its steps but not of its time, has an
+   a cold start, is overdue and awaits a step, has used half of its steps but not of its time, has an
    imbalance at the maximum price, or must last a minimum number of rounds.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
-is heard, published prices agree with the marginal costs that those sites have signed.
+is heard, published prices agree with the marginal costs that those sites had signed when the search ended.
 """
 
 from typing import Final
@@ -47,8 +49,15 @@ from gridquorum.market.exchange.accuracy import (
     Accuracy,
     is_infeasibility_proven,
     measure_accuracy,
+    select_large_supplies,
 )
-from gridquorum.market.exchange.update import Observation, observe_round, update_exchange
+from gridquorum.market.exchange.update import (
+    Observation,
+    Pace,
+    adapt_exchange,
+    observe_round,
+    update_exchange,
+)
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
@@ -66,16 +75,18 @@ from gridquorum.protocol.outcome import FailureCause, Reason
 from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import Int64Array
 
-# Shrinking steps add noise, so this limit on `Accuracy.error_percent` is wider than the target.
-REOPENING_ERROR_PERCENT: Final = 400
-# Closing with a few sites moves the prices, and so the others' error. It therefore starts below the target,
-# by a margin that shrinks by 1 in every other step.
-ACTIVE_CLOSING_ERROR_PERCENT: Final = 75
+# Closing pushes harder than the search, so this limit on `Accuracy.error_percent` is far above the target.
+REOPENING_ERROR_PERCENT: Final = 3200
+# Closing has the search's step scale, shifted by the first of these, and by 1 more per step up to the second.
+CLOSING_SCALE_SHIFTS: Final = (3, 10)
+MAX_CLOSING_STEP_COUNT: Final = 24
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
 MAX_STEP_COUNT: Final = 160
 MIN_STEP_SCALE: Final = 4
+# Each of the first few failed closings halves the step scale. After some, any imbalance is left that may be.
 MAX_HALVING_COUNT: Final = 4
+MAX_STRICT_CLOSING_COUNT: Final = 2
 # From a cold start all sites have far to move. Its rounds are full until they have taken this many bids.
 COLD_FULL_BID_COUNT: Final = 20_000
 # ADMM converges only if the weights settle. After each this many steps, they adapt in fewer of them.
@@ -113,53 +124,85 @@ def close_round(
     """Apply rules 1 to 6 and 8."""
     parameters, tolerance_w = roster.parameters, roster.parameters.balance_tolerance_w
     solve = _admit_bids(solve, submissions, roster, check, findings)
-    observation = _observe_round(solve, adapts_weights=solve.round > 1 or not solve.is_cold)
-    step_count = solve.progress.step_count
-    if step_count % (1 + step_count // ADAPTATION_STEP_COUNT):
-        observation = replace(observation, weights=solve.exchange.weights)
-    is_counted = _find_counted_sites(solve)
-    standing_sums = None if solve.standing is None else solve.standing.sums
-    accuracy = measure_accuracy(solve.exchange, observation, is_counted, standing_sums)
-    is_step = _is_step(solve, observation)
+    observation = _observe_round(solve)
+    is_counted, is_step = _find_counted_sites(solve), _is_step(solve, observation)
+    solve = _adapt_weights(solve, observation, is_step)
+    accuracy = _measure_accuracy(solve, observation, is_counted)
     progress = _advance_progress(solve, observation, accuracy, is_step, parameters)
-    solve = replace(solve, progress=progress, exchange=replace(solve.exchange, weights=observation.weights))
+    solve, admitted = replace(solve, progress=progress), solve.bids
     is_balanced = not solve.find_excesses(tolerance_w).any() and (
-        accuracy.is_imbalance_negligible or _is_closing_finished(solve)
+        accuracy.is_imbalance_negligible
+        or progress.reopening_count >= MAX_STRICT_CLOSING_COUNT
+        or _is_closing_finished(solve)
     )
-    is_overdue = progress.phase == Phase.OVERDUE
-    is_accurate = is_overdue or accuracy.error_percent <= TARGET_ERROR_PERCENT
-    step_scale, admitted = solve.exchange.step_scale, solve.bids
-    if not solve.is_closing:
-        halving_count = min(progress.reopening_count, MAX_HALVING_COUNT)
-        step_scale = max(solve.exchange.full_step_scale >> halving_count, MIN_STEP_SCALE)
-    elif is_step and not is_balanced:
-        step_scale = max(step_scale * 5 // 8, MIN_STEP_SCALE)
-    elif is_step and not is_accurate:
-        step_scale = min(step_scale * 8 // 5, solve.exchange.full_step_scale)
-
-    if solve.may_end and solve.is_closing and is_balanced and is_accurate:
-        solve = _try_publishing(include_all_sites(solve), accuracy, roster, check, findings)
+    step_scale = _choose_step_scale(solve, is_step and not is_balanced)
+    if solve.may_end and solve.is_closing and is_balanced:
+        solve = _try_publishing(include_all_sites(solve), roster, check, findings)
     elif solve.may_end and solve.standing is None:
         solve = _try_failing(solve, observation, tolerance_w)
     if solve.has_ended:
         return replace(solve, round=solve.round + 1)
     if solve.bids.entries is not admitted.entries:
         # The other sites need their full steps to follow a jump to a held vector.
-        phase = Phase.OVERDUE if is_overdue else Phase.SEARCHING
-        solve = replace(solve, progress=Progress(phase, progress.step_count, progress.step_round))
+        phase = Phase.OVERDUE if progress.phase == Phase.OVERDUE else Phase.SEARCHING
+        solve = replace(solve, progress=replace(progress, phase=phase))
         step_scale = solve.exchange.full_step_scale
     elif _needs_full_round(solve, observation, parameters):
         solve = include_all_sites(solve)
     else:
         solve = choose_asked_sites(solve, accuracy, is_counted)
     if solve.bids is not admitted:
-        observation = _observe_round(solve, adapts_weights=False)
-    is_relaxed = solve.round > 1 and not solve.is_closing
-    exchange = update_exchange(solve.exchange, observation, step_scale, is_relaxed)
+        observation = _observe_round(solve)
+    pace, is_late = _choose_pace(solve), _find_late_sites(solve)
+    exchange = update_exchange(solve.exchange, observation, step_scale, pace, is_late)
     participation = solve.participation.skip_others(solve.bids.sites, solve.round + 1)
     # Frees the previous answers.
     bids = solve.bids.replace_rows(solve.bids.sites, solve.bids.answers)
     return replace(solve, exchange=exchange, bids=bids, participation=participation, round=solve.round + 1)
+
+
+def _adapt_weights(solve: Solve, observation: Observation, is_step: bool) -> Solve:
+    """Between steps, a late site answers nearly the same request again, and would seem rigid."""
+    if solve.is_cold and solve.round == 1:
+        return solve
+    bids, step_count = solve.bids, solve.progress.step_count
+    is_adapted = (is_step | ~_find_late_sites(solve)) & (
+        step_count % (1 + step_count // ADAPTATION_STEP_COUNT) == 0
+    )
+    exchange = adapt_exchange(solve.exchange, observation, bids.previous, bids.has_previous, is_adapted)
+    return replace(solve, exchange=exchange)
+
+
+def _find_late_sites(solve: Solve) -> Mask:
+    return solve.participation.punctual_rounds[solve.bids.sites] < solve.round
+
+
+def _measure_accuracy(solve: Solve, observation: Observation, is_counted: Mask) -> Accuracy:
+    exchange, bids, prices = solve.exchange, solve.bids, solve.progress.prices
+    estimate = exchange.requests.zone_prices if prices is None else prices
+    standing = None if solve.standing is None else solve.standing.sums
+    max_supply_w = select_large_supplies(bids.bounds_w[:, :, 0])[bids.sites]
+    return measure_accuracy(exchange, observation, is_counted, max_supply_w, estimate, standing)
+
+
+def _choose_step_scale(solve: Solve, needs_smaller_steps: bool) -> int:
+    exchange, progress = solve.exchange, solve.progress
+    if progress.phase == Phase.OVERDUE:
+        step_scale = exchange.step_scale * 5 // 8 if needs_smaller_steps else exchange.step_scale
+    else:
+        shift = min(progress.reopening_count, MAX_HALVING_COUNT)
+        if solve.is_closing:
+            first_shift, last_shift = CLOSING_SCALE_SHIFTS
+            shift += min(first_shift + progress.step_count - progress.search_step_count, last_shift)
+        step_scale = exchange.full_step_scale >> shift
+    return max(step_scale, MIN_STEP_SCALE)
+
+
+def _choose_pace(solve: Solve) -> Pace:
+    if solve.progress.phase == Phase.CLOSING:
+        return Pace.ANCHORED
+    is_relaxed = solve.round > 1 and not (solve.is_closing or solve.exchange.is_anchored)
+    return Pace.RELAXED if is_relaxed else Pace.PLAIN
 
 
 def _uses_active_sets(solve: Solve, parameters: MarketParameters) -> bool:
@@ -170,24 +213,21 @@ def _uses_active_sets(solve: Solve, parameters: MarketParameters) -> bool:
 def _needs_full_round(solve: Solve, observation: Observation, parameters: MarketParameters) -> bool:
     return (
         not _uses_active_sets(solve, parameters)
-        or (solve.is_closing and solve.progress.step_round < solve.round)
+        or (solve.progress.phase == Phase.OVERDUE and solve.progress.step_round < solve.round)
         or (solve.is_cold and solve.submission_count < COLD_FULL_BID_COUNT)
         or (2 * solve.progress.step_count >= MAX_STEP_COUNT and not solve.is_past_closing_deadline)
         or bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
     )
 
 
-def _try_publishing(
-    solve: Solve, accuracy: Accuracy, roster: Roster, check: SignatureChecker, findings: Findings
-) -> Solve:
+def _try_publishing(solve: Solve, roster: Roster, check: SignatureChecker, findings: Findings) -> Solve:
     """Bids may have been authenticated by MAC only, but a schedule is signed."""
     if forgers := find_forgers(solve.bids, roster.district, check):
         for site in forgers:
             findings.flag(site, Reason.BAD_SIGNATURE)
         bids = solve.bids.discard_vectors(forgers).contain_sites(forgers)
         return replace(solve, bids=bids, checks_signatures=True)
-    prices = solve.progress.price_mean.compute_prices(accuracy, solve.exchange.max_price)
-    return replace(solve, progress=replace(solve.progress, phase=Phase.PUBLISHED), prices=prices)
+    return replace(solve, progress=replace(solve.progress, phase=Phase.PUBLISHED))
 
 
 def _try_failing(solve: Solve, observation: Observation, tolerance_w: int) -> Solve:
@@ -209,6 +249,8 @@ def _advance_progress(
 ) -> Progress:
     """Return the phase by rules 3 to 5, with this round's step and prices."""
     progress, phase = solve.progress, solve.progress.phase
+    if is_step or progress.prices is None:
+        progress = replace(progress, prices=accuracy.estimate)
     if is_step:
         step_count = progress.step_count + (not solve.is_waiting)
         progress = replace(progress, step_count=step_count, step_round=solve.round)
@@ -217,20 +259,20 @@ def _advance_progress(
     min_submission_count = parameters.min_round_count * site_count
     if solve.round < parameters.min_round_count or solve.submission_count < min_submission_count:
         return replace(progress, step_count=0)
-    max_error_percent = TARGET_ERROR_PERCENT if phase == Phase.SEARCHING else REOPENING_ERROR_PERCENT
-    if phase == Phase.SEARCHING and _uses_active_sets(solve, parameters):
-        max_error_percent = min(max_error_percent, ACTIVE_CLOSING_ERROR_PERCENT + progress.step_count // 2)
     if phase == Phase.OVERDUE or progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline:
-        phase = Phase.OVERDUE
-    elif accuracy.error_percent <= max_error_percent and not solve.is_waiting:
-        phase = Phase.CLOSING
-    else:
-        count = progress.reopening_count + (progress.has_missed_bid and not solve.is_waiting)
-        return Progress(Phase.SEARCHING, progress.step_count, progress.step_round, reopening_count=count)
-    price_mean = progress.price_mean.add_round(solve.exchange, observation)
-    is_missing = _find_counted_sites(solve) & ~observation.is_accepted
-    has_missed_bid = progress.has_missed_bid or bool(is_missing.any())
-    return replace(progress, phase=phase, price_mean=price_mean, has_missed_bid=has_missed_bid)
+        return replace(progress, phase=Phase.OVERDUE)
+    if solve.is_waiting or _find_failing_signs(solve, observation, parameters.balance_tolerance_w).any():
+        return replace(progress, phase=Phase.SEARCHING)
+    if phase == Phase.SEARCHING:
+        # In round 1 no site has yet shown that it moves as far as its step.
+        is_accurate = accuracy.error_percent * (1 + (solve.round == 1)) <= TARGET_ERROR_PERCENT
+        return replace(
+            progress, phase=Phase.CLOSING if is_accurate else phase, search_step_count=progress.step_count
+        )
+    is_stalled = progress.step_count - progress.search_step_count > MAX_CLOSING_STEP_COUNT
+    if is_stalled or accuracy.error_percent > REOPENING_ERROR_PERCENT:
+        return replace(progress, phase=Phase.SEARCHING, reopening_count=progress.reopening_count + 1)
+    return progress
 
 
 def _admit_bids(
@@ -255,21 +297,13 @@ def _admit_bids(
     )
 
 
-def _observe_round(solve: Solve, adapts_weights: bool) -> Observation:
+def _observe_round(solve: Solve) -> Observation:
     bids = solve.bids
     stale_round_counts = solve.round - bids.accepted_rounds
     is_absent = (bids.accepted_rounds == 0) & ~solve.participation.is_expected
     is_held = bids.is_contained | is_absent | (stale_round_counts > MAX_STALE_ROUND_COUNT)
-    return observe_round(
-        solve.exchange,
-        solve.target_w,
-        bids.answers,
-        bids.previous,
-        is_accepted=stale_round_counts[bids.sites] == 0,
-        has_previous=bids.has_previous,
-        is_held=is_held[bids.sites],
-        adapts_weights=adapts_weights,
-    )
+    is_accepted = stale_round_counts[bids.sites] == 0
+    return observe_round(solve.exchange, solve.target_w, bids.answers, is_accepted, is_held[bids.sites])
 
 
 def _find_counted_sites(solve: Solve) -> Mask:
@@ -283,7 +317,7 @@ def _is_step(solve: Solve, observation: Observation) -> bool:
     is_behind = ~observation.is_held & (
         solve.bids.answered_rounds[solve.bids.sites] <= solve.progress.step_round
     )
-    behind_step_w = solve.exchange.zones.sum_steps(solve.exchange.requests.step_bits, is_behind)
+    behind_step_w = solve.exchange.zones.sum_steps(solve.exchange.step_bits, is_behind)
     return MISSING_STEP_DIVISOR * int(behind_step_w.sum()) <= int(
         observation.congestion.count_pool_once(observation.free_step_w).sum()
     )

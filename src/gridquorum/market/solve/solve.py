@@ -8,7 +8,6 @@ from msgspec import Struct
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
-from gridquorum.market.exchange.accuracy import PriceMean
 from gridquorum.market.exchange.standing import StandingSites
 from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.margins import Margins
@@ -67,11 +66,11 @@ class Progress(Struct, frozen=True):
     step_count: int = 0
     # The round of the last step.
     step_round: int = 0
-    # Whether a round since the search last ended has lacked a bid, and how often such a closing has failed.
-    has_missed_bid: bool = False
+    # The step count when the search last ended, and how often closing has returned to it.
+    search_step_count: int = 0
     reopening_count: int = 0
-    # Of the rounds since the search last ended.
-    price_mean: PriceMean = PriceMean()
+    # By zone: the prices to publish, once a round has closed.
+    prices: Int64Array | None = None
 
 
 class Solve(Struct, frozen=True, dict=True):
@@ -97,8 +96,6 @@ class Solve(Struct, frozen=True, dict=True):
     is_interrupted: bool = False
     # Set by a failed publication check. Otherwise each further forger could restart the search once more.
     checks_signatures: bool = False
-    # The result in the phase PUBLISHED, by zone, and in FAILED.
-    prices: Int64Array | None = None
     failure_cause: FailureCause | None = None
 
     @property
@@ -196,8 +193,8 @@ class Solve(Struct, frozen=True, dict=True):
 
     def get_result(self) -> tuple[Plan, WarmStart] | None:
         """Return None unless the solve has ended in balance."""
-        task, prices, power_w = self.task, self.prices, self.bids.answers.power_w
-        if prices is None:
+        task, prices, power_w = self.task, self.progress.prices, self.bids.answers.power_w
+        if prices is None or self.progress.phase != Phase.PUBLISHED:
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         terms = self.margins.published, self.correction
@@ -205,5 +202,5 @@ class Solve(Struct, frozen=True, dict=True):
             Plan(
                 self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, *terms
             ),
-            WarmStart(task.first_interval, prices[0], power_w, self.exchange.weights, premiums),
+            WarmStart(task.first_interval, prices[0], power_w, self.exchange.weights.searched, premiums),
         )
