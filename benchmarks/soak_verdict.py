@@ -172,7 +172,9 @@ def check_rejections(scenario, report):
         for event, result in zip(scenario.events, report.events, strict=True)
         if isinstance(event, ValidatorFault) and event.mode == "pause"
     )
-    counts = [item.count for item in report.rejections if item.reason == "wrong_solve"]
+    counts = [
+        item.count for item in report.rejections if item.reason == "wrong_solve" and item.site is not None
+    ]
     name = f"Most `wrong_solve` rejections of one site ({sum(counts):,} in all, {pause_count} pauses)"
     problems = check_limit(name, max(counts, default=0), MAX_UNHEARD_ROUND_COUNT * pause_count)
     others = [item for item in report.rejections if item.reason not in ("replay", "wrong_solve")]

@@ -14,11 +14,11 @@ from gridquorum.market.metering.meter_table import Meter, create_rows
 from gridquorum.market.metering.readings import judge_readings, predict_change
 from gridquorum.market.settlement.positions import create_empty_position
 from gridquorum.market.solve.admission import EVIDENCE_ROUND_COUNT
-from gridquorum.protocol.encoding import ZERO_DIGEST, encode
+from gridquorum.protocol.encoding import ZERO_DIGEST, decode, encode
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.genesis import MeterCard
-from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.outcome import Outcome, Reason, Rejection
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.units import INTERVAL_MS
 from tests.market.district import District
@@ -99,3 +99,20 @@ def test_snapshot_shares_the_large_arrays_and_has_the_plain_encoding():
     assert market.encode_state(state) == expected
     parts = [np.frombuffer(part, np.uint8) for part in state_rules.list_snapshot_parts(state)]
     assert any(np.shares_memory(part, state.schedule.plan.power_w) for part in parts)
+
+
+@pytest.mark.parametrize(("is_alternating", "max_size"), [(False, 40), (True, 1000)])
+def test_flood_of_replayed_bids_hardly_enlarges_the_header(is_alternating, max_size):
+    district = District()
+    district.open_solve()
+    first, *others = district.create_bids()
+    stale = district.sign(replace(first.payload, round=9), 0)
+    flood = [first, stale] * 1500 if is_alternating else [first] * 1500 + [stale] * 1500
+    equivocation = district.create_bid(1, 5)
+    entries = [first, *others, *flood, others[0], equivocation]
+    outcome = decode(encode(district.commit(entries)), Outcome)
+    reasons = [Reason.DUPLICATE if entry is first else Reason.WRONG_ROUND for entry in flood]
+    expected = [*((None, reason) for reason in reasons), (1, Reason.DUPLICATE), (1, Reason.EQUIVOCATION)]
+    assert outcome.rejections[0] == Rejection(1, 1, Reason.CONTAINED)
+    assert outcome.rejections[1:] == tuple(Rejection(index, *item) for index, item in enumerate(expected, 6))
+    assert len(encode((outcome.listed_rejections, outcome.packed_rejections))) < max_size

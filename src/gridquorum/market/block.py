@@ -1,13 +1,21 @@
 """What the market sees of a block, and the findings that executing it collects."""
 
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import repeat
+from operator import attrgetter
+from typing import Final
 
 from gridquorum.protocol.changes import Handover
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
+from gridquorum.protocol.index_sets import IndexSet, pack_indexes
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Flag, Reason, Rejection, SolveEnd
+
+# For one reason in one block. Each takes about 8 bytes of the header.
+MAX_LISTED_REJECTION_COUNT: Final = 128
 
 # An entry with its index in the block.
 IndexedEntry = tuple[int, Entry]
@@ -40,6 +48,23 @@ class Findings:
 
     def reject_all(self, entry_indexes: list[int], sites: list[int], reason: Reason) -> None:
         self.rejections += map(Rejection, entry_indexes, sites, repeat(reason))
+
+    def pack_rejections(
+        self, flags: Iterable[Flag]
+    ) -> tuple[tuple[Rejection, ...], tuple[tuple[Reason, IndexSet], ...]]:
+        """Return the outcome's listed and packed rejections. Those of a site in `flags` are its evidence."""
+        flagged_sites = {flag.site for flag in flags} - {None}
+        listed: list[Rejection] = []
+        by_reason: defaultdict[Reason, list[Rejection]] = defaultdict(list)
+        for rejection in self.rejections:
+            (listed if rejection.site in flagged_sites else by_reason[rejection.reason]).append(rejection)
+        packed = []
+        for reason, rejections in sorted(by_reason.items()):
+            if len(rejections) <= MAX_LISTED_REJECTION_COUNT:
+                listed += rejections
+            else:
+                packed.append((reason, pack_indexes([item.entry_index for item in rejections])))
+        return tuple(sorted(listed, key=attrgetter("entry_index"))), tuple(packed)
 
     def flag(self, site: int, reason: Reason) -> None:
         self.flags.append(Flag(site, reason.name.lower()))

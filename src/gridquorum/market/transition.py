@@ -236,6 +236,8 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
     else:
         prices = get_starting_prices(state.roster.parameters)
     case_flags, closed_cases = list_changes(parent_cases, state.accounts.cases)
+    flags = (*findings.flags, *case_flags)
+    listed_rejections, packed_rejections = findings.pack_rejections(flags)
     # A block that ends a solve settles nothing, so `findings` has at most one document.
     document_kind = DocumentKind.BILLS if findings.solve_end is None else DocumentKind.SCHEDULE
     kinds, roster = (document_kind,) * len(findings.documents), state.roster.members.reference
@@ -248,8 +250,8 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         None if solve is None else solve.describe(),
         findings.solve_end,
         None if schedule is None else schedule.reference,
-        tuple(sorted(findings.rejections, key=lambda rejection: rejection.entry_index)),
-        (*findings.flags, *case_flags),
+        listed_rejections,
+        flags,
         closed_cases,
         state.accounts.metering.drift.published_accounts,
         state.accounts.bills,
@@ -259,4 +261,5 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         state.flag_height,
         state.accounts.clearing.batch_number,
         RULES_VERSION,
+        packed_rejections,
     )

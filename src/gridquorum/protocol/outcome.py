@@ -1,6 +1,7 @@
 """The public result of a block, and the documents that it commits to."""
 
 from enum import IntEnum
+from operator import attrgetter
 
 from gridquorum.protocol.bills import BillsReference, DriftAccount
 from gridquorum.protocol.changes import Handover, RosterReference
@@ -16,6 +17,7 @@ from gridquorum.protocol.encoding import (
     encode_vector64,
 )
 from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.index_sets import IndexSet, list_indexes
 from gridquorum.protocol.merkle import Salt
 from gridquorum.protocol.rules import FIRST_RULES_VERSION
 from gridquorum.protocol.steps import StepVector
@@ -176,7 +178,7 @@ class Outcome(Record, frozen=True):
     open_solve: OpenSolve | None
     solve_end: SolveEnd | None
     schedule: ScheduleReference | None
-    rejections: tuple[Rejection, ...]
+    listed_rejections: tuple[Rejection, ...]
     flags: tuple[Flag, ...]
     closed_cases: tuple[Counter, ...] = ()
     # The balancing account, by market.
@@ -194,6 +196,18 @@ class Outcome(Record, frozen=True):
     payment_batch_number: Counter = 0
     # The rules that produced this block. Its position is permanent, so that any release can read it.
     rules_version: Index = FIRST_RULES_VERSION
+    # Every asked site receives the header. Many rejections for one reason thus keep only their indexes.
+    packed_rejections: tuple[tuple[Reason, IndexSet], ...] = ()
+
+    @property
+    def rejections(self) -> tuple[Rejection, ...]:
+        """In the order of the entries. A packed one names no site."""
+        packed = [
+            Rejection(index, None, reason)
+            for reason, indexes in self.packed_rejections
+            for index in list_indexes(indexes)
+        ]
+        return tuple(sorted((*self.listed_rejections, *packed), key=attrgetter("entry_index")))
 
 
 class SiteLimits(Record, frozen=True):

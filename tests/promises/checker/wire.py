@@ -105,7 +105,15 @@ class Header:
 
     @cached_property
     def rejections(self):
-        return {entry_index: reason for entry_index, _, reason in self.outcome[4]}
+        reasons = {entry_index: reason for entry_index, _, reason in self.outcome[4]}
+        # Many for one reason are a bitmap, or the lengths of runs that are in turn accepted and rejected.
+        for reason, packed in self.outcome[15] if len(self.outcome) > 15 else ():
+            if isinstance(packed, bytes):
+                bits = "".join(f"{byte:08b}" for byte in packed)
+            else:
+                bits = "".join(str(run % 2) * length for run, length in enumerate(packed))
+            reasons |= {index: reason for index, bit in enumerate(bits) if bit == "1"}
+        return reasons
 
     @cached_property
     def flags(self):
