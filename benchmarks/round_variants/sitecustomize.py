@@ -173,6 +173,32 @@ def full_steps():
         return StepKind.FULL if kind is StepKind.ADVANCE else kind
 
 
+@register
+def threaded_syncs():
+    """The disk's jobs run on threads, while the event loop counts votes."""
+    from gridquorum.validator.effects import JobKind
+    from gridquorum.validator.hosting.process import ValidatorProcess
+    from gridquorum.validator.hosting.workers import Workers
+
+    workers = []
+
+    @wrap_method(ValidatorProcess, "_send_messages")
+    def _(original, process, effects):
+        original(process, effects)
+        workers[:] = workers or [Workers()]
+        for job in [job for job in effects.jobs if job.kind in (JobKind.SYNC, JobKind.WRITE)]:
+            effects.jobs.remove(job)
+            workers[0].start_job(job, process._finish_job)
+
+
+@register
+def unsynced():
+    """No vote waits for the disk."""
+    from gridquorum.storage import disk
+
+    disk._sync_data = lambda _: None
+
+
 def trace_stages(directory):
     from gridquorum.validator.stages import Stage, StageTimes
 
