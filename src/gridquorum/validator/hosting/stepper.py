@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from math import ceil, inf
 from typing import Any
 
 from gridquorum.network import Clock
@@ -13,7 +14,8 @@ class Stepper:
         self._step = step
         self._clock = clock
         self._is_step_queued = False
-        self._wake_ms = float("inf")
+        # What the last step has returned, and when the timer fires. Most steps leave an earlier timer running.
+        self._wake_ms = self._timer_ms = inf
         self._wake_handle: asyncio.TimerHandle | None = None
 
     def start(self) -> asyncio.Future[None]:
@@ -37,19 +39,22 @@ class Stepper:
         self._is_step_queued = False
         if not self.is_running:
             return
-        wake_ms = self._step()
-        delay_ms = wake_ms - self._clock.get_monotonic_ms()
+        self._wake_ms = self._step()
+        self._schedule_step()
+
+    def _schedule_step(self) -> None:
+        delay_ms = self._wake_ms - self._clock.get_monotonic_ms()
         if delay_ms <= 0:
             self.queue_step()
-        elif wake_ms < self._wake_ms:
+        elif self._wake_ms < self._timer_ms:
             if self._wake_handle:
                 self._wake_handle.cancel()
-            self._wake_ms = wake_ms
-            self._wake_handle = self._loop.call_later(max(delay_ms, 1) / 1000, self._wake)
+            self._timer_ms = self._wake_ms
+            self._wake_handle = self._loop.call_later(ceil(delay_ms) / 1000, self._handle_timer)
 
-    def _wake(self) -> None:
-        self._wake_ms = float("inf")
-        self.queue_step()
+    def _handle_timer(self) -> None:
+        self._timer_ms = inf
+        self._schedule_step()
 
     def _handle_exception(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         if self.is_running and "exception" in context:
