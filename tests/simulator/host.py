@@ -4,7 +4,6 @@ from gridquorum.protocol.client_messages import ClientMessage
 from gridquorum.protocol.encoding import DIGEST_SIZE, decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.votes import Vote
-from gridquorum.validator.effects import JobKind
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.node import Node
 from tests.simulator.checkers import CheckError
@@ -101,9 +100,7 @@ class Host:
 
     def step_node(self):
         wake_ms = self.node.step()
-        while (kinds := self.perform_effects()) and self.node:
-            wake_ms = self.node.step() if JobKind.EXECUTION in kinds else 0.0
-        return wake_ms
+        return 0.0 if self.perform_effects() else wake_ms
 
     def finish_job(self, node, job):
         if node is self.node and self._scheduler.now_ms < self.paused_until_ms:

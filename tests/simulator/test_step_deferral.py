@@ -1,6 +1,7 @@
 """Routine messages share a step, and a slow validator skips work, but neither withholds a vote."""
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.votes import Statement, Vote, VoteKind
 from gridquorum.validator.deferral import MAX_DEFERRAL_MS
@@ -107,3 +108,42 @@ def test_slow_validator_sends_both_votes_after_one_sync(cluster, monkeypatch):
     host.step_node()
     kinds = [[vote.statement.kind for vote in votes] for votes in broadcasts]
     assert (kinds, len(syncs)) == ([[VoteKind.NOTARIZE, VoteKind.FINALIZE]], 1)
+
+
+def test_own_vote_leaves_before_the_checks_of_earlier_ones(cluster, monkeypatch):
+    """Validator 1 gets the proposal together with two notarize votes."""
+    host, held_messages = cluster.hosts[1], []
+    node = host.node
+    receive = node.receive_from_peer
+
+    def hold_message(peer, message):
+        if isinstance(message, BlockProposal) or (isinstance(message, Vote) and peer in (2, 3)):
+            held_messages.append((peer, message))
+        elif not isinstance(message, Vote):
+            receive(peer, message)
+
+    monkeypatch.setattr(node, "receive_from_peer", hold_message)
+    while len(held_messages) < 3:
+        cluster.scheduler.run_for(0.1)
+    checks = record_calls(monkeypatch, node.committee, "is_vote_valid")
+    broadcasts = record_calls(monkeypatch, host, "broadcast")
+    for peer, message in held_messages:
+        receive(peer, message)
+    assert host.step_node() <= host.clock.get_monotonic_ms()
+    assert (len(broadcasts), len(checks)) == (1, 0)
+    host.step_node()
+    assert len(checks) == 2
+
+
+def test_votes_are_postponed_once_if_the_own_vote_never_comes(cluster):
+    node = cluster.hosts[1].node
+    tip, leader = node.chain.tip, node.simplex.leader
+    context = replace(tip.context, view=node.simplex.view, parent_digest=bytes(32))
+    node.receive_from_peer(leader, BlockProposal(context, ()))
+    vote = sign_vote(node, 2, VoteKind.NOTARIZE)
+    node.receive_from_peer(2, vote)
+    signer_counts = []
+    for _ in range(2):
+        node.step()
+        signer_counts.append(len(node.simplex.tally.get_signers(vote.statement)))
+    assert signer_counts == [0, 1]

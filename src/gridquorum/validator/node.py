@@ -233,7 +233,7 @@ class Node:
 
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
-        self._vote_queue.count_votes()
+        are_votes_counted = self._vote_queue.count_votes(self.voter.is_undecided)
         if self.offloader:
             self.offloader.start_jobs()
         timer = Timer(self.clock)
@@ -250,7 +250,7 @@ class Node:
                 timer.request_wake(timer.now_ms)
             self._deferral.record_step(kind, timer)
         self._shared_checks.start_jobs()
-        return timer.wake_ms
+        return timer.wake_ms if are_votes_counted else timer.now_ms
 
     def take_effects(self) -> Effects | None:
         return self._outbox.take_effects()

@@ -1,4 +1,4 @@
-"""Checks a view's notarize votes only after all input has been read.
+"""Checks a view's notarize votes after all input has been read, and after this validator's own vote.
 
 A validator that was slow to execute finds the finalization behind them, and then needs none of those checks.
 It is also the relay for whose sites the next round waits.
@@ -14,6 +14,7 @@ class VoteQueue:
         self._votes: list[Vote] = []
         # By signer. No throttle counts a queued vote's check, so a signer gets one per view.
         self._queued_views: dict[int, int] = {}
+        self._postponed_view = 0
 
     def receive(self, vote: Vote) -> None:
         view = self._simplex.view
@@ -24,6 +25,13 @@ class VoteQueue:
         else:
             self._simplex.add_vote(vote)
 
-    def count_votes(self) -> None:
+    def count_votes(self, is_own_vote_due: bool) -> bool:
+        """Return False if they wait for the next step, since they cannot complete the notarization yet."""
+        simplex = self._simplex
+        is_incomplete = 0 < len(self._votes) < simplex.committee.quorum
+        if is_own_vote_due and is_incomplete and self._postponed_view < simplex.view:
+            self._postponed_view = simplex.view
+            return False
         while self._votes:
-            self._simplex.add_vote(self._votes.pop())
+            simplex.add_vote(self._votes.pop())
+        return True

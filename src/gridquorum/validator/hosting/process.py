@@ -21,7 +21,7 @@ from gridquorum.protocol.members import Members
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store, compute_store_limits
-from gridquorum.validator.effects import Effects, Job, JobKind
+from gridquorum.validator.effects import Effects, Job
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
 from gridquorum.validator.hosting.client_links import ClientLinks
 from gridquorum.validator.hosting.health import HealthTracker
@@ -184,18 +184,18 @@ class ValidatorProcess:
         if not self.node.recovery.is_ready:
             self.client_links.close_connections()
         wake_ms = self.node.step()
-        while kinds := self._perform_effects():
-            # Input is read between a vote and the next decision, but not between an execution and its vote.
-            wake_ms = self.node.step() if JobKind.EXECUTION in kinds else 0.0
+        # Input is read after each job. A slow validator may find that the others need no vote of it.
+        if self._perform_effects():
+            wake_ms = 0.0
         if self._roster is not self.node.chain.tip.state.roster:
             self._roster = self.node.chain.tip.state.roster
             self.client_links.close_revoked_connections()
             self.peer_links.connect_committee()
         return wake_ms
 
-    def _perform_effects(self) -> list[JobKind]:
-        """Return the kinds of the jobs that have finished."""
-        kinds = []
+    def _perform_effects(self) -> bool:
+        """Return whether a job has finished."""
+        has_finished_job = False
         while effects := self.node.take_effects():
             self._send_messages(effects)
             for job in effects.jobs:
@@ -203,8 +203,8 @@ class ValidatorProcess:
                     self.workers.start_job(job, self._finish_job)
                 else:
                     self.node.finish_job(job, job.run())
-                    kinds.append(job.kind)
-        return kinds
+                    has_finished_job = True
+        return has_finished_job
 
     def _finish_job(self, job: Job, result: object) -> None:
         if self._stepper.is_running:
