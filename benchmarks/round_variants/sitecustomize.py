@@ -136,10 +136,10 @@ def collected():
     @wrap_method(Node, "receive_from_peer")
     def _(original, node, peer, message):
         if type(message) is Certificate:
-            node._deferral.record_input(node.clock.get_monotonic_ms())
+            node._deferral.record_input(True, node.clock.get_monotonic_ms())
             node.pending_certificates.append(message)
         elif type(message) is Vote and message.statement.kind != VoteKind.NULLIFY:
-            node._deferral.record_input(node.clock.get_monotonic_ms())
+            node._deferral.record_input(True, node.clock.get_monotonic_ms())
             collect(node, message)
         else:
             original(node, peer, message)

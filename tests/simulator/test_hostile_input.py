@@ -66,7 +66,7 @@ def test_mutated_peer_messages_raise_only_the_declared_errors(create_cluster):
     node, outcomes = cluster.hosts[1].node, Counter()
     for sample in samples.values():
         for message in cluster.random.choices(sample, k=MUTATION_COUNT_PER_TYPE):
-            node._catch_up._asked_peers.add(0)
+            node.catch_up._asked_peers.add(0)
             try:
                 node.receive_from_peer(
                     0, decode_union(mutate_frame(encode(message), cluster.random), messages.PeerMessage)

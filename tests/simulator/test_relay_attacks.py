@@ -2,7 +2,7 @@
 
 import pytest
 
-from gridquorum.protocol.votes import Vote, VoteKind
+from gridquorum.protocol.votes import Vote
 from gridquorum.validator.batches import pool
 from gridquorum.validator.batches.dissemination import MAX_FETCH_COUNT
 from gridquorum.validator.messages import BatchRequest, Omission
@@ -15,12 +15,9 @@ from tests.simulator.scripting import drop_messages, record_messages, run_to_hei
 
 def check_first_leader_publishes(cluster, timeout_ms=4000):
     # The clock jump would make a proposal that is under way too old for a vote.
-    own_votes = cluster.hosts[0].node.simplex.own_votes
+    leader = cluster.hosts[0].node
     wait_until(
-        cluster,
-        "no open proposal",
-        timeout_ms,
-        lambda: own_votes[VoteKind.NOTARIZE].statement.view == cluster.hosts[0].node.chain.tip.context.view,
+        cluster, "no open proposal", timeout_ms, lambda: leader.chain.height and not leader.voter.has_proposal
     )
     first_interval = cluster.start_next_interval()
     wait_until(cluster, "a schedule", timeout_ms, lambda: first_interval in cluster.ledger.schedules)

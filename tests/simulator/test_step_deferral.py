@@ -105,7 +105,8 @@ def test_slow_validator_sends_both_votes_after_one_sync(cluster, monkeypatch):
     syncs = record_calls(monkeypatch, node.store, "start_sync")
     broadcasts = record_calls(monkeypatch, host, "broadcast")
     receive(*proposals[0])
-    host.step_node()
+    while not broadcasts:
+        assert host.step_node() <= host.clock.get_monotonic_ms()
     kinds = [[vote.statement.kind for vote in votes] for votes in broadcasts]
     assert (kinds, len(syncs)) == ([[VoteKind.NOTARIZE, VoteKind.FINALIZE]], 1)
 
@@ -129,21 +130,20 @@ def test_own_vote_leaves_before_the_checks_of_earlier_ones(cluster, monkeypatch)
     broadcasts = record_calls(monkeypatch, host, "broadcast")
     for peer, message in held_messages:
         receive(peer, message)
-    assert host.step_node() <= host.clock.get_monotonic_ms()
-    assert (len(broadcasts), len(checks)) == (1, 0)
+    while not broadcasts:
+        assert host.step_node() <= host.clock.get_monotonic_ms()
+    assert not checks
     host.step_node()
     assert len(checks) == 2
 
 
-def test_votes_are_postponed_once_if_the_own_vote_never_comes(cluster):
+def test_votes_count_although_the_own_vote_never_comes(cluster):
     node = cluster.hosts[1].node
-    tip, leader = node.chain.tip, node.simplex.leader
-    context = replace(tip.context, view=node.simplex.view, parent_digest=bytes(32))
-    node.receive_from_peer(leader, BlockProposal(context, ()))
+    node.dissemination.collection.missing_sites.clear()
+    context = replace(node.chain.tip.context, view=node.simplex.view, parent_digest=bytes(32))
+    node.receive_from_peer(node.simplex.leader, BlockProposal(context, ()))
     vote = sign_vote(node, 2, VoteKind.NOTARIZE)
     node.receive_from_peer(2, vote)
-    signer_counts = []
-    for _ in range(2):
-        node.step()
-        signer_counts.append(len(node.simplex.tally.get_signers(vote.statement)))
-    assert signer_counts == [0, 1]
+    cluster.hosts[1].step_node()
+    cluster.hosts[1].step_node()
+    assert node.voter.is_undecided and node.simplex.tally.get_signers(vote.statement) == {2}

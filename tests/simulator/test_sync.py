@@ -68,7 +68,7 @@ def test_snapshot_with_any_field_altered_is_refused(create_cluster):
     fields, header = msgspec.msgpack.decode(state_bytes), finalized.block.header
 
     def receive_snapshot(block, data, compress=zstandard.compress):
-        laggard.node._catch_up._asked_peers.add(0)
+        laggard.node.catch_up._asked_peers.add(0)
         laggard.node.receive_from_peer(0, SyncResponse((block,), compress(data), (), ()))
 
     forgeries = [
@@ -89,7 +89,7 @@ def test_snapshot_with_any_field_altered_is_refused(create_cluster):
         with pytest.raises(VerificationError):
             receive_snapshot(*forgery)
     with pytest.raises(DecodeError, match="`max_size`"):
-        receive_snapshot(finalized, bytes(laggard.node.get_max_response_bytes() + 1))
+        receive_snapshot(finalized, bytes(laggard.node.catch_up.get_max_response_bytes() + 1))
     with pytest.raises(DecodeError, match="cannot be decompressed"):
         receive_snapshot(finalized, state_bytes, lambda data: zstandard.compress(data)[:-9])
     assert laggard.node.store.height == 0
@@ -156,7 +156,7 @@ def test_old_snapshot_between_blocks_of_a_later_epoch_does_not_roll_back_the_tip
     later_header = replace(header, context=replace(header.context, epoch=1, height=10**6))
     invented = replace(old, block=replace(old.block, header=later_header))
 
-    laggard.node._catch_up._asked_peers.add(0)
+    laggard.node.catch_up._asked_peers.add(0)
     with suppress(VerificationError):
         laggard.node.receive_from_peer(
             0, SyncResponse((invented, old, invented), zstandard.compress(old_state_bytes), (), ())

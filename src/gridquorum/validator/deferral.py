@@ -10,7 +10,17 @@ from math import inf
 from typing import Final
 
 from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.client_messages import ClientMessage, Submit
+from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.validator.batches.dissemination import Dissemination
+from gridquorum.validator.messages import (
+    Acknowledgement,
+    BatchMessage,
+    BlockProposal,
+    CheckReport,
+    PeerMessage,
+    Status,
+)
 from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.voter import Voter
 
@@ -34,13 +44,22 @@ class StepDeferral:
         self._full_step_ms = -inf
         self._has_input = False
 
-    def record_input(self, now_ms: float) -> None:
-        self._has_input = True
-        if now_ms + MAX_DEFERRAL_MS < self._full_step_ms:
-            self._full_step_ms = now_ms + MAX_DEFERRAL_MS
+    def record_message(self, message: PeerMessage | ClientMessage, now_ms: float) -> None:
+        """Routine messages are those of a healthy round."""
+        match message:
+            case Vote():
+                is_routine = message.statement.kind != VoteKind.NULLIFY
+            case BatchMessage() | Submit() | Acknowledgement() | CheckReport():
+                is_routine = True
+            case BlockProposal():
+                is_routine = message.context.view == self._simplex.view
+            case _:
+                is_routine = isinstance(message, Status) and message.complaint_term is None
+        self.record_input(is_routine, now_ms)
 
-    def cancel_deferral(self) -> None:
-        self._full_step_ms = -inf
+    def record_input(self, is_routine: bool, now_ms: float) -> None:
+        self._has_input = True
+        self._full_step_ms = min(self._full_step_ms, now_ms + MAX_DEFERRAL_MS if is_routine else now_ms)
 
     def choose_step(self, timer: Timer) -> StepKind:
         """A step without new input has another cause, such as a timer or a lost connection."""

@@ -5,7 +5,6 @@ again at the time that it returns. After each call the caller takes the effects 
 and the deterministic simulator drive the same class.
 """
 
-from functools import partial
 from typing import NamedTuple
 
 from gridquorum import market
@@ -14,16 +13,16 @@ from gridquorum.consensus.simplex import Simplex
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.client_messages import ClientMessage, Submit
 from gridquorum.protocol.encoding import Digest
-from gridquorum.protocol.entries import Entry, parse_entry, sign_entry
+from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import VoteEvidence
-from gridquorum.protocol.votes import Certificate, Vote, VoteKind
+from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage.store import Store
 from gridquorum.validator import messages
 from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.dissemination import Dissemination
-from gridquorum.validator.batches.relay import Relay, is_obsolete
+from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.catch_up.backfill import Backfill
 from gridquorum.validator.catch_up.serving import PeerService
 from gridquorum.validator.catch_up.sync import CatchUp
@@ -35,7 +34,8 @@ from gridquorum.validator.effects import Client, Effects, Job, Outbox
 from gridquorum.validator.executor import Executor
 from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.heartbeat import Heartbeat
-from gridquorum.validator.limits import TICK_MS, Limits, compute_max_peer_frame_bytes
+from gridquorum.validator.intake import Intake
+from gridquorum.validator.limits import Limits
 from gridquorum.validator.messages import PeerMessage
 from gridquorum.validator.peers import Peers
 from gridquorum.validator.signatures.cache import SignatureCache
@@ -49,7 +49,7 @@ from gridquorum.validator.vote_queue import VoteQueue
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
 from gridquorum.validator.voting.proposals import Proposer
 from gridquorum.validator.voting.recovery import Recovery, select_records
-from gridquorum.validator.voting.speculation import Speculator, TimeAnnouncer
+from gridquorum.validator.voting.speculation import Speculator
 from gridquorum.validator.voting.voter import Voter
 
 
@@ -110,20 +110,19 @@ class Node:
         )
         self._tags = tags = FinalityTags(index, committee.size, authenticator.compute_tags, outbox)
         self.clients = ClientService(chain, store, self.relay, tags, outbox)
-        self.vote_log = VoteLog(simplex, store, self.stage_times, tags, outbox)
+        self._intake = Intake(
+            chain, self.relay, dissemination, self.clients, self.offloader, self.stage_times, clock
+        )
+        self.vote_log = VoteLog(simplex, store, peers, self.stage_times, tags, outbox)
         self._heartbeat = Heartbeat(index, nonce, simplex, chain, store, peers, pacemaker, self.clock, outbox)
         self._vote_queue = VoteQueue(simplex)
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
-        self._time_announcer = TimeAnnouncer()
         self._speculator = Speculator(simplex, chain, executor, dissemination)
         self._peer_service = PeerService(simplex, chain, store, dissemination, limits, outbox)
-        self._catch_up = CatchUp(
-            nonce, simplex, chain, peers, pacemaker, outbox, self._commit, self.get_max_response_bytes
-        )
+        self.catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, limits, outbox, self._commit)
         self._backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
         self._key = key
         self._clock = clock
-        self._commit_count = 0
         self._absence_cutoff_ms = float("-inf")
         self._complaint_terms = range(0)
         self._term = simplex.term
@@ -137,18 +136,6 @@ class Node:
             self.chain.height, simplex.view, simplex.leader, simplex.is_voting, is_serving, peer_count
         )
 
-    def get_max_response_bytes(self) -> int:
-        """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
-        ahead = self.peers.list_ahead(self.chain.height + messages.MAX_SYNC_DIGEST_COUNT)
-        if len(ahead) > self.committee.max_faulty:
-            # Sites may have joined meanwhile. One of the f + 1 highest claims is honest.
-            statuses = (self.peers.by_index[peer].status for peer in ahead)
-            site_counts = sorted(status.site_count if status else 0 for status in statuses)
-            return compute_max_peer_frame_bytes(
-                max(site_counts[-1 - self.committee.max_faulty], len(self.roster.sites))
-            )
-        return (messages.MAX_SYNC_DIGEST_COUNT + 2) * self.limits.max_block_bytes
-
     def connect_peer(self, peer: int) -> None:
         self.peers.by_index[peer].is_connected = True
         self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()
@@ -161,9 +148,7 @@ class Node:
     def receive_from_peer(self, peer: int, message: PeerMessage) -> None:
         """Raises DecodeError or VerificationError for a message that no honest validator sends."""
         self.peers.by_index[peer].heard_ms = now_ms = self._clock.get_monotonic_ms()
-        self._deferral.record_input(now_ms)
-        if not self._is_routine(message):
-            self._deferral.cancel_deferral()
+        self._deferral.record_message(message, now_ms)
         pool = self.dissemination.pool
         match message:
             case Vote():
@@ -171,11 +156,9 @@ class Node:
                     self.peers.record_vote(peer, message.statement)
                     self._vote_queue.receive(self._tags.take_tags(message))
             case Certificate():
-                self._catch_up.receive_certificate(peer, message)
-            case messages.BatchMessage() if self.offloader and message.batch.relay == peer:
-                self.offloader.add_batch(message, partial(self._receive_batch, peer, message))
+                self.catch_up.receive_certificate(peer, message)
             case messages.BatchMessage():
-                self._receive_batch(peer, message)
+                self._intake.receive_batch(peer, message)
             case messages.Acknowledgement():
                 pool.acknowledgements.add(peer, pool.select_unincluded(message.digests))
             case messages.BlockProposal():
@@ -194,46 +177,38 @@ class Node:
             case messages.Greeting():
                 self.recovery.receive_greeting(peer, message)
             case messages.SyncResponse():
-                skipped_count = self.chain.height - self._commit_count
-                self._catch_up.receive(peer, message)
+                skipped_count = self.chain.height - self._intake.block_count
+                self.catch_up.receive(peer, message)
                 self._backfill.record_sync_response(peer, message, now_ms)
-                if self.chain.height - self._commit_count > skipped_count:
+                if self.chain.height - self._intake.block_count > skipped_count:
                     self.relay.record_snapshot()
                 self._follow_roster()
                 self.recovery.check_votes()
             case messages.HistoryResponse():
                 self._backfill.receive(peer, message)
             case _:
-                is_served = self._peer_service.serve(peer, message, self._get_tick(now_ms))
+                is_served = self._peer_service.serve(peer, message, self._intake.get_tick(now_ms))
                 if is_served and isinstance(message, messages.SyncRequest):
                     self.peers.by_index[peer].fetched_ms = now_ms
 
     def receive_from_client(self, client: Client, message: ClientMessage) -> None:
         """The caller admits clients only while get_status().is_serving holds."""
-        now_ms = self._clock.get_monotonic_ms()
-        self._deferral.record_input(now_ms)
+        self._deferral.record_message(message, self._clock.get_monotonic_ms())
         self.clients.receive(client, message)
-        if not isinstance(message, Submit):
-            self._deferral.cancel_deferral()
-            return
-        entry, size_bytes = parse_entry(message.entry), len(message.entry) + len(message.authenticator)
-        if not message.needs_receipt and is_obsolete(entry, self.chain.tip.state):
-            return
-        submit = partial(self._submit_entry, client, entry, message)
-        if self.offloader is None:
-            submit()
-        elif not self.offloader.try_add_entry(client.remote_key, entry, size_bytes, submit):
-            self.clients.refuse_entry(client, entry.digest)
+        if isinstance(message, Submit):
+            self._intake.receive_entry(client, message)
 
     def finish_job(self, job: Job, result: object) -> None:
-        self._deferral.record_input(self._clock.get_monotonic_ms())
         job.finish(result)
-        if self.vote_log.has_unsynced_votes or self.simplex.term != self._term:
-            self._deferral.cancel_deferral()
+        is_routine = not self.vote_log.has_unsynced_votes and self.simplex.term == self._term
+        self._deferral.record_input(is_routine, self._clock.get_monotonic_ms())
 
     def step(self) -> float:
         """Act on all input so far, and return the monotonic time in ms at which to be called again."""
-        are_votes_counted = self._vote_queue.count_votes(self.voter.is_undecided)
+        queue, collection = self._vote_queue, self.dissemination.collection
+        is_own_vote_due = queue and collection and not collection.missing_sites and self.voter.is_undecided
+        if not is_own_vote_due or len(queue) >= self.committee.quorum:
+            queue.count_votes()
         if self.offloader:
             self.offloader.start_jobs()
         timer = Timer(self.clock)
@@ -241,7 +216,7 @@ class Node:
         if kind is StepKind.FULL:
             self._take_full_step(timer)
             self._deferral.record_step(kind, timer)
-        elif kind is StepKind.ADVANCE or self._publish_batch(timer):
+        elif kind is StepKind.ADVANCE or self._intake.publish_batch(timer):
             height = self.chain.height
             self._advance_block(timer)
             self._log_output(timer)
@@ -250,33 +225,15 @@ class Node:
                 timer.request_wake(timer.now_ms)
             self._deferral.record_step(kind, timer)
         self._shared_checks.start_jobs()
-        return timer.wake_ms if are_votes_counted else timer.now_ms
+        if not queue:
+            return timer.wake_ms
+        # Without an execution or a sync, the own vote may depend on the others'.
+        if not self._outbox.has_effects:
+            queue.count_votes()
+        return timer.now_ms
 
     def take_effects(self) -> Effects | None:
         return self._outbox.take_effects()
-
-    def _is_routine(self, message: PeerMessage) -> bool:
-        """Whether `message` is one of a healthy round."""
-        match message:
-            case Vote():
-                return message.statement.kind != VoteKind.NULLIFY
-            case messages.BatchMessage() | messages.Acknowledgement() | messages.CheckReport():
-                return True
-            case messages.BlockProposal():
-                return message.context.view == self.simplex.view
-        return isinstance(message, messages.Status) and message.complaint_term is None
-
-    def _receive_batch(self, peer: int, message: messages.BatchMessage) -> None:
-        now_ms = self._clock.get_monotonic_ms()
-        self.dissemination.receive(peer, message, now_ms, self._get_tick(now_ms))
-
-    def _submit_entry(self, client: Client, entry: Entry, message: Submit) -> None:
-        now_ms, state = self._clock.get_monotonic_ms(), self.chain.tip.state
-        tick = self._get_tick(now_ms)
-        if not self.relay.submit(entry, client.remote_key, state, now_ms, tick, message.authenticator):
-            self.clients.refuse_entry(client, entry.digest)
-        elif message.needs_receipt:
-            self.clients.await_receipt(client, entry.digest)
 
     def _advance_block(self, timer: Timer) -> None:
         if self.dissemination.has_fetched_batches:
@@ -288,8 +245,8 @@ class Node:
         if self.simplex.term != self._term:
             self._start_term(timer)
         if entry := self.recovery.take_rejoin_entry(timer):
-            self._submit_own_entry(entry)
-        self._publish_batch(timer)
+            self._intake.submit_own_entry(entry)
+        self._intake.publish_batch(timer)
         if self.recovery.is_ready:
             self.dissemination.acknowledge(self.simplex.leader, timer)
         if self.simplex.leader == self.index:
@@ -318,7 +275,7 @@ class Node:
             return
         # What seems to be lacking may be the result of a running job.
         if not (self.executor.is_busy or self.vote_log.is_syncing):
-            self._catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
+            self.catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
             self._backfill.step(timer)
         self.clients.step(self.peers.find_failing_relays(self._absence_cutoff_ms), timer)
@@ -351,7 +308,7 @@ class Node:
             work_ms = self.stage_times.finish_block(blocks[-1].context.closes_round)
             self.leader_monitor.record_blocks([executed.block for executed in blocks], work_ms, now_ms)
         for executed in blocks:
-            self._commit_count += 1
+            self._intake.block_count += 1
             context, batches = executed.context, executed.block.batches
             # A term's first block is empty if its parent was not finalized.
             is_leaders_choice = context.view >= self.committee.get_term_start(self._term) + (not batches)
@@ -389,16 +346,9 @@ class Node:
         self.proposer.term_start_ms = timer.now_ms
         self.chain.discard_abandoned(self.simplex.notarizations)
 
-    def _publish_batch(self, timer: Timer) -> bool:
-        if batch := self.relay.take_batch(self.dissemination.collection, timer, self._get_tick(timer.now_ms)):
-            self.stage_times.mark(Stage.BATCH)
-            self.dissemination.publish(batch, timer.now_ms)
-        return batch is not None
-
     def _lead(self, timer: Timer) -> None:
         self.dissemination.fetch_omitted(self.pacemaker.timeout_ms / 2, timer)
         if proposal := self.proposer.create_proposal(timer):
-            proposal = self._time_announcer.set_times(proposal, timer.time_ms, self.chain.tip.context.time_ms)
             self._outbox.broadcast(proposal)
             self.stage_times.mark(Stage.PROPOSAL)
             self.voter.receive(self.index, proposal, timer.now_ms)
@@ -420,9 +370,6 @@ class Node:
         if output.votes:
             self._heartbeat.record_vote(timer.now_ms)
         self.vote_log.append_output(output, self._clock.get_monotonic_ms())
-        for peer in self.peers.list_fetching(timer.now_ms) if output.certificates else ():
-            for certificate in output.certificates:
-                self._outbox.send(peer, certificate)
         for first, second in output.conflicts:
             self._accuse(first, second)
             timer.request_wake(timer.now_ms)
@@ -432,13 +379,9 @@ class Node:
             self.voter.faulty_term = self.simplex.term
         if first.signer not in self._accused_validators:
             self._accused_validators.add(first.signer)
-            self._submit_own_entry(
+            self._intake.submit_own_entry(
                 sign_entry(VoteEvidence(first, second), self._key, self.committee.district)
             )
-
-    def _submit_own_entry(self, entry: Entry) -> None:
-        now_ms = self._clock.get_monotonic_ms()
-        self.relay.submit(entry, self._key.public_key, self.chain.tip.state, now_ms, self._get_tick(now_ms))
 
     def _update_complaint(self, timer: Timer) -> None:
         self.pacemaker.record_pending_work(self.stage_times.work_ms)
@@ -446,6 +389,3 @@ class Node:
             self.voter.faulty_term, self.store.voting_floor, timer
         )
         self.simplex.set_complaint(self.index, self._complaint_terms)
-
-    def _get_tick(self, now_ms: float) -> float:
-        return self._commit_count + now_ms / TICK_MS

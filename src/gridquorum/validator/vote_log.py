@@ -7,17 +7,25 @@ from gridquorum.protocol.votes import Vote, VoteKind
 from gridquorum.storage.store import Store
 from gridquorum.validator.effects import JobKind, Outbox
 from gridquorum.validator.finality_tags import FinalityTags
+from gridquorum.validator.peers import Peers
 from gridquorum.validator.stages import Stage, StageTimes, Work
 
 
 class VoteLog:
     def __init__(
-        self, simplex: Simplex, store: Store, stage_times: StageTimes, tags: FinalityTags, outbox: Outbox
+        self,
+        simplex: Simplex,
+        store: Store,
+        peers: Peers,
+        stage_times: StageTimes,
+        tags: FinalityTags,
+        outbox: Outbox,
     ) -> None:
         self.durable_term = simplex.term
         self.is_syncing = False
         self._simplex = simplex
         self._store = store
+        self._peers = peers
         self._stage_times = stage_times
         self._tags = tags
         self._outbox = outbox
@@ -31,6 +39,8 @@ class VoteLog:
     def append_output(self, output: Output, now_ms: float) -> None:
         for certificate in output.certificates:
             self._store.append(certificate)
+            for peer in self._peers.list_fetching(now_ms):
+                self._outbox.send(peer, certificate)
         for vote in output.votes:
             self._store.append(vote)
         self._unsynced_votes += output.votes

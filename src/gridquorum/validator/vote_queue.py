@@ -14,7 +14,6 @@ class VoteQueue:
         self._votes: list[Vote] = []
         # By signer. No throttle counts a queued vote's check, so a signer gets one per view.
         self._queued_views: dict[int, int] = {}
-        self._postponed_view = 0
 
     def receive(self, vote: Vote) -> None:
         view = self._simplex.view
@@ -25,13 +24,9 @@ class VoteQueue:
         else:
             self._simplex.add_vote(vote)
 
-    def count_votes(self, is_own_vote_due: bool) -> bool:
-        """Return False if they wait for the next step, since they cannot complete the notarization yet."""
-        simplex = self._simplex
-        is_incomplete = 0 < len(self._votes) < simplex.committee.quorum
-        if is_own_vote_due and is_incomplete and self._postponed_view < simplex.view:
-            self._postponed_view = simplex.view
-            return False
+    def __len__(self) -> int:
+        return len(self._votes)
+
+    def count_votes(self) -> None:
         while self._votes:
-            simplex.add_vote(self._votes.pop())
-        return True
+            self._simplex.add_vote(self._votes.pop())

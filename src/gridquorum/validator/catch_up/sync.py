@@ -14,6 +14,7 @@ from gridquorum.validator.catch_up import verification
 from gridquorum.validator.catch_up.peer_rotation import PeerRotation
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.effects import Outbox
+from gridquorum.validator.limits import Limits, compute_max_peer_frame_bytes
 from gridquorum.validator.messages import (
     MAX_SYNC_CERTIFICATE_COUNT,
     MAX_SYNC_DIGEST_COUNT,
@@ -37,9 +38,9 @@ class CatchUp:
         chain: Chain,
         peers: Peers,
         pacemaker: Pacemaker,
+        limits: Limits,
         outbox: Outbox,
         commit: Callable[[Certificate], None],
-        get_max_snapshot_bytes: Callable[[], int],
     ) -> None:
         self._simplex = simplex
         self._chain = chain
@@ -47,7 +48,7 @@ class CatchUp:
         self._pacemaker = pacemaker
         self._outbox = outbox
         self._commit = commit
-        self._get_max_snapshot_bytes = get_max_snapshot_bytes
+        self._limits = limits
         self._rotation = PeerRotation(nonce, simplex.committee)
         self._position = (0, 0)
         self._lacking_since_ms: float | None = None
@@ -64,6 +65,18 @@ class CatchUp:
     @property
     def _is_behind(self) -> bool:
         return self._simplex.finalized != self._chain.tip_id
+
+    def get_max_response_bytes(self) -> int:
+        """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
+        max_faulty = self._simplex.committee.max_faulty
+        ahead = self._peers.list_ahead(self._chain.height + MAX_SYNC_DIGEST_COUNT)
+        if len(ahead) <= max_faulty:
+            return (MAX_SYNC_DIGEST_COUNT + 2) * self._limits.max_block_bytes
+        # Sites may have joined meanwhile. One of the f + 1 highest claims is honest.
+        statuses = (self._peers.by_index[peer].status for peer in ahead)
+        site_counts = sorted(status.site_count if status else 0 for status in statuses)
+        own_count = len(self._chain.tip.state.roster.sites)
+        return compute_max_peer_frame_bytes(max(site_counts[-1 - max_faulty], own_count))
 
     def step(self, is_lacking_ancestry: bool, has_proposal: bool, timer: Timer) -> None:
         simplex, pacemaker, down_peers = self._simplex, self._pacemaker, self._peers.down_indexes
@@ -164,7 +177,7 @@ class CatchUp:
         if is_jump and snapshot is not None:
             if not all(finalized.matches_header() for finalized in blocks):
                 raise VerificationError(f"a document from height {first_height} on is invalid")
-            self._chain.install_snapshot(blocks, decompress_state(snapshot, self._get_max_snapshot_bytes()))
+            self._chain.install_snapshot(blocks, decompress_state(snapshot, self.get_max_response_bytes()))
         for finalized in blocks:
             self._chain.add_block(finalized.block)
             context = finalized.block.header.context

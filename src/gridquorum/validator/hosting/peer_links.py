@@ -158,7 +158,7 @@ class PeerLinks:
     def _set_owed_count(self, peer: int, count: int) -> None:
         self._owed_response_counts[peer] = count
         if connection := self.connections.get(peer):
-            max_bytes = self._node.get_max_response_bytes()
+            max_bytes = self._node.catch_up.get_max_response_bytes()
             connection.max_frame_size = max_bytes if count else MAX_UNREQUESTED_FRAME_BYTES
 
 

@@ -14,7 +14,7 @@ class Stepper:
         self._step = step
         self._clock = clock
         self._is_step_queued = False
-        # What the last step has returned, and when the timer fires. Most steps leave an earlier timer running.
+        # What the last step has returned, and when the timer fires. A step leaves an earlier timer running.
         self._wake_ms = self._timer_ms = inf
         self._wake_handle: asyncio.TimerHandle | None = None
 

@@ -19,6 +19,7 @@ from gridquorum.validator.batches.pool import PooledBatch
 from gridquorum.validator.chain import Chain
 from gridquorum.validator.messages import BlockProposal
 from gridquorum.validator.timer import Timer
+from gridquorum.validator.voting.speculation import TimeAnnouncer
 
 # Blocks that may come faster than IDLE_BLOCK_INTERVAL_MS.
 IDLE_BLOCK_BURST: Final = 8
@@ -51,6 +52,7 @@ class Proposer:
         self._dissemination = dissemination
         self._pacemaker = pacemaker
         self._proposed_view = 0
+        self._time_announcer = TimeAnnouncer()
         self._spacing = IdleSpacing(IDLE_BLOCK_INTERVAL_MS)
         self._idle_since_ms: float | None = None
 
@@ -99,7 +101,8 @@ class Proposer:
             max(timer.time_ms, parent.context.time_ms + 1),
             closes_round=parent is self._chain.tip and self._dissemination.collection is not None,
         )
-        return BlockProposal(context, tuple(pooled.batch.digest for pooled in batches))
+        proposal = BlockProposal(context, tuple(pooled.batch.digest for pooled in batches))
+        return self._time_announcer.set_times(proposal, timer.time_ms, self._chain.tip.context.time_ms)
 
     def _select_due_batches(self, timer: Timer) -> list[PooledBatch] | None:
         dissemination, collection = self._dissemination, self._dissemination.collection
