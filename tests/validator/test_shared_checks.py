@@ -1,129 +1,117 @@
 """Validators divide the checks of the standing bids, and f of them cannot make a forged bid pass."""
 
-import os
-from dataclasses import replace
+from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from gridquorum import market
 from gridquorum.protocol.blocks import Batch
-from gridquorum.protocol.entries import parse_entry
-from gridquorum.protocol.entry_table import check_signatures
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.entry_table import EntryTable
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.effects import Outbox
-from gridquorum.validator.signatures import cache
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.signatures.shared_checks import SharedChecks
-from tests.market.test_active_sets import ALL_SITES, SITE_COUNT, create_district, run_rounds
 
-VALIDATOR_COUNT, MAX_FAULTY, BATCH_ENTRY_COUNT = 7, 2, 4
+DISTRICT, KEY = bytes(32), SigningKey(bytes(32))
+VALIDATOR_COUNT, MAX_FAULTY, SITE_COUNT, BATCH_ENTRY_COUNT = 7, 2, 56, 4
+SHARE_ENTRY_COUNT = SITE_COUNT * (MAX_FAULTY + 1) // VALIDATOR_COUNT
+
+
+def create_batches(round_number, forger=None):
+    bids = [
+        sign_entry(Bid(site, 1, round_number, bytes(768)), KEY, DISTRICT).data for site in range(SITE_COUNT)
+    ]
+    if forger is not None:
+        bids[forger] = bids[forger][:40] + bytes(8) + bids[forger][48:]
+    starts = range(0, SITE_COUNT, BATCH_ENTRY_COUNT)
+    return [Batch(0, start, tuple(bids[start : start + BATCH_ENTRY_COUNT])) for start in starts]
 
 
 class Validators:
-    """The first `faulty_count` check nothing, and may report every batch."""
+    """The honest ones, in a solve whose first round is open."""
 
-    def __init__(self, district, monkeypatch, faulty_count, is_lying, worker_count):
-        fingerprint, self._execute_block = district.genesis.fingerprint, market.execute_block
-        committee = Committee(fingerprint, 0, (None,) * VALIDATOR_COUNT, 4096)
-        self.padding = []
-        self.liars = range(faulty_count if is_lying else 0)
-        self.caches = {
-            i: SignatureCache(fingerprint, SITE_COUNT) for i in range(faulty_count, VALIDATOR_COUNT)
-        }
-        self.outboxes = {index: Outbox() for index in self.caches}
+    def __init__(self, faulty_count, worker_count):
+        committee = Committee(DISTRICT, 0, (None,) * VALIDATOR_COUNT, 4096)
+        indexes = range(faulty_count, VALIDATOR_COUNT)
+        self.caches = {index: SignatureCache(DISTRICT, 10 * SITE_COUNT) for index in indexes}
+        self.outboxes = {index: Outbox() for index in indexes}
         self.checks = {
             index: SharedChecks(committee, index, self.caches[index], worker_count, self.outboxes[index])
-            for index in self.caches
+            for index in indexes
         }
-        # Per validator: the checks after each block, and in each publishing one that follows an active round.
-        self.ahead_counts, self.publishing_counts, self._count = [], [], 0
-        for checks in self.checks.values():
-            checks.record_block((), district.state)
-        monkeypatch.setattr(cache, "check_signatures", self._count_checks)
-        monkeypatch.setattr(market, "execute_block", self.execute_block)
+        self.finalize_block([], awaited_count=SITE_COUNT, is_closing=False)
 
-    def execute_block(self, state, block):
-        expected, self._count = self._execute_block(state, block), 0
-        for item in self.caches.values():
-            transition = self._execute_block(state, replace(block, check_signatures=item.check_signatures))
-            assert transition.state_root == expected.state_root, "the result differs"
-        if expected.outcome.solve_end and market.find_standing_round(state):
-            self.publishing_counts.append(self._count / len(self.caches))
-        self._count = 0
-        data = [entry.data for entry in block.entries] + self.padding
-        starts = range(0, len(data), BATCH_ENTRY_COUNT)
-        batches = [Batch(0, start, tuple(data[start : start + BATCH_ENTRY_COUNT])) for start in starts]
-        for liar in self.liars:
-            self._broadcast(liar, [batch.digest for batch in batches] * 2)
+    def finalize_block(self, batches=(), awaited_count=4, is_closing=True):
+        """Return how many bids each validator has checked after it."""
+        solve = SimpleNamespace(is_closing=is_closing, awaited_sites=range(awaited_count))
+        state, counts = SimpleNamespace(solve=solve, roster=SimpleNamespace(sites=range(SITE_COUNT))), []
         for checks in self.checks.values():
-            checks.record_block(batches, expected.state)
+            checks.record_block(batches, state)
             checks.start_jobs()
         for index, outbox in self.outboxes.items():
+            counts.append(0)
             while effects := outbox.take_effects():
                 for job in effects.jobs:
+                    counts[-1] += BATCH_ENTRY_COUNT * len(job.run.args[0])
                     job.finish(job.run())
                 for _, (report,) in effects.peer_messages:
-                    self._broadcast(index, report.digests)
-        self.ahead_counts.append(self._count / len(self.caches))
-        return expected
+                    self.broadcast_report(index, report.digests)
+        return counts
 
-    def _broadcast(self, sender, digests):
+    def broadcast_report(self, sender, digests):
         for index, checks in self.checks.items():
             if index != sender:
                 checks.receive_report(sender, digests)
 
-    def _count_checks(self, table, indexes, fingerprint):
-        self._count += len(indexes)
-        return check_signatures(table, indexes, fingerprint)
+    def check_for_publication(self, batches):
+        """Return the most checks that are left, and the sites that all validators find invalid."""
+        table, indexes = EntryTable.concatenate([batch.table for batch in batches]), np.arange(SITE_COUNT)
+        count = max(cache.count_unchecked(table, indexes) for cache in self.caches.values())
+        (forgers,) = {
+            tuple(indexes[~cache.check_signatures(table, indexes)]) for cache in self.caches.values()
+        }
+        return count, forgers
 
 
-def run_solves(district, create_entries=None):
-    """A solve that ends in a full round has no standing bids, so several are run."""
-    for shift_w in (0, 1000, -3000, 5000):
-        district.demand_w[:, 0, :8] += shift_w
-        assert district.run_solve(create_entries).failure is None
-        yield [site for site, row in enumerate(district.get_rows()) if row.round == 0]
+@pytest.fixture(autouse=True)
+def read_open_round_from_solve(monkeypatch):
+    monkeypatch.setattr(market, "get_open_round", lambda state: state.solve)
 
 
-def test_publishing_block_checks_few_bids_although_each_validator_has_checked_only_its_share(monkeypatch):
-    district = create_district()
-    validators = Validators(district, monkeypatch, faulty_count=0, is_lying=False, worker_count=0)
-    assert not any(run_solves(district))
-    assert max(validators.publishing_counts) < SITE_COUNT / 2
-    assert max(validators.ahead_counts) == pytest.approx(SITE_COUNT * (MAX_FAULTY + 1) / VALIDATOR_COUNT)
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_each_validator_checks_only_its_share_and_only_once_the_solve_is_closing(worker_count):
+    validators, batches = Validators(0, worker_count), create_batches(1)
+    assert not any(validators.finalize_block(batches, is_closing=False))
+    assert set(validators.finalize_block()) == {SHARE_ENTRY_COUNT}
+    assert not any(validators.finalize_block())
+    assert validators.check_for_publication(batches) == (0, ())
 
 
-def test_padded_blocks_add_few_checks_and_none_after_an_active_round(monkeypatch):
-    district = create_district()
-    validators = Validators(district, monkeypatch, faulty_count=0, is_lying=False, worker_count=0)
-    validators.padding = [
-        entry.data[:40] + os.urandom(8) + entry.data[48:] for entry in district.create_bids() * 5
-    ]
-    asked_sets = run_rounds(district, district.create_bids)
-    full_round_count = asked_sets.count(ALL_SITES)
-    assert 0 < sum(validators.ahead_counts) <= full_round_count * (2 * SITE_COUNT // 3 + BATCH_ENTRY_COUNT)
+def test_workers_take_on_the_shares_of_silent_validators():
+    validators, batches = Validators(MAX_FAULTY, worker_count=2), create_batches(1)
+    validators.finalize_block(batches)
+    assert any(validators.finalize_block())
+    assert validators.check_for_publication(batches) == (0, ())
 
 
-@pytest.mark.parametrize(("is_lying", "worker_count"), [(True, 0), (True, 2), (False, 2)])
-def test_faulty_validators_change_no_result(monkeypatch, is_lying, worker_count):
-    district, forger = create_district(), SITE_COUNT - 2
-    validators = Validators(district, monkeypatch, MAX_FAULTY, is_lying, worker_count)
-
-    def create_entries():
-        return [
-            parse_entry(entry.data[:40] + bytes([entry.data[40] ^ 1]) + entry.data[41:])
-            if entry.payload.site == forger
-            else entry
-            for entry in district.create_bids()
-        ]
-
-    assert not any(run_solves(district))
-    if worker_count:
-        assert max(validators.publishing_counts) < SITE_COUNT / 2
-    assert all(held_sites == [forger] for held_sites in run_solves(district, create_entries))
+@pytest.mark.parametrize("worker_count", [0, 2])
+@pytest.mark.parametrize(("liar_count", "expected_forgers"), [(MAX_FAULTY, (9,)), (MAX_FAULTY + 1, ())])
+def test_forged_bid_passes_only_if_over_f_validators_lie(worker_count, liar_count, expected_forgers):
+    validators, batches = Validators(liar_count, worker_count), create_batches(1, forger=9)
+    for liar in [*range(liar_count)] * 2:
+        validators.broadcast_report(liar, [batch.digest for batch in batches])
+    validators.finalize_block(batches)
+    validators.finalize_block()
+    assert validators.check_for_publication(batches)[1] == expected_forgers
 
 
-def test_one_more_lying_validator_would_change_the_result(monkeypatch):
-    monkeypatch.setitem(globals(), "MAX_FAULTY", MAX_FAULTY + 1)
-    with pytest.raises(AssertionError, match="the result differs"):
-        test_faulty_validators_change_no_result(monkeypatch, True, 0)
+def test_padded_blocks_add_few_checks_and_none_after_an_active_round():
+    validators = Validators(0, worker_count=0)
+    for first_round, max_count in ((1, 2 * SITE_COUNT // 3 + BATCH_ENTRY_COUNT), (10, 0)):
+        batches = [batch for number in range(5) for batch in create_batches(first_round + number)]
+        assert max(validators.finalize_block(batches)) <= max_count
+        assert not any(validators.finalize_block())

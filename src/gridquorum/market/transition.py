@@ -38,7 +38,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.merkle import Document, Inclusion
 from gridquorum.protocol.outcome import DocumentKind, Outcome, Reason
-from gridquorum.protocol.payloads import Bid, RoundId
+from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.rules import RULES_VERSION
 
 
@@ -111,15 +111,6 @@ def get_missed_round_counts(state: State) -> dict[int, int]:
     counts = solve.round - 1 - np.maximum(participation.heard_rounds, participation.skipped_rounds)
     sites = np.flatnonzero(counts > 0)
     return dict(zip(sites.tolist(), counts[sites].tolist(), strict=True))
-
-
-def find_standing_round(state: State) -> RoundId | None:
-    """In an active round, return the latest round whose answers stand, if they may well be published."""
-    if (solve := state.solve) is None or solve.standing is None:
-        return None
-    number = int(np.delete(solve.bids.accepted_rounds, solve.bids.sites).max(initial=0))
-    # Another full round nearly always follows the first.
-    return (solve.number, number) if number > 1 or solve.is_closing else None
 
 
 def get_due_time_ms(state: State) -> int:

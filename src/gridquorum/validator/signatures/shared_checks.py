@@ -1,7 +1,7 @@
 """Divides among the validators the signature checks of the bids that a solve will probably publish.
 
 The block that publishes a schedule checks the signature of every row's bid. Most of those bids are in the
-block of the last full round. During the active rounds that follow it, each of its batches is checked by f + 1
+block of the last full round. While active rounds close the solve, each of its batches is checked by f + 1
 validators, who tell everyone. One of any f + 1 is honest, so the others then cache its bids as valid.
 
 Nobody waits for a report. The publishing block checks whatever is not cached, so a silent validator costs the
@@ -46,12 +46,13 @@ class SharedChecks:
         # The batches whose bids are not known to be valid; and those that this validator is yet to check.
         self._unproven: dict[Digest, Batch] = {}
         self._unchecked: dict[Digest, Batch] = {}
+        # Other validators' shares, which workers take on if they are unproven a block after the own share.
+        self._reserve: dict[Digest, Batch] = {}
         self._is_due = False
 
     def record_block(self, batches: Sequence[Batch], state: market.State) -> None:
         """`state` is the finalized block's."""
         self._reports.record_block(())
-        self._is_due = market.find_standing_round(state) is not None
         site_count, open_round = len(state.roster.sites), market.get_open_round(state)
         if open_round is None:
             self._select_batches(())
@@ -59,6 +60,11 @@ class SharedChecks:
             self._select_batches(batches)
             self._entry_budget = site_count if self._worker_count else 2 * site_count // 3
         self._awaited_count = len(open_round.awaited_sites) if open_round else 0
+        # Before closing, another full round is likely to replace those bids.
+        is_closing = state.solve is not None and state.solve.is_closing
+        self._is_due = is_closing and 2 * self._awaited_count <= site_count
+        if self._worker_count and not self._unchecked and not self._job_count:
+            self._unchecked, self._reserve = self._reserve, {}
 
     def receive_report(self, sender: int, digests: Sequence[Digest]) -> None:
         self._reports.add(sender, digests)
@@ -81,9 +87,11 @@ class SharedChecks:
         """Batch `i` has the f + 1 validators from i (f + 1) on, and then their successors."""
         share_count, size = self._committee.max_faulty + 1, self._committee.size
         ranks = [(self._index - number * share_count) % size for number in range(len(batches))]
-        numbers = [number for number, rank in enumerate(ranks) if rank < share_count or self._worker_count]
-        numbers.sort(key=lambda number: max(ranks[number], share_count - 1))
-        self._unchecked = {batches[number].digest: batches[number] for number in numbers}
+        self._unchecked = {
+            batch.digest: batch for batch, rank in zip(batches, ranks, strict=True) if rank < share_count
+        }
+        numbers = sorted(range(len(batches)), key=ranks.__getitem__)[len(self._unchecked) :]
+        self._reserve = {batches[number].digest: batches[number] for number in numbers}
         self._unproven = {batch.digest: batch for batch in batches}
         self._accept_batches(list(self._unproven))
 
@@ -91,6 +99,7 @@ class SharedChecks:
         for digest in digests:
             if digest in self._reports.attested and (batch := self._unproven.pop(digest, None)):
                 self._unchecked.pop(digest, None)
+                self._reserve.pop(digest, None)
                 bid_digests = batch.table.list_digests(batch.remove_forged(batch.table.find_kind(BID)))
                 self._cache.add_results(bid_digests, repeat(True, len(bid_digests)))
 
