@@ -8,7 +8,6 @@ from functools import partial
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.client_messages import Submit
 from gridquorum.protocol.entries import Entry, parse_entry
-from gridquorum.validator.batches.authentication import TagCheck
 from gridquorum.validator.batches.dissemination import Dissemination
 from gridquorum.validator.batches.relay import Relay, is_obsolete
 from gridquorum.validator.chain import Chain
@@ -82,6 +81,6 @@ class Intake:
         elif message.needs_receipt:
             self._clients.await_receipt(client, entry.digest)
 
-    def _add_batch(self, peer: int, message: BatchMessage, tag_check: TagCheck | None = None) -> None:
+    def _add_batch(self, peer: int, message: BatchMessage) -> None:
         now_ms = self._clock.get_monotonic_ms()
-        self._dissemination.receive(peer, message, now_ms, self.get_tick(now_ms), tag_check)
+        self._dissemination.receive(peer, message, now_ms, self.get_tick(now_ms))

@@ -23,7 +23,7 @@ from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.payloads import RoundId
 from gridquorum.protocol.votes import Committee
-from gridquorum.validator.batches.authentication import BatchAuthenticator, TagCheck
+from gridquorum.validator.batches.authentication import BatchAuthenticator
 from gridquorum.validator.batches.collection import Collection
 from gridquorum.validator.batches.pool import (
     MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
@@ -110,15 +110,7 @@ class Dissemination:
         bidders = self._authenticator.check_tags(relayed.batch, b"").bidders
         self._add(relayed.batch, self._index, True, bidders, now_ms)
 
-    def receive(
-        self,
-        sender: int,
-        message: BatchMessage,
-        now_ms: float,
-        tick: float,
-        tag_check: TagCheck | None = None,
-    ) -> None:
-        """`tag_check` is that of `message`, if a worker has made it."""
+    def receive(self, sender: int, message: BatchMessage, now_ms: float, tick: float) -> None:
         budget = self._budgets[sender]
         has_budget = budget.has_credit(tick)
         if not (has_budget or self._request_times_ms):
@@ -131,7 +123,7 @@ class Dissemination:
         if is_requested:
             self._fetched_messages[batch.digest] = (message, is_pushed)
         elif is_pushed and not self.pool.is_known(batch.digest):
-            self._authenticate(message, sender, is_pushed, now_ms, tag_check)
+            self._authenticate(message, sender, is_pushed, now_ms)
 
     def add_fetched(self, now_ms: float) -> None:
         """Check fetched batches as this validator's own work.
@@ -325,15 +317,10 @@ class Dissemination:
         return due_digests
 
     def _authenticate(
-        self,
-        message: BatchMessage,
-        source: int | None,
-        is_pushed: bool,
-        now_ms: float,
-        tag_check: TagCheck | None = None,
+        self, message: BatchMessage, source: int | None, is_pushed: bool, now_ms: float
     ) -> None:
         batch = message.batch
-        bidders, untagged_indexes = tag_check or self._authenticator.check_tags(batch, message.tags)
+        bidders, untagged_indexes = self._authenticator.check_tags(batch, message.tags)
         was_authentic = batch.digest in self._authentic_digests.get(batch.relay, ())
         is_authentic = was_authentic or self._authenticator.is_authentic(batch, untagged_indexes)
         if is_authentic and is_pushed:

@@ -1,4 +1,4 @@
-"""Holds input back until workers have parsed it, or have put its signatures into the cache."""
+"""Holds input back until workers have put its signatures into the cache."""
 
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Hashable
@@ -18,7 +18,7 @@ MAX_JOB_ENTRY_COUNT: Final = 128
 
 class Input(NamedTuple, Generic[T]):
     sender: Hashable
-    # What `check` gets. `deliver` repeats whatever part of that work is missing.
+    # Those whose signatures `deliver` will look up.
     entries: T
     entry_count: int
     size_bytes: int
@@ -34,17 +34,10 @@ class _Job(Generic[T]):
 class CheckQueue(Generic[T]):
     """Senders take turns. The input of one stays in order, because a meter's readings must."""
 
-    def __init__(
-        self,
-        check: Callable[[list[T]], object],
-        worker_count: int,
-        outbox: Outbox,
-        max_entry_count: int = MAX_JOB_ENTRY_COUNT,
-    ) -> None:
+    def __init__(self, check: Callable[[list[T]], object], worker_count: int, outbox: Outbox) -> None:
         self._check = check
         self._worker_count = worker_count
         self._outbox = outbox
-        self._max_entry_count = max_entry_count
         self._waiting: OrderedDict[Hashable, deque[Input[T]]] = OrderedDict()
         self._waiting_bytes: Counter[Hashable] = Counter()
         # In the order of their start, until they are delivered.
@@ -61,7 +54,7 @@ class CheckQueue(Generic[T]):
         while self._waiting and len(self._jobs) < self._worker_count:
             job, entry_count = _Job[T]([]), 0
             self._jobs.append(job)
-            while self._waiting and entry_count < self._max_entry_count:
+            while self._waiting and entry_count < MAX_JOB_ENTRY_COUNT:
                 job.inputs.append(self._take_next())
                 entry_count += job.inputs[-1].entry_count
             if entry_count < MIN_JOB_ENTRY_COUNT:
