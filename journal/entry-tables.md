@@ -53,6 +53,9 @@ A second path for small batches would have won that back, at the price of every 
 
 - **No `bytes` per entry at all.** With the entries as one `msgspec.Raw`, decoding and scanning take 0.73 instead of 1.22 us per bid (objects: 2.73). That is 20 ms of a
   full round, but clients, the archive and the fuzz tests would all lose the typed field. msgspec still creates those strings, and no Python code touches them.
+- **Parsing and MACs in a job** (61bcd8b, removed by 085c1a4). On separate machines they took a sixth of the loop's time in a solve of 40,000 sites. With 200 batches
+  and 300 ms of other work on the loop, the job cut the loop's CPU from 450-535 to 375-405 ms, but the wall time only from 450-535 to 425-500 ms, and added 30 ms of CPU. Both threads
+  need the GIL. It also needed a debt per relay, since its checks escaped the throttle.
 - **The first version was slower at 400 sites**, 3.9 against 2.7 ms, because `array.ctypes.data` takes over a microsecond. Kernels now read the address themselves (3ccc90e).
 - **A new field of `Bid` sent every bid to the slow path**, which was correct and three times slower than the objects. No test noticed, so one now demands that the
   scanner knows every bid and reading that this release encodes.

@@ -28,8 +28,11 @@ processes, their sockets and their restarts are gone (650cb2e), and the executin
 With 31 validators each checks 11/31 of a full round. In a run of 400 sites, a validator checked 137 to 187 bids ahead and about 50 in the publishing block, instead of 400.
 At 4,000 it was 1,300 to 1,650 and 490. The last active round is always checked by everyone, since nobody knows in time that it is the last.
 
-It is a bet. A solve that alternates full and active rounds checks a part of each full round in vain: one with nine full rounds checked 6,000 signatures at 4,000 sites.
-With f silent validators few batches get enough reports; validators with workers then go on to the others' shares, and those without check the rest when they publish.
+It is a bet, and the first rule for it was poor. It began after any full round but the first. A solve of 4,000 sites with nine full rounds then checked 6,000 signatures,
+and at 40,000 sites on separate machines each full round was followed by 20,000 checks, because workers also went on to the others' shares at once. Since d8fa3b2 the checks begin with
+closing. Of 23 re-solves of generated districts with 400 and 4,000 sites, 22 had at least three closing rounds, and none had a full round after closing began.
+
+With f silent validators few batches get enough reports; validators with workers go on to the others' shares a block later, and those without check the rest when they publish.
 
 The first version took any block with many entries for a full round's. Relays could then have added unthrottled checks to every round, with bids that pass by MAC.
 Now only a full round counts, and its checks have a budget.
