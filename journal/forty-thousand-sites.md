@@ -1,11 +1,11 @@
-# The first runs of 40,000 sites
+# Runs of 40,000 sites
 
 ## Method
 `python -m benchmarks.resolve --sites 40000 --no-check` on 31 virtual machines with 4 vCPUs for the validators, 24 with 8 for the sites (192 processes),
 and one for the launcher, which also signs all meters' readings. Traffic passes through tunnels that use those vCPUs. Each row is one run, and no schedule
 was compared with an optimum. Times between blocks are from the headers of one validator's ledger, and shares from sampling that validator.
 
-## Runs
+## The first three runs
 | Run | Change | Cold solve | Re-solves |
 | --- | --- | --- | --- |
 | 1 (23f116d, seed 401) | Active sets, workers and wide powers, as they were built on one machine | Timed out after 14 rounds, and again after 11 | None |
@@ -26,7 +26,7 @@ Each run changed several things at once, so their own gains are not known. The t
 - **File descriptors.** With 4 validators on one machine, the sites' connections used up the limit of 20,000, and the validators ended on their next read of the log.
   Client connections are now capped below the limit.
 
-## Where the time goes now
+## Where the time went in run 3
 | Part of a re-solve | Measured | The model before it was built |
 | --- | --- | --- |
 | Round 1, which is full | 5 to 9 s | 0.64 s |
@@ -39,11 +39,36 @@ Each run changed several things at once, so their own gains are not known. The t
 - The event loop still does the TLS, parsing, MACs and log of every bid, and shares the interpreter lock with the execution thread. A validator used 1 to 1.5 of its 4 cores.
 - A validator's peak memory was 4.0 GB, which is the whole budget.
 
-## What to try next, in order
-1. Select a new active set without the sites that were merely late, or bound their number.
-2. Receive and parse batches in worker processes, and compile the exchange's passes (`exchange-execution.md`).
-3. Keep fewer standby connections open, and open the rest on the first sign of trouble.
-4. Hold the convexity history and the requests in 32 bits where they fit.
+## Run 4: kernels and entry tables
+386f087, seed 403, with 20 site machines, and one validator beside the launcher. `kernels.md` and `entry-tables.md` have each change's own gain. Two validators logged every block.
+
+| Solves | Seconds | Rounds |
+| --- | --- | --- |
+| Cold | 36 | 33 |
+| The first roll, and the second | 19.7 and 7.8 | 24 and 13 |
+| Seven drift solves | 6.7 to 13.0, median 9.3 | 12 to 19 |
+| Two with ten validators in mixed modes from round 3 | 18.3 and 19.2 | 17 and 13 |
+
+| Block | Wall time, s | The event loop's CPU time, s |
+| --- | --- | --- |
+| A full round | 1.2 to 1.5 | 0.7 to 1.0 |
+| The active round after it, which checked 20,000 standing bids | 0.75 to 1.0 | 0.4 to 0.55 |
+| Any other active round, of 5,000 to 7,000 bids | 0.31 to 0.5 | 0.16 to 0.35 |
+| The one that publishes | 0.8 to 1.0 | 0.4 |
+
+None of these showed on one machine:
+
+- **Busy validators were taken for down.** Their standbys then relayed too, so a full round had 2,500 to 8,000 duplicate bids.
+- **Each duplicate was listed in the header**, which grew to 51 kB, and went to every asked site.
+- **Closing took 13 to 16 of a drift solve's 17 to 19 rounds.**
+- **A market's due time was computed in every step**, over all meters: 14% of the event loop's time.
+- **One lost keepalive probe reset a connection**, and the new handshakes took 8%.
+- **A returning validator collapsed under its 14,000 clients' handshakes.** One had 5,000 connections a minute after it voted again, and another let a reader's
+  handshakes time out for 60 s. So the launcher could not compare that replica, and the run ended with an error.
+- **Resent readings fed on themselves.** After a solve of 20 s the meters' receipts were overdue, and blocks of duplicates followed for 50 s. The launcher signs
+  no new readings while old ones are unsaved, so one load step of two minutes got no solve. A real meter does not wait.
+
+A run with 10 validators, to save machines, was useless: each had 16,000 connections and 4,000 sites, and the cold solve took 110 s.
 
 ## 400 sites against 0.1.0
 The winter reference district with 31 validators, 13 rolls after a cold solve, on an otherwise idle 32-vCPU AMD EPYC machine; 8a07f2c and 3dd5cdc alternated.
