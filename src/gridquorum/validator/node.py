@@ -277,7 +277,7 @@ class Node:
         if not (self.executor.is_busy or self.vote_log.is_syncing):
             self.catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
-            self._backfill.step(timer)
+            self._backfill.step(self.catch_up.awaited_peer, timer)
         self.clients.step(self.peers.find_failing_relays(self._absence_cutoff_ms), timer)
 
     def _follow_certificates(self) -> None:

@@ -53,10 +53,12 @@ class Backfill:
         self._refill_times_ms = [0.0] * committee.size
         self._next_peer: int | None = None
 
-    def step(self, timer: Timer) -> None:
+    def step(self, awaited_peer: int | None, timer: Timer) -> None:
+        """`awaited_peer` owes a sync response, whose charge to its budget is not known yet."""
         # Fetching is faster than sealing, so the log would otherwise grow with the gap.
         gap = None if self._store.is_sealing else self._store.get_gap()
         if gap and timer.has_passed(self._deadline_ms) and (candidates := self._peers.list_connected()):
+            candidates = [peer for peer in candidates if peer != awaited_peer] or candidates
             # One peer would serve a long history only at the rate of its budgets for this validator.
             if (peer := self._next_peer) is None or peer not in candidates:
                 peer = self._next_peer = self._rotation.select(candidates, keep_current=False)

@@ -66,6 +66,10 @@ class CatchUp:
     def _is_behind(self) -> bool:
         return self._simplex.finalized != self._chain.tip_id
 
+    @property
+    def awaited_peer(self) -> int | None:
+        return None if self._response_deadline_ms is None else self._rotation.peer
+
     def get_max_response_bytes(self) -> int:
         """Only a validator that f + 1 peers show to be behind needs room for a snapshot."""
         max_faulty = self._simplex.committee.max_faulty
