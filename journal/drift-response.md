@@ -140,11 +140,14 @@ A needless solve costs a second at 400 sites, but at 40,000 it starts among the 
 | --- | --- | --- |
 | The roll opened 3 s after a boundary, and the meters' new power came at 4 s | The roll awaits every live meter, until 6 s | Drift solves in a day of the park: about 90 to 3. In the model, 17 to 11 solves in ten intervals, and 12.5 s at most for a step near a boundary. |
 | After a halt, a backlog arrives as one interval per block | A meter that lags by over a minute before the interval is left out for 10 to 20 s | One solve after three hours, against 13 |
-| One step's readings reach a large district's ledger in two blocks | The solve gathers for 0.1 s per 1,000 sites | GATHER |
+| One step's readings reach a large district's ledger in two blocks | The solve gathers for 0.1 s per 1,000 sites | Not shown to help; see below |
 | A site's reading comes a block before that of the limit's meter | See [correction-triggers.md](correction-triggers.md) | |
 
 Gathering departs from "at once", so it is 0 below 1,000 sites, and about a quarter of a solve's own time above. A common pause after any backlog would be simpler than leaving out single
 meters, but one liar could then delay everybody.
+
+In `benchmarks.resolve --sites 4000 --validators 1 --seed 9`, nine of a step's ten sites were planned together. The tenth signed 1 s later, and still opened a second solve. The simulation submits readings only
+when it skips time or a solve is open, so that one came late by more than the gathering. The effect on the wall clock was not measured.
 
 **Not solved.** A gateway that samples once a second cannot tell where in that second a step began, so up to a quarter of its first 4 s has the old power. In the model a step of 2% opens
 1.0 solves, and one of 10% opens 1.7; spread over ten sites, 1.5 and 2.3. Signing the sample after the step would move that error into the longer span before it. But a large step would then
