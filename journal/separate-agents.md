@@ -87,3 +87,33 @@ asked an overloaded validator for 23 s of handshakes per second. Those times now
 
 A healthy validator still spent 8% of its loop on handshakes. I had blamed the swaps, but the kernel's source shows another cause: it counts `TCP_USER_TIMEOUT` from the last received packet, so with
 a keepalive interval above that timeout, the first probe that is not answered within a second resets the connection. The timeout is now the interval plus 3 s.
+
+A longer backoff was not enough for a restart either. It grows only with the downtime, and an attempt that timed out was repeated at once, so a validator that was back after seconds had
+5,000 of its 14,000 connections a minute later. Each redial now waits a random part of a window, counted from the end of the last attempt: 24 s for a site's default relay and 180 s for a standby
+at 40,000 sites, and nothing under 1,000. By the handshake's cost that offers a third of a core at most. A test checks that arithmetic; the restart itself was not repeated with it.
+
+## Result at 713ece4
+The same machine sizes, another district (autumn, seed 9041), and clocks that were aligned to about 2 ms. The commit also has faster validators and a changed exchange, so only the
+agents' own rows, from a quarter of them, are the gain of this page's changes.
+
+| | 083bb2a | 713ece4 |
+| --- | --- | --- |
+| Re-solves: count, p50 and maximum, s | 34, 0.75, 1.33 | 126, 0.50, 0.73 |
+| 200 forced rounds, s | 19.6 | 13.2 and 12.9 |
+| Until the last bid of round 1, a full round and an active one, ms | 83, 49, 25 | 29, 27, 12 |
+| An agent's CPU ms per round | 4.6 | 2.0 |
+| ... for the certificate: the tags | 2.1 | 0.19 |
+| ... for the local step: the kernel | 0.79 | 0.44 |
+| CPU ms to adopt a row: cached times, and no objects that are only merged | 5.2 | 1.9 |
+| Wall ms for which an input blocks the loop, p50 and p99: the disk thread | 8.9, 70 | 0.7, 24 |
+
+The forced rounds miss 10 s. Of a full round's 65 to 70 ms, the median site has answered 10 ms after the first request left and the last after 27, of which up to 12 are the differences
+between the relays' finalizations. The rest is the validators'. With agents that took no time at all, a round would still take about 55 ms.
+
+Ending at the row instead of the set-points would save the block that binds the schedule, 44 ms, and about 30 ms for the adoption. Adopting ahead of that block was rejected in `one-agent.md`.
+
+## From a load step to the set-points
+At 7465995, 92 steps of 2 to 4% of the draw were spread over a whole interval: about half alone, and the others just after a solve or in bursts of ten a second apart. To save cores, the validators
+shared two machines and the agents three, so a re-solve took 1.1 s. The median step took 6.0 s, of which the meters need 4. Only one took over 8 s: 10.2 s, 2.5 s before the boundary, which waits for the roll.
+
+The report had credited a step to the first solve that opened after it, which in a burst is an earlier step's. It now takes the first one after the meters' 4 s.

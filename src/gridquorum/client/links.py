@@ -24,6 +24,10 @@ UPDATE_LIMITS: Final = ConnectionLimits(
 # A third of all sites dial each validator, which would otherwise spend a core on their keepalive probes, and
 # all its time on handshakes that they abandon. So the intervals and timeouts grow with the district.
 SITES_PER_KEEPALIVE_SECOND: Final = 1000
+# A handshake costs a validator 1.3 ms. These windows keep its clients' redials under a third of a core, and
+# bring its own sites back first. Each is per SITES_PER_KEEPALIVE_SECOND sites, so a small district has none.
+RELAY_REDIAL_WINDOW_S: Final = 0.6
+STANDBY_REDIAL_WINDOW_S: Final = 4.5
 UNREACHABLE_TIMEOUT_MS: Final = 10_000
 ISOLATED_TIMEOUT_MS: Final = 3_000
 
@@ -172,11 +176,17 @@ class Links:
             if validator not in self._dialers:
                 card, district = self.committee.cards[validator], self.committee.district
                 handler = _ValidatorHandler(self, validator)
-                self._dialers[validator] = Dialer(card, self._key, district, self._limits, handler)
+                self._dialers[validator] = Dialer(
+                    card, self._key, district, self._get_limits(validator), handler
+                )
                 self._unreachable_since_ms[validator] = self._clock.get_monotonic_ms()
         self._select_relay()
         for validator in removed:
             self._handler.handle_disconnect(validator)
+
+    def _get_limits(self, validator: int) -> ConnectionLimits:
+        window_s = RELAY_REDIAL_WINDOW_S if validator == self._initial_order[0] else STANDBY_REDIAL_WINDOW_S
+        return self._limits._replace(redial_window_s=window_s * (self._limits.keepalive_s - 1))
 
     def _select_relay(self) -> None:
         previous_relay = self.relay

@@ -15,8 +15,9 @@ from gridquorum.protocol.genesis import ValidatorCard
 from gridquorum.protocol.keys import SigningKey
 
 MIN_BACKOFF_S: Final = 0.05
-# Of the keepalive interval, which is longer the more dialers a validator has.
-MAX_BACKOFF_PER_KEEPALIVE: Final = 0.8
+MAX_BACKOFF_S: Final = 0.8
+# Dialers do not all start at once, so one that has never connected skips `redial_window_s` this often.
+EARLY_REDIAL_COUNT: Final = 4
 # A connection that lasted this long resets the backoff.
 STABLE_CONNECTION_S: Final = 2.0
 
@@ -111,7 +112,7 @@ class Dialer:
         # Why the latest attempt failed; None before the first failure and while connected.
         self.last_error: Exception | None = None
         self._arguments = (card, key, district, limits, handler)
-        self._max_backoff_s = MAX_BACKOFF_PER_KEEPALIVE * limits.keepalive_s
+        self._redial_window_s = limits.redial_window_s
         self._connection: DialedConnection | None = None
         self._task = asyncio.get_running_loop().create_task(self._run())
         self._task.add_done_callback(_report_failure)
@@ -123,7 +124,7 @@ class Dialer:
 
     async def _run(self) -> None:
         loop = asyncio.get_running_loop()
-        backoff_s = MIN_BACKOFF_S
+        backoff_s, early_count = MIN_BACKOFF_S, EARLY_REDIAL_COUNT
         while True:
             start_s = loop.time()
             try:
@@ -133,14 +134,18 @@ class Dialer:
                     _logger.warning("%s", error)
                 self.last_error = error
             else:
-                self.last_error = None
+                self.last_error, early_count = None, 0
                 await self._connection.closed.wait()
                 self._connection = None
                 if loop.time() - start_s > STABLE_CONNECTION_S:
                     start_s, backoff_s = loop.time(), MIN_BACKOFF_S
             # An attempt that timed out has already waited.
-            await asyncio.sleep(start_s + backoff_s * random.uniform(0.5, 1) - loop.time())
-            backoff_s = min(2 * backoff_s, self._max_backoff_s)
+            delay_s = start_s + backoff_s * random.uniform(0.5, 1) - loop.time()
+            early_count -= 1
+            await asyncio.sleep(
+                max(delay_s, 0 if early_count >= 0 else random.uniform(0, self._redial_window_s))
+            )
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
 
 
 def _report_failure(task: asyncio.Task[None]) -> None:

@@ -19,6 +19,8 @@ class ConnectionLimits(NamedTuple):
     accepts_compression: bool = False
     # The idle time after which the connection is probed.
     keepalive_s: int = 1
+    # After an attempt or a connection has ended, a dialer waits a random part of this time at least.
+    redial_window_s: float = 0.0
 
 
 @dataclass(slots=True)

@@ -16,6 +16,7 @@ from typing import Final
 import numpy as np
 
 from gridquorum.client import Reader, VerifiedRow, Verifier
+from gridquorum.client.links import SITES_PER_KEEPALIVE_SECOND
 from gridquorum.common.runtime import tune_runtime
 from gridquorum.kernels import load_kernels
 from gridquorum.protocol.encoding import decode, encode
@@ -170,7 +171,10 @@ class SiteHost(ControlledProcess):
             self._changed_cores.clear()
 
     def _count_connecting_sites(self) -> int:
-        return sum(len(site.client.links.connections) < site.client.links.width for site in self._sites)
+        """In a large district, a standby that has lost its connection may redial only after minutes."""
+        spare_count = len(self._setup.genesis.sites) >= SITES_PER_KEEPALIVE_SECOND
+        links = (site.client.links for site in self._sites)
+        return sum(len(item.connections) < max(item.width - spare_count, 1) for item in links)
 
     async def _wait_for_connections(self) -> None:
         """The wait is bounded, since a validator may be down."""

@@ -1,0 +1,45 @@
+"""A restarted validator must not get more handshakes than it can serve."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from gridquorum.client.links import Links, create_validator_order
+from gridquorum.network import dialer
+from gridquorum.protocol.votes import Committee
+from tests.client.fake_ledger import create_genesis, create_key
+from tests.network.support import run_in_loop, wait_until
+
+VALIDATOR_COUNT = 31
+CANDIDATE_COUNT = 11
+HANDSHAKE_CPU_S = 1.3e-3
+ATTEMPT_COUNT = 1000
+
+
+@pytest.mark.parametrize("site_count", [400, 4000, 40_000])
+@run_in_loop
+async def test_redials_of_all_sites_take_about_a_third_of_a_core_at_most(site_count):
+    delays_by_port = {}
+
+    async def refuse(card, *_):
+        asyncio.current_task().set_name(card.port)
+        if len(delays_by_port.setdefault(card.port, [])) == ATTEMPT_COUNT:
+            await asyncio.Future()
+        raise ConnectionError
+
+    async def record_delay(delay_s):
+        delays_by_port[int(asyncio.current_task().get_name())].append(delay_s)
+
+    committee, key = Committee.from_genesis(create_genesis(range(1, VALIDATOR_COUNT + 1))), create_key("site")
+    order = create_validator_order(VALIDATOR_COUNT, key.public_key, 0)
+    links = Links(committee, key, order, CANDIDATE_COUNT, mock.Mock(), site_count)
+    fake_asyncio = SimpleNamespace(sleep=record_delay, get_running_loop=asyncio.get_running_loop)
+    with mock.patch.multiple(dialer, connect=refuse, asyncio=fake_asyncio):
+        links.set_width(CANDIDATE_COUNT)
+        await wait_until(lambda: len(delays_by_port) == CANDIDATE_COUNT)
+        links.set_width(0)
+    site_rate = sum(len(delays_s) / sum(delays_s) for delays_s in delays_by_port.values())
+    assert site_rate * site_count / VALIDATOR_COUNT * HANDSHAKE_CPU_S < 0.4
+    assert max(delays_by_port[1]) < max(1, site_count / 1500)
