@@ -2,7 +2,7 @@
 
 ## Problem
 
-The target is 200 forced rounds in 10 s, or 50 ms a round, with 400 sites and 31 validators on 32 cores.
+The first target was 200 forced rounds in 10 s, or 50 ms a round, with 400 sites and 31 validators on 32 cores.
 At a3e2164 they took 13.9 to 15.5 s; the sections from "Slow links" on have the later work, the last
 one the current profile and roofline, and `docs/performance.md` the current figures. Unless a figure says otherwise, it is from an otherwise idle 32-vCPU
 AMD EPYC virtual machine, with the versions alternating:
@@ -310,3 +310,96 @@ handles 50 bids and updates instead of 13.
 relays take 36 ms before execution can start, and the site hosts alone use 15 ms of each vCPU. A new profile was as flat as the last: execution
 is 22% of a validator's time, and all signature checks 7%. For that reason a single voting phase when all 31 validators agree, as in SBFT, was not built. It would save
 at most 7 ms, wait for the slowest validator instead of the 21st, and need a new rule for leader changes.
+
+## Redesigns of the voting, after the kernels
+
+### Where a round goes
+
+Counts per validator and round, from wrappers in all 31 validators on one busy machine, over rounds 31 to 190.
+
+| | At a6c08b2 | With the changes below, up to 42e77da |
+| --- | --- | --- |
+| Socket writes / reads | 107 / 101 | 106 / 101 |
+| ... of which votes, batches, bids, statuses | 56, 34, 13, 5 | 58, 31, 13, 3 |
+| Sleeps / preemptions | 19 / 11 | 17 / 8 |
+| Signature checks / signatures / syncs | 52 / 1.9 / 1.8 | 53 / 1.9 / 1.9 |
+| Steps, and full ones among them | 29 and 9.6 | 25 and 5.0 |
+
+`ITIMER_PROF` gave the second column 41 ms of CPU, a tenth of it in the kernel: execution 7.9, receiving frames 6, checking and pooling batches 5.0,
+sending 4.7, Ed25519 4.7, and the steps' decisions with the log and the commit 6.
+
+The critical path on the LAN (31 machines with 2 vCPUs, at cbfe32d) follows, in ms after the median validator's commit. The clocks were aligned by the notarizations.
+
+| Event | First | Median | 21st | Last |
+| --- | --- | --- | --- | --- |
+| Own batch sent | 8.9 | 16.9 | 19.2 | 30.0 |
+| All bids held | 33.9 | 36.5 | 36.9 | 39.2 |
+| Proposal received and executed | 43.5 | 47.2 | 48.9 | 61.1 |
+| Notarize vote sent | 45.4 | 50.6 | 52.6 | 64.4 |
+| Finalize vote sent | 56.8 | 59.9 | 61.3 | 69.8 |
+| Commit | 64.1 | 65.9 | 68.1 | 76.4 |
+
+Both phases take 19 ms of 66. The last relay costs 13 ms, and it is last because it committed 10 ms after the median.
+
+### Seven variants
+
+e611c27 and 7991920 have them in `benchmarks/round_variants`, as patches for runs without faults; the commit "Remove the variants of a round" deletes them. Most are unsafe, and bound what
+a safe version could gain. Cells are the mean ms per round after round 30, and every schedule was checked. One machine was idle, on a slow host whose first repeat was disturbed. The LAN had one run of each.
+
+| Variant | One machine | A validator's CPU there | LAN |
+| --- | --- | --- | --- |
+| None | 77.6 / 70.1 / 68.7, and 77.8 / 69.7 / 70.1 | 46-52 | 67.8, 75.2 |
+| One phase: the notarize votes of all 31 finalize | 81.9 / 73.7 / 87.9 | 47-55 | 68.6 |
+| The leader proposes without acknowledgements | 118.0 / 72.1 / 71.5 | 48-62 | 69.9 |
+| Both of those | 77.8 / 69.9 / 68.9 | 44-47 | |
+| A follower collects the votes, and broadcasts them unchecked | 71.6 / 68.6 / 70.5 | 44-45 | 79.3 |
+| No vote's signature is checked | 69.1 / 68.4 / 64.0 | 42-45 | 64.8 |
+| Syncs and writes on threads | | | 81.4, 73.4 |
+| No sync at all | | | 71.1 |
+
+- **One phase gains nothing.** I had expected 6 ms. It waits for the last of 31 instead of the 21st, so a round has two barriers at the slowest
+  validator: 17 ms from the median vote to the commit on the LAN, against 16 for both phases. Its proof also has 31 signatures. A safe version
+  would need a second notarize vote after a split, as in Kudzu.
+- **Acknowledgements are nearly free**, since followers execute meanwhile. Under `benchmarks/link_model` at 20 ms and 20 Mbit/s, one run on a busy machine took 159 ms
+  without them and 164 with them. Without them, a bid whose MAC passes only at the leader would stall its view. The one-phase variant did not finish in that series, and I did not find out why.
+- **A collector saves 58 sends and 58 receives, but only 3 ms of CPU**; the variant also sends more statuses. Unlike fc4955c it forwards before it checks, and is not the leader, so it no longer
+  loses on one machine. Its two extra message delays cost about 6 ms on the LAN.
+- **Unchecked votes are the only gain, 1 to 9 ms**, and I found no safe form. A validator that has voted finalize cannot vote nullify, so it must be able to show the
+  notarization. Only all 31 unchecked votes guarantee 21 valid ones.
+- Without syncs the two vote stages fell from 6.0 to 1.1 ms, which the LAN's noise hid. Syncing the finalize vote ahead, with the notarize vote, would leave a restarted
+  validator unable to nullify a view that is never notarized. These runs write to new log segments, whose syncs take 2 to 3 ms a round more than recycled ones (`storage.md`).
+
+Rejected on paper: followers that vote on their prediction without a proposal. It saves two message delays, but any relay could split the votes, and with them end an honest term.
+
+So no voting rule changed. On one machine a round takes about a validator's CPU time plus a site host's, divided by 0.9, whatever the message pattern.
+
+### What was kept
+
+| Change | Own gain |
+| --- | --- |
+| One budget per connection instead of three, and a flat CPU charge for a vote (d742ef2) | Not timed alone. It saves 120 system calls and about 200 updates of token buckets a round. |
+| Steps that advance a block leave out timeouts, statuses and catching up (9c223e5) | Paired with the unchanged runs above: 81.3 / 70.0 / 71.1 ms without it, and 77.8 / 69.7 / 70.1 with it; 0.8 to 2.8 ms of CPU. |
+| No step for a timer that a later step has made needless (42e77da) | 6.2 full steps a round to 5.0, in runs of different pace. |
+| Input is read between an execution and its vote, and others' notarize votes are checked after the own one (b3b68e6) | In `tests.simulator.timing` with 13 unequal validators and 10 seeds, 138.7 to 136.0 ms a round. Four faulty modes changed by -1.1% to +1.0%. |
+
+The last change came from the trace. The last relay had often executed, and then spent 10 ms on a sync and 30 writes while the finalization waited in its sockets.
+Its first form postponed the checks once per view, which the step that started the execution used up.
+
+Two tests caught side effects. The heartbeat had learned of a vote in the next full step, so a validator could be silent for 207 ms instead of 200. And the new timing exposed an old race:
+a history request went to a peer that still owed a sync response, exceeded that peer's budget, and cost a timeout.
+
+### What remains
+
+At 9a941bf, with 4 vCPUs per validator. The floors are estimates from the unit costs above, the link's delay and rate, and 5 ms for an execution.
+
+| Stage, ms | LAN | Floor | 20 ms, 20 Mbit/s | Floor |
+| --- | --- | --- | --- | --- |
+| Request, local step, bids checked | 11.8 | 6 | 44.1 | 35 |
+| Batches sent and checked, and the last relay | 17.6 | 6 | 38.0 | 35 |
+| Execution, acknowledgement and proposal | 11.5 | 5 | 36.5 | 21 |
+| Two votes | 16.8 | 9 | 37.0 | 28 |
+| Round | 57.7 | 26 | 155.6 | 119 |
+| Target | 50 | | 150 | |
+
+On the slow link the proposal comes 26 ms after a follower has executed, so that is where to look next: a follower acknowledges only once it holds every batch. Syncing the vote on the predicted block
+during that wait would also gain 3 ms, but a logged vote would have to be replaceable until it is sent.
