@@ -62,7 +62,7 @@ def test_delaying_the_bids_of_closing_changes_no_price():
     honest, district = open_solve_after_demand_change(), open_solve_after_demand_change()
     run_delayed_solve(honest, lambda solve: solve.round)
     scales = run_delayed_solve(district, lambda solve: solve.round + MAX_DELAY_ROUND_COUNT * solve.is_closing)
-    assert scales.count(scales[-1]) > MAX_DELAY_ROUND_COUNT
+    assert sum(scale < scales[0] for scale in scales) > MAX_DELAY_ROUND_COUNT
     assert (district.state.schedule.plan.prices == honest.state.schedule.plan.prices).all()
 
 

@@ -115,6 +115,44 @@ def test_error_does_not_overflow_at_the_largest_step(difference, is_accurate):
     assert (accuracy.error_percent == 0) == is_accurate
 
 
+@pytest.mark.parametrize("difference", [0.001, 0.1, 100])
+def test_dominant_supplier_lowers_the_prices_by_a_bounded_amount_and_raises_the_error(difference):
+    width_w = np.full((100, 2, 1), 2**26)
+    width_w[0] = 1
+    state = start_exchange(MarketParameters(), width_w, None, 0)
+    prices, is_counted = state.requests.zone_prices, np.ones(100, bool)
+    gradient, max_supply_w = np.repeat(-prices, 100, 0), np.zeros((100, 2), np.int64)
+    gradient[0] += round(difference * PRICE_SCALE)
+    max_supply_w[0] = 2**30
+    accuracy = measure_accuracy(state, observe_answers(state, 0, gradient), is_counted, max_supply_w, prices)
+    reductions = (prices - accuracy.estimate) / PRICE_SCALE
+    assert reductions.min() > 0.0005 and reductions.max() < min(difference, 0.006)
+    assert (accuracy.error_percent > 100) == (difference > 0.01)
+
+
+def test_probe_that_moves_a_rigid_site_raises_its_weight_to_the_slope_at_once():
+    low_weights = np.full((40, *VECTOR_SHAPE), -5 * weights.OCTAVE, np.int16)
+    warm_start = exchange.WarmStart(
+        0, np.zeros(VECTOR_SHAPE, np.int64), low_weights.astype(np.int64) * 0, low_weights
+    )
+    state, is_accepted = (
+        start_exchange(MarketParameters(), np.full((40, 2, 1), 2**20), warm_start, 0),
+        np.ones(40, bool),
+    )
+    assert (state.requests.step_bits >= state.step_bits + 3).all()
+    power_w = np.zeros(low_weights.shape, np.int64)
+    previous = answer_requests(state.requests, power_w.copy())
+    power_w[0, 0, 0] = 10_000
+    answers = create_answers(power_w, previous.gradient, previous.step_bits)
+    observation = exchange.observe_round(state, power_w.sum(0), answers, is_accepted, ~is_accepted)
+    adapted = exchange.adapt_exchange(state, observation, previous, is_accepted, is_accepted)
+    updated = exchange.update_exchange(
+        adapted, observation, state.step_scale, exchange.Pace.PLAIN, ~is_accepted
+    )
+    assert updated.step_bits[0, 0, 0] == state.requests.step_bits[0, 0, 0]
+    assert (updated.step_bits[1:] < state.step_bits[1:]).all()
+
+
 @pytest.mark.parametrize(("cost", "is_proven"), [(256, True), (255, True), (100, False), (5, False)])
 def test_maximum_price_proves_no_infeasibility_while_one_small_site_is_cheaper(cost, is_proven):
     parameters = MarketParameters(starting_prices=(256 * PRICE_SCALE, 0))

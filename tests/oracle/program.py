@@ -8,6 +8,7 @@ from scipy import sparse
 
 FIXED_ROW_TOLERANCE = 1e-6
 MIN_SCALE = 1e-3
+MAX_SCALED_VALUE = 1e9
 ABSOLUTE_COST_TOLERANCE = 1e-4
 # Iterative refinement, static regularization, and a factor on the accepted error. The first is fastest.
 SOLVER_ATTEMPTS = (
@@ -193,6 +194,7 @@ def _solve_scaled(quadratic, linear, matrix, limits, scale, equality_count, tole
         settings.static_regularization_constant = regularization
         settings.iterative_refinement_enable = is_refined
         result = clarabel.DefaultSolver(*problem, cones, settings).solve()
-        if str(result.status) in ("Solved", "AlmostSolved"):
+        # Its tolerances are relative, so it can accept a diverged point of a barely infeasible program.
+        if str(result.status) in ("Solved", "AlmostSolved") and np.abs(result.x).max() < MAX_SCALED_VALUE:
             return np.array(result.x), (np.array(result.z) / row_norms)[:equality_count]
     raise InfeasibleError(f"the solver's status is {result.status}")

@@ -14,6 +14,13 @@ def test_solves_agree_with_the_central_solver(seed):
     assert [verdict for verdict in verdicts if verdict.list_violations()] == []
 
 
+@pytest.mark.parametrize(
+    ("seed", "solve_count"), [(20124, 7), (20020, 6)], ids=["peak charge", "shortage within the tolerance"]
+)
+def test_districts_that_earlier_rules_missed(seed, solve_count):
+    assert [verdict for verdict in run_district(seed, solve_count) if verdict.list_violations()] == []
+
+
 def test_comparison_detects_prices_that_are_a_tenth_too_high():
     district = StressedDistrict(1, max_site_count=12)
     driver = district.driver

@@ -46,7 +46,7 @@ TARGET_ERROR_PERCENT: Final = 100
 # from its first value to its second one with the square of the site count, up to LARGE_SITE_COUNT.
 # A price's uncertainty may be its magnitude plus the floor, divided by the divisor.
 PRICE_FLOORS: Final = (PRICE_SCALE // 25, PRICE_SCALE // 6)
-PRICE_DIVISORS: Final = (96, 68)
+PRICE_DIVISORS: Final = (96, 80)
 LARGE_SITE_COUNT: Final = 120
 # The residuals, and the imbalance, may be worth the traded value divided by these.
 RESIDUAL_VALUE_DIVISORS: Final = (320, 110)
@@ -54,7 +54,7 @@ IMBALANCE_VALUE_DIVISOR: Final = 16_000
 # So may one interval's imbalance at the maximum price, which removing it could cost.
 MAX_PRICE_VALUE_DIVISOR: Final = 300
 # A round moves the estimate by this many eighths of its distance from the mean.
-ESTIMATE_EIGHTHS: Final = 5
+ESTIMATE_EIGHTHS: Final = 6
 # A supplier is dominant where its signed bound is this share of all, and this many times the traded volume.
 DOMINANT_SHARE_DIVISOR: Final = 4
 DOMINANT_VOLUME_FACTOR: Final = 2

@@ -88,6 +88,8 @@ BASE_PRICE_CHANGE: Final = 4 * PRICE_SCALE
 MAX_RESPONSE_PER_WIDTH: Final = 4
 # In an anchored round, a late site's steps are shifted by this, so that punctual ones take its share.
 LATE_STEP_SHIFT: Final = 4
+# A congested feeder's pool has few sites, whatever the district's size.
+FEEDER_PROBE_SHIFT: Final = 2
 
 
 class Pace(Enum):
@@ -333,35 +335,18 @@ def update_exchange(
     correction = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices))
     if is_anchored:  # Some sites cannot move, and the price no longer makes up for them.
         correction = correction * 6 // 5
+    max_probe_w = free_step_w >> np.where(congestion.sides, FEEDER_PROBE_SHIFT, exchange.probe_shift)
     request_bits = weight_rules.add_probes(
-        step_bits, weights.is_rigid, width_w, free_step_w >> exchange.probe_shift, step_scale, prices, zones
+        step_bits, weights.is_rigid, width_w, max_probe_w, step_scale, prices, zones
     )
-    answers, requests, reference_w = (
-        observation.answers,
-        exchange.requests,
-        np.empty(step_bits.shape, np.int64),
-    )
+    answers, reference_w = observation.answers, np.empty(step_bits.shape, np.int64)
     has_term = (
-        answers.step_bits[:, :, :1] > 0 if is_anchored else is_moving[:, None, None] & (pace == Pace.RELAXED)
+        is_moving[:, None, None] & (pace == Pace.RELAXED) | (answers.step_bits[:, :, :1] > 0) & is_anchored
     )
-    assumptions = (
-        observation.is_following,
-        answers.power_w,
-        requests.reference_w,
-        exchange.step_bits,
-        requests.step_bits,
-    )
-    terms = (
-        width_w * has_term,
-        answers.gradient,
-        step_bits,
-        request_bits,
-        next_prices,
-        correction,
-        is_anchored,
-    )
-    arguments = zones.site_zones, *assumptions, observation.is_held, *terms, reference_w
-    _compute_references(0, len(step_bits), *arguments)
+    last = answers.power_w, exchange.requests.reference_w, exchange.step_bits, exchange.requests.step_bits
+    rows = observation.is_held, width_w * has_term, answers.gradient, step_bits, request_bits
+    arguments = zones.site_zones, observation.is_following, *last, *rows, next_prices, correction, is_anchored
+    _compute_references(0, len(step_bits), *arguments, reference_w)
     return replace(
         exchange,
         requests=Requests(next_prices, reference_w, request_bits),

@@ -112,8 +112,8 @@ def compute_steps(
 
 
 def get_probe_shift(site_count: int) -> int:
-    """Many sites may pass their costs at once, so the sum of all steps is divided by sqrt(sites) / 2."""
-    return max(site_count.bit_length() // 2 - 1, 1)
+    """Many sites may pass their costs at once, so a probe is at most about 50 mean steps."""
+    return max(site_count.bit_length() - 6, 1 + (site_count >= 32))
 
 
 def add_probes(
@@ -281,7 +281,11 @@ def _adapt_weights(
                 adapted[index] = weight if adapts else weights[index]
                 is_rigid[index] = is_still & adapts
             # Few probes move a site, and a branch would keep the loop above from being vectorized.
-            for interval in range(HORIZON * (adapts & is_compared)):
+            probed_count = 0
+            for interval in range(HORIZON):
+                index = (row, market, interval)
+                probed_count += (request_bits[index] > step_bits[index]) & ~is_rigid[index]
+            for interval in range(HORIZON * (adapts & is_compared & (probed_count > 0))):
                 index = (row, market, interval)
                 if request_bits[index] > step_bits[index] and not is_rigid[index]:
                     probe_bits = np.int64(request_bits[index])

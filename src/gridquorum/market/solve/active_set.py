@@ -14,6 +14,7 @@
 journal/active-sets.md has the evidence for the constants.
 """
 
+from math import isqrt
 from typing import Final
 
 import numpy as np
@@ -25,8 +26,10 @@ from gridquorum.market.exchange.standing import compute_step_shares, split_excha
 from gridquorum.market.solve.solve import Phase, Solve
 from gridquorum.protocol.units import Int64Array
 
-# The step shares and the residuals each select one in this many sites.
-SELECTION_DIVISORS: Final = (16, 12)
+# The step shares select the square root of the site count plus one in the first of these many sites, but at
+# most one in the second, and more for each congested feeder. The residuals select a third more than they do.
+SELECTION_DIVISORS: Final = (100, 16)
+CONGESTED_FEEDER_SITE_COUNT: Final = 4
 MAX_ACTIVE_ROUND_COUNT: Final = 24
 # The standing answers' error that ends the active rounds: in the first PROMPT_ROUND_COUNT of them, and later.
 PROMPT_ROUND_COUNT: Final = 5
@@ -72,9 +75,14 @@ def _select_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Int64Ar
     bids = solve.bids
     is_selected = (bids.answered_rounds < solve.round) & ~bids.is_contained
     is_selected[accuracy.dominant_rows] = True
-    all_scores = compute_step_shares(accuracy), accuracy.site_residuals_w
-    for scores, divisor in zip(all_scores, SELECTION_DIVISORS, strict=True):
+    site_count, (divisor, min_divisor) = solve.site_count, SELECTION_DIVISORS
+    count = min(isqrt(site_count) + site_count // divisor, 1 + site_count // min_divisor)
+    count += CONGESTED_FEEDER_SITE_COUNT * int(accuracy.congestion.sides.any((1, 2)).sum())
+    for scores, score_count in (
+        (compute_step_shares(accuracy), count),
+        (accuracy.site_residuals_w, count * 4 // 3),
+    ):
         candidates = np.flatnonzero(is_counted & ~is_selected)
         ranking = candidates[np.argsort(-scores[candidates], kind="stable")]
-        is_selected[ranking[: 1 + solve.site_count // divisor]] = True
+        is_selected[ranking[:score_count]] = True
     return np.flatnonzero(is_selected)

@@ -12,16 +12,16 @@ Each block that closes a round admits its bids, measures the error of the standi
    `participation.py`). A waiting solve is SEARCHING, and ends only by rule 7. A site that was silent in the
    last solve delays only the end, until RETURN_ROUND_COUNT.
 2. A round is a *step* if sites with 7/8 of the step weight have answered since the last step. Only steps
-   move the prices to publish, use up MAX_STEP_COUNT, or shrink the step scale, so delaying
-   bids gains a leader nothing.
+   move the prices to publish, use up MAX_STEP_COUNT, or shrink the step scale, so delaying bids gains a
+   leader nothing.
 3. SEARCHING determines the prices. It becomes CLOSING once the error is within its target, unless an
    imbalance remains at the maximum price.
 4. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
    and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED,
    unless a signature is invalid: that contains its site, and restarts the search. So does an error beyond
-   REOPENING_ERROR_PERCENT, which shows that the imbalance costs far more than the price, or a closing of over
-   MAX_CLOSING_STEP_COUNT steps. Both also halve the step scale, or a site that withholds its bids in closing
-   could repeat the same cycle for ever.
+   REOPENING_ERROR_PERCENT, which shows that the imbalance costs far more than the price, or a closing of
+   over MAX_CLOSING_STEP_COUNT steps. Both also halve the step scale, or a site that withholds its bids in
+   closing could repeat the same cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE shrinks the steps until the vectors balance, ignores the error, and admits no further site.
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
@@ -76,15 +76,20 @@ from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import Int64Array
 
 # Closing pushes harder than the search, so this limit on `Accuracy.error_percent` is far above the target.
+# A missing bid doubles it, since the other sites are then pushed harder.
 REOPENING_ERROR_PERCENT: Final = 3200
 # Closing has the search's step scale, shifted by the first of these, and by 1 more per step up to the second.
 CLOSING_SCALE_SHIFTS: Final = (3, 10)
+LATE_CLOSING_SCALE_SHIFT: Final = 2
 MAX_CLOSING_STEP_COUNT: Final = 24
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
 MAX_STEP_COUNT: Final = 160
+# After this many steps, each one widens the search's target by 3%.
+STRICT_STEP_COUNT: Final = 40
 MIN_STEP_SCALE: Final = 4
-# Each of the first few failed closings halves the step scale. After some, any imbalance is left that may be.
+# Each of the first few failed closings halves the step scale. After the second, or after the first if sites
+# withhold their bids, any imbalance within the tolerance is published.
 MAX_HALVING_COUNT: Final = 4
 MAX_STRICT_CLOSING_COUNT: Final = 2
 # From a cold start all sites have far to move. Its rounds are full until they have taken this many bids.
@@ -132,10 +137,10 @@ def close_round(
     solve, admitted = replace(solve, progress=progress), solve.bids
     is_balanced = not solve.find_excesses(tolerance_w).any() and (
         accuracy.is_imbalance_negligible
-        or progress.reopening_count >= MAX_STRICT_CLOSING_COUNT
+        or progress.reopening_count + (not is_step) >= MAX_STRICT_CLOSING_COUNT
         or _is_closing_finished(solve)
     )
-    step_scale = _choose_step_scale(solve, is_step and not is_balanced)
+    step_scale = _choose_step_scale(solve, accuracy, is_step and not is_balanced)
     if solve.may_end and solve.is_closing and is_balanced:
         solve = _try_publishing(include_all_sites(solve), roster, check, findings)
     elif solve.may_end and solve.standing is None:
@@ -174,7 +179,8 @@ def _adapt_weights(solve: Solve, observation: Observation, is_step: bool) -> Sol
 
 
 def _find_late_sites(solve: Solve) -> Mask:
-    return solve.participation.punctual_rounds[solve.bids.sites] < solve.round
+    """One lost bid does not count, since its site will answer the next request."""
+    return solve.participation.punctual_rounds[solve.bids.sites] < max(solve.round - 1, 1)
 
 
 def _measure_accuracy(solve: Solve, observation: Observation, is_counted: Mask) -> Accuracy:
@@ -185,7 +191,7 @@ def _measure_accuracy(solve: Solve, observation: Observation, is_counted: Mask) 
     return measure_accuracy(exchange, observation, is_counted, max_supply_w, estimate, standing)
 
 
-def _choose_step_scale(solve: Solve, needs_smaller_steps: bool) -> int:
+def _choose_step_scale(solve: Solve, accuracy: Accuracy, needs_smaller_steps: bool) -> int:
     exchange, progress = solve.exchange, solve.progress
     if progress.phase == Phase.OVERDUE:
         step_scale = exchange.step_scale * 5 // 8 if needs_smaller_steps else exchange.step_scale
@@ -193,6 +199,12 @@ def _choose_step_scale(solve: Solve, needs_smaller_steps: bool) -> int:
         shift = min(progress.reopening_count, MAX_HALVING_COUNT)
         if solve.is_closing:
             first_shift, last_shift = CLOSING_SCALE_SHIFTS
+            # Hard pushes would give a late marginal site's share to costly devices.
+            late_step_w = exchange.zones.sum_steps(
+                accuracy.step_bits, _find_counted_sites(solve) & _find_late_sites(solve)
+            )
+            if (4 * late_step_w.sum(0) > accuracy.sums.step_w.sum(0)).any():
+                first_shift = last_shift = LATE_CLOSING_SCALE_SHIFT
             shift += min(first_shift + progress.step_count - progress.search_step_count, last_shift)
         step_scale = exchange.full_step_scale >> shift
     return max(step_scale, MIN_STEP_SCALE)
@@ -261,18 +273,26 @@ def _advance_progress(
         return replace(progress, step_count=0)
     if phase == Phase.OVERDUE or progress.step_count >= MAX_STEP_COUNT or solve.is_past_closing_deadline:
         return replace(progress, phase=Phase.OVERDUE)
-    if solve.is_waiting or _find_failing_signs(solve, observation, parameters.balance_tolerance_w).any():
+    if solve.is_waiting:
         return replace(progress, phase=Phase.SEARCHING)
+    is_failing = _find_failing_signs(solve, observation, parameters.balance_tolerance_w).any()
     if phase == Phase.SEARCHING:
-        # In round 1 no site has yet shown that it moves as far as its step.
-        is_accurate = accuracy.error_percent * (1 + (solve.round == 1)) <= TARGET_ERROR_PERCENT
+        is_accurate = accuracy.error_percent <= _get_target_percent(solve, progress) and not is_failing
         return replace(
             progress, phase=Phase.CLOSING if is_accurate else phase, search_step_count=progress.step_count
         )
     is_stalled = progress.step_count - progress.search_step_count > MAX_CLOSING_STEP_COUNT
-    if is_stalled or accuracy.error_percent > REOPENING_ERROR_PERCENT:
+    lacks_bid = bool((_find_counted_sites(solve) & ~observation.is_accepted).any())
+    if is_failing or is_stalled or accuracy.error_percent > REOPENING_ERROR_PERCENT << lacks_bid:
         return replace(progress, phase=Phase.SEARCHING, reopening_count=progress.reopening_count + 1)
     return progress
+
+
+def _get_target_percent(solve: Solve, progress: Progress) -> int:
+    """In round 1 no site has yet shown that it moves. A long search is better ended early than overdue."""
+    if solve.round == 1:
+        return TARGET_ERROR_PERCENT // 2
+    return TARGET_ERROR_PERCENT + 3 * max(progress.step_count - STRICT_STEP_COUNT, 0)
 
 
 def _admit_bids(
