@@ -55,7 +55,7 @@ class Peers:
         self.max_busy_ms = 0.0
         # Disconnected, or silent since `_silence_cutoff_ms`.
         self.down_indexes: frozenset[int] = frozenset()
-        self.slow_relays: set[int] = set()
+        self._slow_relays: set[int] = set()
         self._lagging_relays: set[int] = set()
         # It never decreases, so a peer stays down until it is heard.
         self._silence_cutoff_ms = float("-inf")
@@ -116,7 +116,7 @@ class Peers:
         for relay in is_slow_by_relay.keys() & self.by_index.keys():
             peer = self.by_index[relay]
             peer.slow_round_count = peer.slow_round_count + 1 if is_slow_by_relay[relay] else 0
-        self.slow_relays = {
+        self._slow_relays = {
             index for index, peer in self.by_index.items() if peer.slow_round_count >= MIN_SLOW_ROUND_COUNT
         }
 
@@ -125,7 +125,7 @@ class Peers:
 
         More than f of the last two kinds mean an overload, to which copies of their sites' bids would add.
         """
-        late_relays = self.slow_relays | self._lagging_relays
+        late_relays = self._slow_relays | self._lagging_relays
         silent_relays = self._find_silent(min(since_ms, self._running_ms - self.max_busy_ms))
         return (
             silent_relays | late_relays if len(late_relays) <= self._committee.max_faulty else silent_relays

@@ -61,13 +61,8 @@ class Collection:
         self.missing_sites = set(open_round.awaited_sites)
         self.opened_ms = now_ms
         self._excess_wait: float = 0.0
-        # The sites that a slow relay has kept a round waiting for, and that no standby has served since.
-        self._stranded_sites: set[int] = set()
         if previous is not None and previous.round_id[0] == open_round.solve:
             self._excess_wait = previous._sum_excess_wait()
-            self._stranded_sites = previous._find_stranded_sites()
-        # The relays whose sites the standbys were to serve in this round.
-        self.slow_relays: Set[int] = frozenset()
         self.is_long_solve = open_round.round >= LONG_SOLVE_ROUND
         self._is_short = self.is_long_solve and self._excess_wait > MAX_EXCESS_WAIT
         max_window_ms = MAX_WINDOW_MS + MAX_WINDOW_MS_PER_SITE * len(self.awaited_sites)
@@ -78,13 +73,13 @@ class Collection:
         # The last arguments and result of `find_missing`.
         self._selected_digests: set[Digest] = set()
         self._unselected_sites: set[int] | None = None
-        self._relay_end_ms = self._stranded_end_ms = self._full_end_ms
+        self._relay_end_ms = self._full_end_ms
         # By relay, its bids for this round that came in time and late, with those that another has delivered.
         self._timely_bid_counts, self._late_bid_counts = Counter[int](), Counter[int]()
 
     @property
     def window_end_ms(self) -> float:
-        return min(self._short_end_ms if self._is_short else self._full_end_ms, self._stranded_end_ms)
+        return self._short_end_ms if self._is_short else self._full_end_ms
 
     @property
     def proposal_deadline_ms(self) -> float:
@@ -119,9 +114,6 @@ class Collection:
             self._apply_rule(_SHORT_WINDOW_RULE, self._short_end_ms, now_ms), self._full_end_ms
         )
 
-        if self.missing_sites and self.missing_sites <= self._stranded_sites:
-            self._stranded_end_ms = min(self._stranded_end_ms, now_ms + SLACK_MS / 2)
-
     def find_missing(self, batches: Iterable[PooledBatch]) -> Set[int]:
         """The result is valid until the next call. A leader calls this in each step, with more batches."""
         by_digest = {pooled.batch.digest: pooled for pooled in batches}
@@ -149,11 +141,6 @@ class Collection:
             for arrival_ms, relay, sites in self._arrivals
             if arrival_ms <= deadline_ms and not sites.isdisjoint(missing_sites)
         }
-
-    def _find_stranded_sites(self) -> set[int]:
-        """Rounds do not wait for these alone, so they miss one, and that makes them change their relay."""
-        late_sites = (item.sites for item in self._arrivals if item.relay in self.slow_relays)
-        return (self._stranded_sites & self.missing_sites).union(*late_sites) if self.slow_relays else set()
 
     def _apply_rule(self, rule: _WindowRule, end_ms: float, now_ms: float) -> float:
         heard_count = len(self.awaited_sites) - len(self.missing_sites)

@@ -91,9 +91,7 @@ class LeaderMonitor:
             self._pacemaker.postpone_block(collection.due_ms)
             charge_ms = self._judge_round(blocks[0], collection, work_ms, now_ms)
         if collection and context.closes_round and len(blocks) == 1:
-            slow_relays = self._peers.slow_relays
             self._peers.record_relay_paces(collection.judge_relays())
-            collection.slow_relays = slow_relays & self._peers.slow_relays
         # A solve's last block checks every site's signature, so it says nothing about the next rounds.
         is_round = context.closes_round and blocks[-1].header.outcome.solve_end is None
         self._pacemaker.record_block(now_ms, work_ms, is_round, charge_ms)
