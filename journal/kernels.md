@@ -15,7 +15,7 @@ a sandboxed service cannot write. `block-execution.md` has the gains; this page 
 | **Numba in a child process, and llvmlite alone to load the result** | 0.08 s | +52 MB, 7 of them private | Chosen. |
 
 A kernel is lowered to a C function without reference counts or exceptions, so its object file needs nothing of Numba's. All of a validator's take 100 kB. The price is
-about 400 lines of our own, and Numba's extension API, which is why its minor version is pinned. In return:
+about 500 lines of our own, and Numba's extension API, which is why its minor version is pinned. In return:
 
 - **Indexing is checked once per call.** Each array's annotation names its axes, and an array of indexes the axis that it points into. This caught an empty block of readings
  , which would otherwise have been a read past an array. A call costs 10 to 25 us.
