@@ -77,6 +77,11 @@ At 40,000 sites that is 13,000 rows per validator and 400,000 for the site hosts
 A site whose bid is in the schedule has seen that solve, so it can run a timer from its first request. It asks at once if a header names a schedule whose row it lacks, or if it
 leaves a relay that withheld a request. A solve that outlasts the timer costs what every solve did before, plus the requests: 3% of a site host's time in an overloaded run.
 
+## A site host
+At 4,000 sites, with 10 validators on 12 busy cores, the hosts' sampled CPU time per drift solve fell from a mean of 14.5 s to 10.6 s with the kernel and without an idle timer per site,
+and that of the first roll from 20.0 to 17.6 s. These are single runs under different loads, with other changes between them. The profile is now flat: the step is a fifth, and
+receiving, signing with sending, and preparing the next roll are 10 to 25% each.
+
 ## Connections at 40,000 sites
 An idle connection takes a validator 21 kB, and 29 kB once it has carried a row; a handshake takes 1.3 ms, and a send of 5.5 kB 27 us. So 14,000 connections are 300 to 400 MB,
 and a full round's 1,290 updates are about 60 ms, of which the proof's encoding is a tenth. Multiproofs and a shared encoding were therefore not built.
@@ -93,7 +98,7 @@ A longer backoff was not enough for a restart either. It grows only with the dow
 at 40,000 sites, and nothing under 1,000. By the handshake's cost that offers a third of a core at most. A test checks that arithmetic; the restart itself was not repeated with it.
 
 ## Result at 713ece4
-The same machine sizes, another district (autumn, seed 9041), and clocks that were aligned to about 2 ms. The commit also has faster validators and a changed exchange, so only the
+The same machine sizes, another district (autumn, seed 9041), and clocks that were aligned to within 4 ms. The commit also has faster validators and a changed exchange, so only the
 agents' own rows, from a quarter of them, are the gain of this page's changes.
 
 | | 083bb2a | 713ece4 |
@@ -108,7 +113,7 @@ agents' own rows, from a quarter of them, are the gain of this page's changes.
 | Wall ms for which an input blocks the loop, p50 and p99: the disk thread | 8.9, 70 | 0.7, 24 |
 
 The forced rounds miss 10 s. Of a full round's 65 to 70 ms, the median site has answered 10 ms after the first request left and the last after 27, of which up to 12 are the differences
-between the relays' finalizations. The rest is the validators'. With agents that took no time at all, a round would still take about 55 ms.
+between the relays' finalizations. The rest is the validators'. So agents that took no time at all would save about 15 ms, and only just reach the target.
 
 Ending at the row instead of the set-points would save the block that binds the schedule, 44 ms, and about 30 ms for the adoption. Adopting ahead of that block was rejected in `one-agent.md`.
 
