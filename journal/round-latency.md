@@ -320,7 +320,7 @@ Counts per validator and round, from wrappers in all 31 validators on one busy m
 | | At a6c08b2 | With the changes below, up to 42e77da |
 | --- | --- | --- |
 | Socket writes / reads | 107 / 101 | 106 / 101 |
-| ... of which votes, batches, bids, statuses | 56, 34, 13, 5 | 58, 31, 13, 3 |
+| Received votes, batches, bids, statuses | 56, 34, 13, 5 | 58, 31, 13, 3 |
 | Sleeps / preemptions | 19 / 11 | 17 / 8 |
 | Signature checks / signatures / syncs | 52 / 1.9 / 1.8 | 53 / 1.9 / 1.9 |
 | Steps, and full ones among them | 29 and 9.6 | 25 and 5.0 |
@@ -363,7 +363,7 @@ a safe version could gain. Cells are the mean ms per round after round 30, and e
 - **Acknowledgements are nearly free**, since followers execute meanwhile. Under `benchmarks/link_model` at 20 ms and 20 Mbit/s, one run on a busy machine took 159 ms
   without them and 164 with them. Without them, a bid whose MAC passes only at the leader would stall its view. The one-phase variant did not finish in that series, and I did not find out why.
 - **A collector saves 58 sends and 58 receives, but only 3 ms of CPU**; the variant also sends more statuses. Unlike fc4955c it forwards before it checks, and is not the leader, so it no longer
-  loses on one machine. Its two extra message delays cost about 6 ms on the LAN.
+  loses on one machine. On the LAN its two extra message delays make the phases take 30 ms instead of 19.
 - **Unchecked votes are the only gain, 1 to 9 ms**, and I found no safe form. A validator that has voted finalize cannot vote nullify, so it must be able to show the
   notarization. Only all 31 unchecked votes guarantee 21 valid ones.
 - Without syncs the two vote stages fell from 6.0 to 1.1 ms, which the LAN's noise hid. Syncing the finalize vote ahead, with the notarize vote, would leave a restarted
