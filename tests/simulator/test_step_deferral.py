@@ -137,8 +137,12 @@ def test_own_vote_leaves_before_the_checks_of_earlier_ones(cluster, monkeypatch)
     assert len(checks) == 2
 
 
-def test_votes_count_although_the_own_vote_never_comes(cluster):
+@pytest.mark.parametrize("lacks_finalized_block", [False, True])
+def test_votes_count_although_the_own_vote_never_comes(cluster, lacks_finalized_block):
+    """Each step tries to commit a block that is lacking, and so has effects without leading to a vote."""
     node = cluster.hosts[1].node
+    for signer in range(2, 7) if lacks_finalized_block else ():
+        node.receive_from_peer(signer, sign_vote(node, signer, VoteKind.FINALIZE))
     node.dissemination.collection.missing_sites.clear()
     context = replace(node.chain.tip.context, view=node.simplex.view, parent_digest=bytes(32))
     node.receive_from_peer(node.simplex.leader, BlockProposal(context, ()))

@@ -225,11 +225,10 @@ class Node:
                 timer.request_wake(timer.now_ms)
             self._deferral.record_step(kind, timer)
         self._shared_checks.start_jobs()
-        if not queue:
+        if not queue or self.executor.is_busy or self.vote_log.is_syncing:
             return timer.wake_ms
-        # Without an execution or a sync, the own vote may depend on the others'.
-        if not self._outbox.has_effects:
-            queue.count_votes()
+        # No job leads to the own vote, which may depend on the others'.
+        queue.count_votes()
         return timer.now_ms
 
     def take_effects(self) -> Effects | None:
