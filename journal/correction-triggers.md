@@ -63,6 +63,9 @@ had eight such machines. A first attempt with two parks per machine was useless,
 | d50217c | Park, feeder, mixed | 41 | 8.4 / 31.7 | 871 of 872 |
 | d50217c | Park, grid, readings censored | 43 | 7.8 / 16.1, and one missed | 1,074 of 1,066 |
 | 8687f59 | 400 sites, grid, mixed | 41 | 7.4 / 16.9 | 26,540 of 26,572 |
-RESULTS
+| Final rules | Park, grid, mixed | 42 | 6.6 / 13.6 | 1,065 of 1,066 |
+| Final rules | Park, feeder, readings censored | 44 | 6.1 / 13.5 | 870 of 872 |
+| Final rules | Park, grid, delaying leaders | 44 | 6.7 / 17.7 | 1,063 of 1,066 |
 
-The 31.7 s was probably a residual below the limit's meter's 0.75%, and the miss is the one in the table of mixed spans.
+The 31.7 s was probably a residual below the limit's meter's 0.75%, and the miss is the one in the table of mixed spans. Both rules changed after those runs; the 400 agents were not run again.
+The faults last 121 of every 131 s, and no step is in an interval's last 20 s.

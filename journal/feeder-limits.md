@@ -72,3 +72,20 @@ Curtailment costs more than a quarter of the cap, so one chronically congested f
 
 Separate counts with one cap per interval would be smaller. But a supplier could then congest feeder after feeder, and get the full cap on the district's price from each. So a feeder has
 its own count and its own cap, which applies only where its price exceeds the district's. Each is fixed once, so a statement still recomputes every trade from the interval's bills.
+
+## The re-solve's time, after congested feeders left the active set
+
+`python -m benchmarks.resolve [--feeder-limits]` at 7e8bc4f, on an otherwise idle machine of 8 cores, one run per cell. 400 sites had 7 validators and 12 re-solves, and 4,000 had 1 and 5.
+
+| Sites, seed | Median / slowest without limits, in seconds | With | Most rounds, without / with |
+| --- | --- | --- | --- |
+| 400, 61 | 0.28 / 0.63 | 0.27 / 1.44 | 13 / 26 |
+| 400, 62 | 0.25 / 1.29 | 0.26 / 1.01 | 22 / 17 |
+| 400, 63 | 0.27 / 0.68 | 0.27 / 0.86 | 15 / 15 |
+| 4,000, 64 | 1.5 / 5.8 | 14.1 / 32.3 | 22 / 103 |
+| 4,000, 65 | 1.9 / 5.5 | 5.0 / 12.1 | 17 / 25 |
+
+The target of a tenth is met by the median at 400 sites, and missed by far at 4,000. There three of the five solves were corrections, of 12 to 63 rounds, where the district without limits had drift solves of 7 to 9.
+
+`python -m benchmarks.feeders` hides this, since its solves have no meters, margins or corrections. It showed 7.1 rounds against 6.8 at 400 sites, with 1.5 times the execution time, and 14 against 21 at 4,000.
+`python -m tests.oracle.feeders` on three districts of 400 sites and the park published 28 of 28 solves without an overload, with a worst cost gap of 0.020%.

@@ -112,3 +112,10 @@ In 210 minutes of the park with 14 load steps, 14 corrections were within 0.015%
 Seven rules were broken, one at a time, in all validators of a run with a feeder limit, corrections and failing rolls: a limit 5% too high, a correction without a threat, an amendment
 that changes later prices, a corrected interval that is not traded, a correction with other shifts, the district's price on a congested feeder, and a wrong cap for a feeder.
 The promise checker and `audit` each caught all seven. The checker's rule for the second was added for this study.
+
+## The week again
+
+| Seed and commit | Intervals past a limit, of 672 | Without margins | Without both | Cost of the margins |
+| --- | --- | --- | --- | --- |
+| 9100, before 109b8a3 | 0 | 12 | 243 | 0.25% |
+| 9300, 085c1a4 | 1, by 0.9 kW | 12 | Not run | 0.18% |
