@@ -1,5 +1,7 @@
 # Active sets
 
+The size of the set, its feeders and its closing have since changed; see [probes-and-closing.md](probes-and-closing.md).
+
 ## Problem
 Every validator received, checked and executed a bid of every site in every round, and every site ran its local step and checked a
 certificate. At 40,000 sites one such round is over a second of execution alone. Yet a tenth of the sites hold 85% to 95% of the steps

@@ -56,8 +56,22 @@ The earlier attempts to cancel cost differences kept closing's prices, and so do
 the published ones to 0. It also widened the limit for reopening from 8 to over 32 times the target: most reopenings were noise, and cost 15 rounds each. The limit
 remains for a small shortage that the search missed. Restoring the search's prices on reopening was worse than going on from closing's (61 against 37 misses).
 
+The first version stalled at 4,000 sites, where 10 kW is a hundred-thousandth of the draw. No site moves in an interval that balances, so its weights fell as if all
+were rigid, and one cold solve took 161 rounds. Closing no longer lowers a weight for that, halves its step scale in each step (15.2 warm rounds instead of 17.3; a
+fixed 1/64 took 26.1), and leaves the search's weights to the next solve.
+
 A late site gets 1/16 of its step in closing, and is assumed to stay, so the punctual ones balance without it. Assuming that it follows its request, as the search
 does, let a site that withholds its closing bids stretch a solve to 197 rounds. An overdue solve still shrinks its steps, since its search may be far from done.
+
+One lost bid does not make a site late. When it did, 20% of lost bids took solves of 400 sites to 25 rounds in the mean instead of 15.5, since the pushes went to rigid
+sites and reopened the search. Raising the limit for reopening 8 times instead cost up to 0.37%, which a leader could have chosen; it is doubled.
+
+## The size of the active set
+At 4,000 sites, 146 active sites took 13.3 warm rounds, 292 took 13.7, and 584 took 14.9, on four districts. A few sites close faster than many, since fewer batteries
+pass the imbalance on. So the set grows with the square root of the site count, plus 2.3% of it. Narrowing the set again after closing's first round was built, and cut
+closing from 8.2 to 6.0 rounds on two districts; the smaller set does the same with less code, so it was not committed. Probes had to shrink with the district too: at
+1/8 of all steps, a flat cold solve of 4,000 sites took 164 rounds, and at 1/128 it took 40. In a congested feeder's pool they are 1/4. One district of 4,000 sites with 40 such
+feeders took 55 and 87 rounds before that and before its feeders got more members in the set, and 19 and 19 after.
 
 ## Smaller rules
 - **A dominant supplier caps the prices**, and its distance counts in the error. The worst lost opportunity of the cached solves fell from 10% to 0.3%. A cap that was
@@ -67,6 +81,25 @@ does, let a site that withholds its closing bids stretch a solve to 197 rounds. 
 - **The prices to publish move only in steps**, and a late site's weights too. With every bid four rounds late, answers to nearly the same request looked rigid, and
   the search stalled at four times its target.
 - **A congested feeder is a pool** in the choice of the active set, which therefore takes its most flexible sites instead of all.
+
+## Result
+The study of `docs/performance.md`, on fresh seeds each time, went from 325 to 30 price misses, from 42 to 7 of the lost opportunity, and from 4 to 5 of the cost. The worst
+cases did not shrink: a price 64% off and 11% of lost opportunity, both after over 120 rounds. Two apparent cost misses of an earlier run were the oracle's: in the one that was
+rerun the exact program is infeasible, and Clarabel had accepted a diverged point. Such a point is now refused.
+
+The rows below are `python -m benchmarks.rounds` or `benchmarks.feeders`, before and at 449934c. Rounds are the mean/median/maximum of warm solves.
+
+| Districts | Rounds before | After | Full rounds before, after | Price misses before, after |
+| --- | --- | --- | --- | --- |
+| 8 of 400 sites, half of them flat, 96 solves | 12.6/11/47 | 11.3/7/46 | 3.1, 2.8 | 17, 0 |
+| 4 of 400, with 10% of the sites and the energy centres late | 39.1/36/69 | 21.5/19/42 | 22.5, 2.3 | |
+| ... with 20% of the bids lost | 17.4/16/36 | 18.2/12/104 | 5.8, 3.3 | |
+| 4 of 400 without feeder limits | 12.1, at most 28 | 8.4, at most 15 | | |
+| ... with a fifth of the feeders binding | 12.8, at most 29 | 11.5, at most 27 | | |
+| 4 of 4,000, other seeds before and after | 16.1/16/30 | 13.0/10/27 | 3.2, 2.8 | |
+
+At 4,000 sites the central solver did not finish in 15 minutes. By the sites' own best responses, those 20 solves lost at most 0.018% of opportunity, which also bounds
+their cost gap. Their prices were not checked. Before the last tightening of the target, nine warm solves of 16,000 sites took 6 to 23 rounds, and cold ones 34 to 43.
 
 ## What gained nothing
 | Option | Result |
@@ -85,3 +118,6 @@ model from the history has little to fit.
 The tail is a price that must cross a nearly vertical part of the supply curve, in intervals that batteries tie together: 40 kW decide between 0.18 and 0.32.
 The batteries' weights must fall by nine octaves first, at about one a round, so such a solve takes 25 rounds. A metric with one term per battery and run of
 tied intervals would remove that, but changes the sites' local problem. A peak charge has the mirrored fault, and causes the largest remaining price errors.
+
+Feeder limits now add a third to the rounds, since each congested feeder's prices must meet the tighter target. Lost bids can still make closing reopen several times.
+Sites that have missed a full round stay in the active set until the next one. Solves with a price near 0.01 can run into the limit of 160 steps, and then have the worst prices.

@@ -1,5 +1,7 @@
 # When a solve closes, publishes or fails
 
+Closing, the published prices and the targets have since changed; see [probes-and-closing.md](probes-and-closing.md).
+
 ## Problem
 In 0.1.0, 29 of 64 small shortages that entered a warm solve failed as infeasible, and others were published at up to 5.8
 times their price. Closing began on a test of the whole district, to which 50 kW in one interval added next to nothing. It could
@@ -78,7 +80,7 @@ have chosen. The first version let closing proceed during the grace period; a re
 its price error was 0.0064 against the test's 0.005.
 
 ## Open
-The study on fresh seeds is in `docs/performance.md`; it misses the targets for prices, cost and lost opportunity in 0.4% to 5.5% of the solves.
+The study on fresh seeds then missed the targets for prices, cost and lost opportunity in 0.4% to 5.5% of the solves.
 Its first run also found two faults of the comparison itself: unmetered sites ran out of credit, and the oracle's fit bought deviations
 at prices above its fixed penalty. The 12 districts that they affected were run again.
 
