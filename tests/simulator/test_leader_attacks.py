@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from gridquorum import market
 from gridquorum.consensus.pacemaker import HEALTHY_BLOCK_COUNT, MIN_TIMEOUT_MS
+from gridquorum.protocol.blocks import Context
 from gridquorum.validator.batches.dissemination import MAX_FETCHED_ENTRIES_PER_STEP
 from gridquorum.validator.messages import BatchMessage, BlockProposal, Status
 from gridquorum.validator.timer import Timer
@@ -24,6 +25,14 @@ from tests.simulator.timing.run import time_solves
 MAX_TIME_MS = (1 << 60) - 1
 
 
+def record_batches(add_executed, batches):
+    def add_recorded(executed):
+        batches.extend(executed.block.batches)
+        return add_executed(executed)
+
+    return add_recorded
+
+
 def test_leader_that_proposes_idle_blocks_too_fast_is_replaced(create_cluster):
     cluster = create_cluster(adversaries={0: [IdleSpammer]})
     wait_until(cluster, "the first schedule", 4000, lambda: cluster.ledger.schedules)
@@ -31,6 +40,24 @@ def test_leader_that_proposes_idle_blocks_too_fast_is_replaced(create_cluster):
     cluster.scheduler.run_for(5000)
     assert cluster.get_leader().index == 1
     assert cluster.ledger.height - height <= 3 * IDLE_BLOCK_BURST
+
+
+@pytest.mark.parametrize("forged_index", [1, (1 << 31) - 1])
+def test_proposed_batch_with_a_forged_index_beyond_its_entries_gets_no_vote(create_cluster, forged_index):
+    """Followers execute a batch that they could not authenticate, since others may vouch for it."""
+    cluster = create_cluster(adversaries={0: [Silent]})
+    leader, *followers = cluster.hosts
+    wait_until(cluster, "all can vote", 1000, lambda: all(host.node.simplex.is_voting for host in followers))
+    batch, tip = replace(leader.create_batch().batch, forged_indexes=(forged_index,)), leader.node.chain.tip
+    context = Context(0, 1, 1, 0, tip.header.digest, market.get_due_time_ms(tip.state), False)
+    executed_batches = []
+    for host in followers:
+        host.node.chain.add_executed = record_batches(host.node.chain.add_executed, executed_batches)
+        leader.inject_message(host.index, BatchMessage(batch))
+        leader.inject_message(host.index, BlockProposal(context, (batch.digest,)))
+    check_progress(cluster)
+    assert executed_batches.count(batch) == len(followers)
+    assert batch not in followers[0].node.store.read_block(1).block.batches
 
 
 def test_leader_that_has_forgotten_its_idle_blocks_stays_in_office(create_cluster):

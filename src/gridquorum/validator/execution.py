@@ -66,7 +66,10 @@ def execute_batches(
     forged_indexes: set[int] = set()
     entry_count = 0
     for batch in batches:
-        forged_indexes.update(entry_count + index for index in batch.forged_indexes)
+        # A proposal is executed before its batches are vouched for, so an index may be out of range.
+        forged_indexes.update(
+            entry_count + index for index in batch.forged_indexes if index < len(batch.table)
+        )
         entry_count += len(batch.table)
     block_input = market.BlockInput(
         context.height,
