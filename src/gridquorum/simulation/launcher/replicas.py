@@ -9,19 +9,22 @@ from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.report import ValidatorReport
 
 CATCH_UP_TIMEOUT_S: Final = 60.0
+# A large district's state takes longer to fetch and to replay.
+CATCH_UP_TIMEOUT_S_PER_SITE: Final = 0.004
 HALTED_CATCH_UP_TIMEOUT_S: Final = 3.0
 POLL_S: Final = 0.05
 
 
 async def compare_replicas(
-    fleet: Fleet, header: Header | None, is_halted: bool, spacing: int
+    fleet: Fleet, header: Header | None, is_halted: bool, spacing: int, site_count: int
 ) -> tuple[list[ValidatorReport], bool]:
     """Return each validator's hashes up to `header`, and whether they all agree.
 
     The site hosts do the reading, since they are idle and have a core each.
     """
     height = header.context.height if header else 0
-    heights = await _wait_for_catch_up(fleet, height, is_halted)
+    timeout_s = max(CATCH_UP_TIMEOUT_S, CATCH_UP_TIMEOUT_S_PER_SITE * site_count)
+    heights = await _wait_for_catch_up(fleet, height, HALTED_CATCH_UP_TIMEOUT_S if is_halted else timeout_s)
     hosts = list(fleet.site_hosts.values())
     # Without a quorum, a validator that restarted or lags cannot catch up, and serves nothing or less.
     validators = [index for index in sorted(heights) if heights[index] >= height or not is_halted]
@@ -42,10 +45,10 @@ async def compare_replicas(
     return reports, is_each_valid and len({report.content_hash for report in reports}) <= 1
 
 
-async def _wait_for_catch_up(fleet: Fleet, height: int, is_halted: bool) -> dict[int, int]:
+async def _wait_for_catch_up(fleet: Fleet, height: int, timeout_s: float) -> dict[int, int]:
     """Return the height that each running honest validator serves; -1 if it serves nothing."""
     loop = asyncio.get_running_loop()
-    deadline_s = loop.time() + (HALTED_CATCH_UP_TIMEOUT_S if is_halted else CATCH_UP_TIMEOUT_S)
+    deadline_s = loop.time() + timeout_s
     while True:
         statuses = await fleet.get_node_statuses()
         served = {index: status.height for index, status in statuses.items() if status.is_serving}

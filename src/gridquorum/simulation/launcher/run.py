@@ -238,7 +238,9 @@ class _Run:
         validator_usage, site_host_usage = await self._measure_usage()
         spacing = self._options.sample_spacing
         self._listener.handle_message(f"comparing the replicas at {-(-recorder.height // spacing):,} heights")
-        validators, are_identical = await compare_replicas(fleet, recorder.header, halt is not None, spacing)
+        validators, are_identical = await compare_replicas(
+            fleet, recorder.header, halt is not None, spacing, len(self._scenario.sites)
+        )
         self._meters.energy.close_intervals(time_ms // INTERVAL_MS, self._output)
         savings = (
             await compute_savings(self._scenario, fleet, time_ms) if self._options.reports_savings else None
