@@ -30,6 +30,8 @@ SOLVE_EXCESS_SHARE: Final = 0.1
 IDLE_EXCESS_SHARE: Final = 0.5
 # After this much of it, reading pauses, so that the node can step.
 EXCESS_BURST_S: Final = 0.01
+# Wall time beyond this for one frame is a stall of the validator, which no client may have to repay.
+MAX_CHARGED_WALL_TIME_S: Final = 0.1
 
 
 def measure_cpu_s(node: Node) -> float:
@@ -76,7 +78,8 @@ class ClientThrottle:
             allowance.charge(cpu_s)
             return
         # By wall time: a process that gets less than the share of a core could never use up CPU time.
-        cost_s = max(now_s - start_s, cpu_s) / (IDLE_EXCESS_SHARE if is_idle else SOLVE_EXCESS_SHARE)
+        wall_time_s = min(now_s - start_s, MAX_CHARGED_WALL_TIME_S)
+        cost_s = max(wall_time_s, cpu_s) / (IDLE_EXCESS_SHARE if is_idle else SOLVE_EXCESS_SHARE)
         if pause_s := self._excess.borrow(cost_s, now_s):
             self._resume_times_s[key] = now_s + pause_s
             connection.pause_reading(pause_s)
