@@ -383,7 +383,8 @@ So no voting rule changed. On one machine a round takes about a validator's CPU 
 | Input is read between an execution and its vote, and others' notarize votes are checked after the own one (b3b68e6) | In `tests.simulator.timing` with 13 unequal validators and 10 seeds, 138.7 to 136.0 ms a round. Four faulty modes changed by -1.1% to +1.0%. |
 
 The last change came from the trace. The last relay had often executed, and then spent 10 ms on a sync and 30 writes while the finalization waited in its sockets.
-Its first form postponed the checks once per view, which the step that started the execution used up.
+Its first form postponed the checks once per view, which the step that started the execution used up. The second (9a941bf) postponed them while a step had any effects. A validator that
+lacks a finalized block has some in every step, so it stepped in a busy loop. The test suite passed, and 9 of 400 fresh seeds failed. Since f0f8a2d only a running job postpones them.
 
 Two tests caught side effects. The heartbeat had learned of a vote in the next full step, so a validator could be silent for 207 ms instead of 200. And the new timing exposed an old race:
 a history request went to a peer that still owed a sync response, exceeded that peer's budget, and cost a timeout.
