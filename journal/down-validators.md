@@ -113,6 +113,8 @@ These have unit tests, and were not run with 40,000 sites here.
 
 ## Not built
 
+[slow-validators.md](slow-validators.md) later bounded `delay` in short solves.
+
 - **Nullifying several terms with one vote.** It would save nine message delays, 0.1 s on one machine and 0.8 s with loss. But a validator
   remembers and resends only its highest vote, and the next leader needs a certificate for every skipped term.
 - **A tighter bound on `delay`**, which is what `mix` still costs: 195 ms a round against 80 ms, of which 1.25 windows are 112.

@@ -127,7 +127,7 @@ class LeaderMonitor:
         promptness.record_round(self._chain.tip.context.view, delay_ms, tolerance_ms)
 
     def get_expected_round_ms(self, collection: Collection) -> float:
-        """An ordinary solve has no such limit, so that no site or relay can end an honest term in it."""
+        """An ordinary solve has no such limit, since one follower and f faulty ones can enforce it."""
         if not collection.is_long_solve:
             return inf
         estimate_ms = collection.end_ms - collection.opened_ms + self._pacemaker.allowance_ms
