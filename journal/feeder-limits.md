@@ -86,6 +86,7 @@ its own count and its own cap, which applies only where its price exceeds the di
 | 4,000, 65 | 1.9 / 5.5 | 5.0 / 12.1 | 17 / 25 |
 
 The target of a tenth is met by the median at 400 sites, and missed by far at 4,000. There three of the five solves were corrections, of 12 to 63 rounds, where the district without limits had drift solves of 7 to 9.
+After 449934c, on a busy machine of 32 cores, seed 64 took 1.3 / 7.4 s without limits and 6.0 / 25.5 s with them, in at most 21 and 57 rounds.
 
 `python -m benchmarks.feeders` hides this, since its solves have no meters, margins or corrections. It showed 7.1 rounds against 6.8 at 400 sites, with 1.5 times the execution time, and 14 against 21 at 4,000.
-`python -m tests.oracle.feeders` on three districts of 400 sites and the park published 28 of 28 solves without an overload, with a worst cost gap of 0.020%.
+`python -m tests.oracle.feeders` on three districts of 400 sites and the park published 28 of 28 solves without an overload, with a worst cost gap of 0.020%. At 4,000 sites it did not finish within 15 minutes.

@@ -5,6 +5,7 @@ import io
 
 import pytest
 
+from gridquorum.audit.statement.table import COLUMN_NAMES
 from gridquorum.simulation.history import HISTORY_FILE_NAME
 from gridquorum.simulation.launcher.options import RunListener, RunOptions
 from gridquorum.simulation.launcher.run import run_simulation
@@ -40,7 +41,10 @@ def test_schedules_keep_the_limits_and_bills_have_the_feeder_price(tmp_path):
 
     statement = run_command("statement", output_directory, "--site", "plant")
     assert statement.count(",deviation,electricity,") >= 2
-    assert ",0.5" in next(line for line in statement.splitlines() if ",trade,electricity," in line)
+    trade = next(
+        row for row in csv.DictReader(io.StringIO(statement), COLUMN_NAMES) if row["line"] == "trade"
+    )
+    assert float(trade["price_per_kwh"]) == pytest.approx(0.5, rel=0.01)
     for options, expected in (((), 0.2), (("--feeder", "feeder-1"), 0.5)):
         table = run_command("read", "prices", output_directory, "--height", report.solves[0].height, *options)
         row = next(row for row in csv.reader(io.StringIO(table)) if row[0].startswith("2027"))
