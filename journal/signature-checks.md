@@ -32,6 +32,7 @@ It is a bet, and the first rule for it was poor. It began after any full round b
 and at 40,000 sites on separate machines each full round was followed by 20,000 checks, because workers also went on to the others' shares at once. Since d8fa3b2 the checks begin with
 closing. Of 23 re-solves of generated districts with 400 and 4,000 sites, 22 had at least three closing rounds, and none had a full round after closing began.
 
+The gain in wall time has not been measured alone: the one comparison at 4,000 sites exceeded its timeout in all runs.
 With f silent validators few batches get enough reports; validators with workers go on to the others' shares a block later, and those without check the rest when they publish.
 
 The first version took any block with many entries for a full round's. Relays could then have added unthrottled checks to every round, with bids that pass by MAC.
@@ -48,6 +49,7 @@ readings instead of a thirty-second, so that they are saved before their clients
 **My first version made it worse.** A client resends an entry without a receipt to four and then eleven relays. In the trace of a 4,000-site run, the six blocks after one
 solve had 9,003 readings, of which 4,802 were rejected, most likely as copies. The narrow window of the earlier design delayed readings as long, so this may also explain the 9,000 to 20,000
 rejections per block that I had taken for late bids. The client's first timeout now covers the wait. The price is that a relay which withholds a reading is noticed 15 s later at 40,000 sites.
+A later run of 2,000 sites and 7 validators committed 20,243 entries other than bids, and rejected none.
 
 A relay also drops a bid for an ended solve before checking it, unless its site wants a receipt. It does not drop a bid that it has seen in another relay's
 batch: a faulty relay could show its batch to the site's standbys alone, and so censor the site.

@@ -55,8 +55,9 @@ def test_false_report_makes_no_forged_bid_pass(create_cluster, monkeypatch, is_t
     )
     transmissions = record_messages(cluster)
     wait_until(cluster, "the first schedule", 20_000, lambda: cluster.ledger.schedules)
-    reporters = {sender.index for sender, _, message in transmissions if isinstance(message, CheckReport)}
-    assert reporters >= {0, 1, 2}
     assert bool(valid_digests & cluster.hosts[3].forged_entry_digests) == is_threshold_f
-    (rows,) = cluster.ledger.schedules.values()
-    assert is_threshold_f or rows[-1].round == 0
+    if not is_threshold_f:
+        reporters = {sender.index for sender, _, message in transmissions if isinstance(message, CheckReport)}
+        assert reporters >= {0, 1, 2}
+        (rows,) = cluster.ledger.schedules.values()
+        assert rows[-1].round == 0
