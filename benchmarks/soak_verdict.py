@@ -2,6 +2,7 @@
 
 import bisect
 import json
+import math
 import statistics
 import time
 from collections import defaultdict
@@ -172,11 +173,14 @@ def check_rejections(scenario, report):
         for event, result in zip(scenario.events, report.events, strict=True)
         if isinstance(event, ValidatorFault) and event.mode == "pause"
     )
-    counts = [
-        item.count for item in report.rejections if item.reason == "wrong_solve" and item.site is not None
-    ]
-    name = f"Most `wrong_solve` rejections of one site ({sum(counts):,} in all, {pause_count} pauses)"
-    problems = check_limit(name, max(counts, default=0), MAX_UNHEARD_ROUND_COUNT * pause_count)
+    counts = {item.site: item.count for item in report.rejections if item.reason == "wrong_solve"}
+    name = (
+        f"Most `wrong_solve` rejections of one site ({sum(counts.values()):,} in all, {pause_count} pauses)"
+    )
+    # A header that packs its rejections names no sites. Those count as if one relay's sites had them all.
+    packed_share = counts.pop(None, 0) / math.ceil(report.site_count / report.validator_count)
+    max_count = max(*counts.values(), packed_share, 0)
+    problems = check_limit(name, max_count, MAX_UNHEARD_ROUND_COUNT * pause_count)
     others = [item for item in report.rejections if item.reason not in ("replay", "wrong_solve")]
     return problems + [f"an honest entry was rejected: {item}" for item in others]
 

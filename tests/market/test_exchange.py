@@ -61,7 +61,7 @@ def answer_requests(requests, power_w):
 
 @pytest.mark.parametrize("bits", [0, 12])
 @pytest.mark.parametrize(
-    ("site_count", "step_scales"), [(5, [2**28, 4, 2**28, 2**16] * 3), (401, [2**28, 2**16])]
+    ("site_count", "step_scales"), [(5, [2**28, 4, 2**28, 2**16] * 3), (1001, [2**28, 2**16])]
 )
 def test_update_matches_python_integers_at_extreme_inputs(site_count, step_scales, bits):
     random = np.random.default_rng(site_count)

@@ -78,7 +78,12 @@ def check_run(
             results.append(checker.judge_cost(solve, list(islice(parts, shard_count)), max_cost_gap))
             if on_result:
                 on_result(results[-1])
-    return RunResult(results, checker.check_report(report))
+    problems = checker.check_report(report)
+    if not results and any(solve["outcome"] == "published" for solve in report["solves"]):
+        problems.append(
+            "report.json: no schedule could be checked, since none has files with its predecessor"
+        )
+    return RunResult(results, problems)
 
 
 def _list_sampled_pairs(report):

@@ -42,7 +42,9 @@ def read_prices(output_directory, solve):
     """Return the shadow prices per kWh, shaped (market, interval)."""
     path = get_price_path(output_directory, solve)
     try:
-        return np.loadtxt(path, delimiter=",", skiprows=1, usecols=(1, 2), unpack=True)
+        prices = np.loadtxt(path, delimiter=",", skiprows=1, usecols=(1, 2), unpack=True)
+        # A NaN price would give a NaN cost gap, which exceeds no limit.
+        return np.asarray_chkfinite(prices)
     except (OSError, ValueError) as error:
         raise RunFileError(f"{path}: {error}") from error
 

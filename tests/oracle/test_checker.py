@@ -68,6 +68,11 @@ def test_dual_bound_at_optimal_prices_is_the_optimum(optimal_run):
     assert [schedule.cost_gap for schedule in result.schedules] == pytest.approx([0, 0, 0], abs=1e-5)
 
 
+def test_run_without_a_checkable_schedule(run):
+    change_json(run / "output" / "report.json", lambda report: report.update(sample_spacing=10))
+    assert "no schedule could be checked" in list_problems(run)[-1]
+
+
 def test_imbalance(run):
     change_schedule(run, {"grid": 10.01}, 50)
     assert "solve 3: electricity is out of balance by 10.010 kW in interval 50" in list_problems(run)

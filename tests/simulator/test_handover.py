@@ -61,6 +61,24 @@ def test_successor_completes_the_quorum_and_the_replaced_validator_stops_voting(
     assert (replaced.node.get_status().is_serving, replaced.links) == (False, {})
 
 
+def test_sites_get_schedules_although_the_replaced_validator_misses_the_handover(create_cluster):
+    cluster = create_cluster()
+    replaced = cluster.hosts[1]
+
+    def drop_finalization(sender, receiver, message):
+        if receiver is not replaced or get_kind(message) is not VoteKind.FINALIZE or not sender.node:
+            return 0.0
+        block = sender.node.chain.get_unfinalized_block(message.statement.block_digest)
+        return None if block and block.header.outcome.handover else 0.0
+
+    cluster.network.conditions.append(drop_finalization)
+    successor = replace_seat(cluster, 1)
+    cluster.hosts.pop().crash(restart_delay_ms=FOREVER_MS)
+    check_progress(cluster)
+    assert successor.node.simplex.own_votes[VoteKind.FINALIZE].statement.epoch == 1
+    assert (replaced.committee.epoch, replaced.links) == (0, {})
+
+
 def test_handover_is_repeated_until_it_is_finalized(create_cluster):
     cluster = create_cluster()
     drop_handover_finalize_votes(cluster, view_count=3)

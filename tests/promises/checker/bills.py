@@ -61,7 +61,8 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
             verdict.fail("billed", f"the payments of interval {document.interval} sum to {total_micros}")
         lying_sites, _ = timeline.find_liars(document.height)
         position = positions.get(document.interval)
-        for error in _list_price_errors(district, position, document.summary):
+        import_prices = signed.list_import_prices(document.interval, document.height)
+        for error in _list_price_errors(district, position, document.summary, import_prices):
             verdict.fail("billed", f"interval {document.interval} has {error}")
         lines = [line for bill in document.bills for line in bill.lines if line[1] == 0]
         if (
@@ -121,14 +122,17 @@ def _compute_debt(bill):
     return account.uninvoiced + sum(invoice[-1] for invoice in account.invoices) - bill.deposit
 
 
-def _list_price_errors(district, position, summary):
-    scarcity_cap = district.scarcity_cap_micros_per_kwh
-    if not all(scarcity_cap <= cap <= district.price_cap_micros_per_kwh for cap in summary.caps):
+def _list_price_errors(district, position, summary, import_prices):
+    scarcity_cap, full_cap = district.scarcity_cap_micros_per_kwh, district.price_cap_micros_per_kwh
+    # Between these two, a cap is a declared tariff plus 1/64, and only that of electricity.
+    tariff_caps = {min(max(price + price // 64, scarcity_cap), full_cap) for price in import_prices}
+    valid_caps = ({scarcity_cap, full_cap} | tariff_caps, {scarcity_cap, full_cap})
+    if any(cap not in valid_caps[market] for market, cap in enumerate(summary.caps)):
         yield f"the caps {summary.caps}"
     if any(
-        cap and not scarcity_cap <= cap <= district.price_cap_micros_per_kwh
+        cap and cap not in valid_caps[market]
         for _, caps in summary.feeder_caps
-        for cap in caps
+        for market, cap in enumerate(caps)
     ):
         yield f"the feeders' caps {summary.feeder_caps}"
     if summary.is_unplanned != (position is None):

@@ -60,6 +60,16 @@ class SignedEntries:
         column = solve.first_interval - tariff[3]
         return tariff[6] if column == -1 else wire.decode_vector(tariff[5])[:, column % wire.HORIZON]
 
+    def list_import_prices(self, interval, max_height):
+        """Return the interval's import price in each tariff up to `max_height`."""
+        tariffs = (
+            decode(entry[96:])
+            for (tag, _), declarations in self._declarations.items()
+            for height, entry in declarations
+            if tag == wire.TARIFF_TAG and height <= max_height
+        )
+        return [int(wire.decode_vector(item[4])[0, (interval - item[3]) % wire.HORIZON]) for item in tariffs]
+
     def compute_held_w(self, row, previous_row, height):
         """The last schedule where it reaches, and beyond it the fallback or else its own daily repeat."""
         intervals = row.first_interval + np.arange(wire.HORIZON)
