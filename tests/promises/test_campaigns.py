@@ -11,11 +11,12 @@ from tests.promises.checker.verdict import PROMISES, judge_history
 pytestmark = pytest.mark.district
 
 
-def run_and_judge(directory, size, *names):
-    report, problems = run_campaigns(names, directory, *size)
+def run_and_judge(directory, size, *names, **options):
+    report, problems = run_campaigns(names, directory, *size, **options)
     verdict = judge_history(read_history(directory / HISTORY_FILE_NAME))
     print(*verdict.describe(), sep="\n")
     assert (problems, verdict.violations) == ([], {})
+    assert verdict.counts["balanced"] >= sum(solve.outcome == "published" for solve in report.solves)
     # `test_corrections.py` requires cases of "corrected"; these districts stay within their limits.
     assert {promise for promise in PROMISES if not verdict.counts[promise]} <= {"halt", "caught", "corrected"}
     return report, verdict
@@ -39,7 +40,7 @@ def test_leaders_crash_and_pause_at_each_phase_and_lose_their_disks(tmp_path):
 
 
 def test_ledger_halts_without_a_quorum_and_loses_nothing(tmp_path):
-    report, verdict = run_and_judge(tmp_path, Size(12, 5), "halts")
+    report, verdict = run_and_judge(tmp_path, Size(12, 5), "halts", forces_active_sets=False)
     assert verdict.counts["halt"] >= 3
     assert [solve.failure.cause for solve in report.solves if solve.failure] == ["interrupted"]
     assert report.simulated_minutes > 180
@@ -59,7 +60,7 @@ def test_byzantine_validators_alone_and_mixed(tmp_path):
 
 
 def test_floods_are_refused_while_solves_go_on(tmp_path):
-    _, verdict = run_and_judge(tmp_path, Size(12, 4), "floods")
+    _, verdict = run_and_judge(tmp_path, Size(12, 4), "floods", forces_active_sets=False)
     check_solve_counts(verdict, 14)
 
 

@@ -94,7 +94,9 @@ def drop_signature(reply):
 def test_real_history_passes_and_exercises_the_checks(history):
     verdict = judge_history(history)
     assert verdict.violations == {}
-    assert (verdict.counts["balanced"], verdict.counts["signed"]) == (2, 2 * SITE_COUNT)
+    # A drift solve can publish between the last planned solve and the end of the run.
+    assert verdict.counts["signed"] == verdict.counts["balanced"] * SITE_COUNT >= 2 * SITE_COUNT
+    assert verdict.counts["failed solves"] == 0
     assert verdict.counts["saved"] > 2 * SITE_COUNT * campaigns.DEFAULT_MIN_ROUND_COUNT
 
 

@@ -85,6 +85,11 @@ def increment_field(name):
         (add_lines(bills.MISSED_ROW, 1, -1), "in line 13"),
         (add_lines(bills.RENT, 1, -1), "congestion rent"),
         (lambda document: document.summary.caps.__setitem__(0, 10**9), "the caps"),
+        # Within the range of the caps, but no declared tariff.
+        (
+            lambda document: document.summary.caps.__setitem__(0, document.summary.caps[0] * 7 // 8),
+            "the caps",
+        ),
         (lambda document: document.summary.shadow_prices.append(1), "other prices"),
         (increment_field("scheduled_w"), "last binding row"),
         (increment_field("metered_wh"), "meter's readings"),
@@ -112,7 +117,7 @@ def test_false_bill_that_a_quorum_signed(history, monkeypatch, change_document, 
     ],
 )
 def test_false_deposit(deposit, account, text):
-    summary, failures = bills.Summary([], [], [], False, 0, []), []
+    summary, failures = bills.Summary([], [], [], False, 0, [], []), []
     old = bills.Bill(0, 0, [], [], [], False, [], 0, 100, b"", [0, [], 100, 0, 0, 0])
     new = bills.Bill(0, 1, [], [], [], False, [[bills.TRADE, 0, 7]], 0, deposit, b"", account)
     documents = [bills.BillsDocument(bill.interval, 1, [], [bill], summary) for bill in (old, new)]
