@@ -2,8 +2,8 @@ PYTHON ?= python3
 UV ?= uv
 BIN := .venv/bin
 INSTALLED := .venv/.installed
-# A small district has about ten processes. With 0 jobs, pytest runs the tests one after the other.
-DISTRICT_JOB_COUNT = $(shell echo $$(($$(nproc) / 10)))
+# A small district has about ten processes, which often wait. With 0 jobs, pytest runs the tests one after the other.
+DISTRICT_JOB_COUNT = $(shell echo $$(($$(nproc) / 8)))
 
 .PHONY: install demo test lint lock replay-matrix
 
