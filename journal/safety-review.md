@@ -142,8 +142,29 @@ in convexity products that are then computed again exactly.
 After a halt of three hours, the backlog of readings opened 13 drift solves in a row at 24 sites. Each planned real drift, but a
 solve narrows the relays' windows, so the backlog drains more slowly than it could.
 
+## Fifth review
+
+It read the rewritten hot path, from a6c08b2 to 5128adf: the kernels with their compiler and cache, the entry scanner,
+admission, the exchange, readings, shared signature checks, the tags of finalize votes, the order of sync and send, reserved log
+frames, packed rejections, the client throttle and the redial windows. It did not read the changes to settlement, credit, drift,
+corrections, the site agent and its solver, the meter gateway or the simulation. It ran no network split: the redial windows are 0
+below 1,000 sites, which was only read.
+
+| Finding | Effect | Fix |
+| --- | --- | --- |
+| A follower executes a proposal before its batches are vouched for, and the market now used `forged_indexes` to index an array. | One faulty leader could stop every other validator with an `IndexError`, by naming a batch with an index beyond the block's entries. | Execution ignores an index beyond its batch. Such a batch is still never authentic, so it gets no vote. |
+| The client throttle charged excess time by the wall clock, without a limit. | A 30 s stop of the validator during one such frame paused and refused that key for 300 s, and each key that next exceeded its allowance too. | A frame is charged at most 0.1 s of wall time, or else its CPU time. |
+
+Numba marks signed addition, subtraction and multiplication as `nsw`, and LLVM leaves a shift by 64 or more undefined. An overflow
+in a kernel could therefore differ between processors. A temporary build made the validators' kernels abort on each of these and on
+any index out of bounds; a planted overflow and a planted index did abort it. It passed 482 tests of the market, the entry table and
+the fuzzers. It also ran 53,550 blocks in 595 districts with extreme parameters, connections up to `MAX_POWER_W`, and hostile, late,
+repeated and unsigned bids. Nothing aborted or raised. A fifth of those blocks ran again on three threads, with equal state roots.
+
 ## Open
 
+- Keys beyond their allowance share one queue at a validator, so many hostile keys can make its pauses long. An honest site joins that
+  queue only after using 10 ms there at once, and has its standbys. No way to force that on a site was found, and it was not measured.
 - In a long solve, faulty relays or slow sites can have honest leaders replaced, repeatedly.
 - An honest live site whose forecast has changed for later hours can count as a defaulter. The retry of an infeasible
   solve then publishes its old row, marked as held, and only the next solve reports the shortage. A liar avoids the
