@@ -121,3 +121,12 @@ tied intervals would remove that, but changes the sites' local problem. A peak c
 
 Feeder limits now add a third to the rounds, since each congested feeder's prices must meet the tighter target. Lost bids can still make closing reopen several times.
 Sites that have missed a full round stay in the active set until the next one. Solves with a price near 0.01 can run into the limit of 160 steps, and then have the worst prices.
+
+Taking only a congested feeder's most flexible sites looked free in `benchmarks.feeders`, which has no meters, margins or corrections. It is not free with them. In one run each of
+`benchmarks.resolve --sites 4000 --validators 1 --solves 5 --seed 64 --feeder-limits`, the five re-solves took these rounds.
+
+| Rules | Rounds |
+| --- | --- |
+| Before this work | 36, 19, 32, 19, 17 |
+| With the most flexible members (449934c) | 59, 15, 73, 50, 12 |
+| With all members of congested feeders | 55, 9, 16, 10, 11 |
