@@ -51,3 +51,15 @@ to differ from the bid by 25%, so a site at 2,000 kW could bid 2,500 kW for ever
 - A liar within its metered range can fail solves until its interval is metered, and again afterwards if its fallback is false too. It pays for each.
 - Treating a site's later bids as evidence against its claim would hold `phantom_ahead` after an hour. It was not built: a liar would keep one fixed interval, and
   an honest store may move its draw between intervals that all have the maximum price.
+
+## Results
+At 400 sites after a day of history, every attacker is as strong as before, since there is nothing to declare. Of 1,470 solves in 111 attacks:
+
+| Commit | Failed | Of those, modes with feasible failures |
+| --- | --- | --- |
+| Only missing energy is covered (8a21c2e) | 31 | `always_maximum`, `false_shortage` and `poison_warm_start` with 10 attackers; one timeout of `pause_closing` |
+| The whole excess is covered (5cf6663) | 14 | `false_shortage` with 40; the same timeout |
+| With probes and anchored closing (7a73075) | 24 | `false_shortage` with 40; `adaptive` with 10 and 40 |
+
+The table in `tests/attacks/README.md` is from the last row. Its honest run left the energy centre about 400 worse off than those before and after it, which shows as a gain of harmless modes and of
+`meter_rollback` (159 and 68). After 449934c that mode gained -238 and 12, and `adaptive` failed no solve with 10 attackers. The whole table was not repeated.
