@@ -80,7 +80,7 @@ feeders took 55 and 87 rounds before that and before its feeders got more member
   actual prices, over 1% of the solves missed the cost.
 - **The prices to publish move only in steps**, and a late site's weights too. With every bid four rounds late, answers to nearly the same request looked rigid, and
   the search stalled at four times its target.
-- **A congested feeder is a pool** in the choice of the active set, which therefore takes its most flexible sites instead of all.
+- **A congested feeder is a pool** in the choice of the active set, which at first took only its most flexible sites. It takes all again; see the last table.
 
 ## Result
 The study of `docs/performance.md`, on fresh seeds each time, went from 325 to 30 price misses, from 42 to 7 of the lost opportunity, and from 4 to 5 of the cost. The worst

@@ -1,9 +1,9 @@
 """Which sites a round asks. A *full* round asks all. An *active* one asks a few; the others' answers stand.
 
 1. Round 1 is full. The block that closes a full round selects the *active set*: the sites that have no
-   accepted answer to that round, dominant suppliers, the sites with the largest shares of their pools' steps,
-   and those whose marginal costs are furthest from the prices. A congested feeder is a pool of its own, so
-   its most flexible sites are among them. If that is over half of the district, the next round is full too.
+   accepted answer to that round, the members of congested feeders, dominant suppliers, the sites with the
+   largest shares of the steps, and those whose marginal costs are furthest from the prices. If that is over
+   half of the district, the next round is full too.
 2. The error covers the standing answers at each round's prices. So the active set cannot end the search at
    prices that the others' signed marginal costs contradict, whoever is in it.
 3. A full round follows once the standing answers cause a large error, unless the solve is CLOSING. A smaller
@@ -27,9 +27,8 @@ from gridquorum.market.solve.solve import Phase, Solve
 from gridquorum.protocol.units import Int64Array
 
 # The step shares select the square root of the site count plus one in the first of these many sites, but at
-# most one in the second, and more for each congested feeder. The residuals select a third more than they do.
+# most one in the second. The residuals select a third more than they do.
 SELECTION_DIVISORS: Final = (100, 16)
-CONGESTED_FEEDER_SITE_COUNT: Final = 4
 MAX_ACTIVE_ROUND_COUNT: Final = 24
 # The standing answers' error that ends the active rounds: in the first PROMPT_ROUND_COUNT of them, and later.
 PROMPT_ROUND_COUNT: Final = 5
@@ -73,11 +72,11 @@ def _start_active_rounds(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> 
 
 def _select_sites(solve: Solve, accuracy: Accuracy, is_counted: Mask) -> Int64Array:
     bids = solve.bids
-    is_selected = (bids.answered_rounds < solve.round) & ~bids.is_contained
+    is_congested = np.asarray(accuracy.congestion.sides.any((1, 2)))[solve.exchange.zones.site_zones]
+    is_selected = ((bids.answered_rounds < solve.round) | is_congested) & ~bids.is_contained
     is_selected[accuracy.dominant_rows] = True
     site_count, (divisor, min_divisor) = solve.site_count, SELECTION_DIVISORS
     count = min(isqrt(site_count) + site_count // divisor, 1 + site_count // min_divisor)
-    count += CONGESTED_FEEDER_SITE_COUNT * int(accuracy.congestion.sides.any((1, 2)).sum())
     for scores, score_count in (
         (compute_step_shares(accuracy), count),
         (accuracy.site_residuals_w, count * 4 // 3),
