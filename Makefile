@@ -13,7 +13,7 @@ demo: $(INSTALLED)
 	$(BIN)/gridquorum demo
 
 test: $(INSTALLED)
-	$(BIN)/pytest -m "not district" --numprocesses auto --maxprocesses 8 --dist worksteal
+	$(BIN)/pytest -m "not district" --numprocesses auto --maxprocesses 16 --dist worksteal
 	$(BIN)/pytest -m "district and not many_cores" --numprocesses $(DISTRICT_JOB_COUNT) --dist loadfile
 	$(BIN)/pytest -m many_cores
 

@@ -25,9 +25,9 @@ from tests.oracle.site_fit import MAX_DEVIATION_KW, STATE_TOLERANCES, fit_site, 
 
 MAX_COST_GAP = 0.001
 MAX_COST_GAP_WITH_MISSED_ROUNDS = 0.005
-# One program for more sites takes hours. Their cost is compared with the dual bound at the published prices,
+# One program for more sites is too slow. Their cost is compared with the dual bound at the published prices,
 # which is below the optimum, and is a sum over sites.
-MAX_CENTRAL_SITE_COUNT = 4000
+MAX_CENTRAL_SITE_COUNT = 2000
 ROUNDING_KW = 0.0005 + 1e-9
 EVENTS_THAT_MISS_ROUNDS = ("site_silent", "site_slow", "site_attack", "validator_fault")
 

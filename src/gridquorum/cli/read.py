@@ -63,7 +63,8 @@ def run_read(
     async def read_subject() -> "Verified[Any]":
         try:
             await reader.read_members(None, validator)
-            result = await methods.get(subject, reader.read_schedule)(height, validator)
+            read_table = reader.read_schedule_summary if subject == "prices" else reader.read_schedule
+            result = await methods.get(subject, read_table)(height, validator)
         except ValueError as error:
             raise InputError(f"--validator {validator} is not an available validator's index") from error
         if reader.members.is_outdated(result.proof.header.outcome.roster):
@@ -93,11 +94,13 @@ def _create_table(
     from msgspec.structs import replace
 
     from gridquorum.audit.formatting import escape_cell
+    from gridquorum.client import Schedule
     from gridquorum.config.times import format_offset_time
     from gridquorum.protocol.units import HORIZON, INTERVAL_MS
     from gridquorum.simulation.launcher.output import PRICES, SCHEDULES, create_schedule_tables
 
-    schedule, summary = result.value, result.value.summary
+    schedule = Schedule(result.value, ()) if subject == "prices" else result.value
+    summary = schedule.summary
     if feeder_name is not None:
         prices = summary.compute_feeder_prices().get(find_feeder(members, feeder_name), summary.prices)
         schedule = schedule._replace(summary=replace(summary, prices=prices))
