@@ -152,3 +152,21 @@ when it skips time or a solve is open, so that one came late by more than the ga
 **Not solved.** A gateway that samples once a second cannot tell where in that second a step began, so up to a quarter of its first 4 s has the old power. In the model a step of 2% opens
 1.0 solves, and one of 10% opens 1.7; spread over ten sites, 1.5 and 2.3. Signing the sample after the step would move that error into the longer span before it. But a large step would then
 open a small correction first, and delay the real one. Sampling ten times a second should leave a tenth of the error; that was not measured.
+
+## Rounding that became a shift
+
+Once the roll awaited the meters, the 400-site load step's test ended with 8 to 11 kWh too much scheduled. The drift solves were the first suspect, but they had planned the step's 400 kWh
+exactly. The excess came with the next roll, and heat had it too: 10 kWh were scheduled for a drift of 0.003 kWh.
+
+That roll projects each meter's first 4 s over the whole interval, which multiplies any error by 225. The energy due in those 4 s was rounded down to a quarter Wh, so every site seemed to draw
+112 W too much on average: 45 kW or 11 kWh at 400 sites, and by the same arithmetic 4.5 MW at 40,000. The power is now computed from the unrounded energy; the accounts stay in quarter Wh.
+Rounding to nearest was tried first. It has no bias either, but leaves up to 450 W per site in a span of 1 s, which made one correction's trade less exact.
+
+| One run each, in kWh | Carried electricity | Carried heat |
+| --- | --- | --- |
+| Rounded down | -8.9 | -10.0 |
+| Rounded to nearest | 3.4 | 0.001 |
+| Unrounded | 0.7 | 0.003 |
+
+The registers' whole Wh remain. That error has no bias, should be about 1.8 kWh (one standard deviation) at 400 sites, and grows with the square root of their number. The next roll takes it back.
+Ignoring a deviation of 1 Wh would remove it, but might hide small steps that are spread over all sites; it was not built.

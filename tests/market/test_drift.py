@@ -8,7 +8,7 @@ from gridquorum import market
 from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import INTERVAL_MS, VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.in_process import InProcessDistrict
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
@@ -41,6 +41,21 @@ def test_excess_draw_is_repaid_in_eight_equal_shares():
     assert shift_w.sum() == -district.accounts.metering.drift.accounts[0].drift_qwh
     district.run(9)
     assert district.accounts.metering.drift.accounts[0].repaid_qwh == -shift_w.sum()
+
+
+def test_rounding_of_short_spans_does_not_add_up_to_a_shift():
+    # 90 kW is exactly 100 Wh in 4 s, and the rows' errors cancel.
+    site_count, span_ms = 101, 4000
+    district = MeteredDistrict(create_scenario([90] * site_count), reading_period_ms=span_ms)
+    power_w = np.zeros((site_count + 1, *VECTOR_SHAPE))
+    power_w[:site_count, 0] = 90_000 + 2 * (np.arange(site_count)[:, None] - site_count // 2)
+    district.publish(power_w)
+    end_ms = district.start_ms + span_ms
+    assert district.commit([reading.entry for reading in district.physics.advance(end_ms)], end_ms) == []
+    assert (district.accounts.metering.reported_until_ms[:site_count] == end_ms).all()
+    # A register may round down by 1 Wh, which is 900 W.
+    assert abs(district.accounts.metering.drift.trigger.power_w.sum()) <= 900
+    assert not district.publish(power_w).any()
 
 
 def test_shift_is_capped_and_the_rest_carried():

@@ -9,6 +9,7 @@ from gridquorum.protocol.units import HORIZON, VECTOR_SHAPE
 from gridquorum.simulation.events import LoadStep
 from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
 from tests.market.limited_district import (
+    GRID,
     LIMIT_KINDS,
     LIMIT_KW,
     get_planned_flows_kw,
@@ -33,7 +34,11 @@ def test_the_margin_covers_the_surveyed_losses(kind):
     district = start_district(kind, feeder_loss_fraction=0.02)
     district.run_until(46)
     assert Margin(0 if kind == "feeder" else None, 0, 20_000, 0) in district.state.schedule.plan.margins
-    assert get_planned_flows_kw(district).max() == pytest.approx(LIMIT_KW - 20, abs=2)
+    flows_kw, grid_kw = get_planned_flows_kw(district), -district.state.schedule.plan.power_w[GRID, 0] / 1000
+    # The grid's margin bounds its own row, from which the sites' sum may differ by the balance tolerance.
+    assert (grid_kw if kind == "grid" else flows_kw).max() == pytest.approx(LIMIT_KW - 20, abs=2)
+    assert 1000 * np.abs(flows_kw - grid_kw).max() <= district.state.roster.parameters.balance_tolerance_w
+    assert flows_kw[0] == pytest.approx(LIMIT_KW - 20, abs=2)
     assert LIMIT_KW - 5 < list_imports_kw(district)[-1] < LIMIT_KW + 1
 
 

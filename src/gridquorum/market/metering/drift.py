@@ -132,7 +132,8 @@ def count_drift(
     start_ms, end_ms = drift.interval * INTERVAL_MS, (drift.interval + 1) * INTERVAL_MS
     sites, reversed_indexes, rows = np.unique(spans[::-1, METER], return_index=True, return_inverse=True)
     last_indexes, rows = len(spans) - 1 - reversed_indexes, rows[::-1]
-    deviations_qwh, last_spans = _compute_deviations_qwh(drift, spans, positions), spans[last_indexes]
+    deviations_qwh, remainders_wms = _compute_deviations(drift, spans, positions)
+    last_spans = spans[last_indexes]
     is_believed = ~np.isin(sites, list(flagged_sites))[:, None]
     believed_qwh = sum_rows(deviations_qwh, rows, len(sites)) * is_believed
 
@@ -140,7 +141,9 @@ def count_drift(
 
     lengths_ms = (last_spans[:, END_MS] - last_spans[:, START_MS]).clip(MIN_POWER_SPAN_MS)
     is_current = is_believed & (last_spans[:, END_MS] > start_ms)[:, None]
-    power_w = deviations_qwh[last_indexes] * INTERVAL_MS // lengths_ms[:, None]
+    # Without the remainders, a first span of 4 s would add 112 W to every site's power on average.
+    deviations_wms = deviations_qwh[last_indexes] * INTERVAL_MS - remainders_wms[last_indexes]
+    power_w = deviations_wms // lengths_ms[:, None]
     power_w = is_current * drift.corrected_rows.estimate_deviations_w(
         drift.interval, last_spans, power_w, drift.trigger.power_w[sites]
     )
@@ -161,7 +164,7 @@ def sum_deviations_qwh(drift: Drift, spans: Int64Array, position: ScheduledInter
     """Return each site's deviation so far in the current interval, which has `position`."""
     if not len(spans):
         return np.zeros_like(drift.counted_qwh)
-    deviations_qwh = _compute_deviations_qwh(drift, spans, {drift.interval: position})
+    deviations_qwh, _ = _compute_deviations(drift, spans, {drift.interval: position})
     return sum_rows(deviations_qwh, spans[:, METER], len(drift.counted_qwh))
 
 
@@ -320,9 +323,14 @@ def _compute_limits_qwh(
     return (REPAYMENT_INTERVAL_COUNT * np.array(caps_w, np.int64) - drift.used_qwh[sites]).clip(0)
 
 
-def _compute_deviations_qwh(drift: Drift, spans: Int64Array, positions: Positions) -> Int64Array:
-    """Return metered minus scheduled energy in those parts of each span that are scheduled and unsettled."""
-    deviations_qwh = np.zeros((len(spans), MARKET_COUNT), np.int64)
+def _compute_deviations(
+    drift: Drift, spans: Int64Array, positions: Positions
+) -> tuple[Int64Array, Int64Array]:
+    """Return metered minus scheduled energy in those parts of each span that are scheduled and unsettled.
+
+    The second array has the scheduled energy, in W ms, that rounding to quarter Wh has left out.
+    """
+    deviations_qwh, remainders_wms = np.zeros((2, len(spans), MARKET_COUNT), np.int64)
     first_ms, last_ms = int(spans[:, START_MS].min()), int(spans[:, END_MS].max())
     for interval, position in positions.items():
         if first_ms - INTERVAL_MS < (start_ms := interval * INTERVAL_MS) < last_ms:
@@ -331,8 +339,10 @@ def _compute_deviations_qwh(drift: Drift, spans: Int64Array, positions: Position
                 (spans[:, [column]] - start_ms).clip(0, INTERVAL_MS) for column in (START_MS, END_MS)
             )
             deviations_qwh += QWH_PER_WH * get_net_wh(cut_spans(spans, start_ms, start_ms + INTERVAL_MS))
-            deviations_qwh -= power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
+            scheduled_qwh = power_w * to_ms // INTERVAL_MS - power_w * from_ms // INTERVAL_MS
+            deviations_qwh -= scheduled_qwh
+            remainders_wms += power_w * (to_ms - from_ms) - scheduled_qwh * INTERVAL_MS
             deviations_qwh -= drift.corrected_rows.compute_offsets_qwh(
                 interval, spans[:, METER], from_ms, to_ms
             )
-    return deviations_qwh
+    return deviations_qwh, remainders_wms
