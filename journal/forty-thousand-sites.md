@@ -70,6 +70,69 @@ None of these showed on one machine:
 
 A run with 10 validators, to save machines, was useless: each had 16,000 connections and 4,000 sites, and the cold solve took 110 s.
 
+## Run 5: twenty healthy re-solves, and ten with faults
+0cc8f47, on the same kinds of machines, with `--seed 404 --season summer --solves 30 --healthy-solves 20 --every-solve --faults mix --check-every 10 --steps-per-interval 3`. It has the fixes for run 4's list, and an active set of 1,400 sites instead of 5,000 (`probes-and-closing.md`).
+
+| Solves | Seconds | Rounds |
+| --- | --- | --- |
+| Cold | 40 | 42 |
+| The first roll | **27.8** | 33 |
+| The next 19, two of them rolls | 4.2 to 6.9, median 5.1 | 9 to 12 |
+| Ten with ten validators in mixed modes from round 3, one of them wiped each time | 7.5 to 21.1, median 14.4 | 9 or 10 |
+| Eight more, while those validators were returning | 4.8 to 12.5 | 9 or 10 |
+
+The median meets its 7 s, and the first roll misses the 15 s. It follows the first readings, with every site's forecast error and the first margins, and has the most rounds at every size.
+Why it needs three times the rounds of a later roll was not traced.
+
+No site was held or lacked its row. The wiped validators voted again after 26 to 108 s. Two healthy schedules were checked against the dual bound, and were within 0.011%. The check of a faulty one was
+stopped before it ended; in run 4 a healthy and a faulty one were within 0.021%.
+
+**The run ended with an error.** 22 replicas were identical at 154 heights. The nine others had been wiped or rolled back, and still lacked some of the first 320 blocks: a backfill
+pauses while a segment is sealed, which took longer than the 60 s that the comparison waits for a block. One was seen sealing. So their history was not seen complete.
+
+## From 12 to 40,000 sites
+091ae86 with 31 validators on one idle 32-vCPU machine, one run each, with `--season autumn --steps-per-interval 3` and seeds 601 to 607. The last row is run 5. CPU time includes the start and the readings.
+
+| Sites | Cold, s | Re-solves | Median / slowest, s | Rounds, median / most | A validator's CPU time per round, ms | Its peak, MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 1.4 | 9 | 0.44 / 3.28 | 17 / 127 | 21 | 116 |
+| 100 | 1.0 | 9 | 0.18 / 0.55 | 5 / 16 | 43 | 125 |
+| 400 | 1.3 | 24 | 0.29 / 1.68 | 7 / 42 | 52 | 152 |
+| 400, flat | 1.4 | 24 | 0.35 / 1.51 | 8 / 37 | 52 | 152 |
+| 1,000 | 2.4 | 9 | 0.38 / 1.18 | 7 / 17 | 90 | 192 |
+| 4,000 | 6.5 | 9 | 0.76 / 3.16 | 8 / 23 | 249 | 418 |
+| 4,000, flat | 7.1 | 9 | 0.84 / 2.25 | 6 / 17 | 268 | 400 |
+| 40,000 | 40 | 20 | 5.1 / 27.8 | 9 / 33 | | 3,589 |
+
+Of the one-machine runs, 34 schedules were checked, one of each at 4,000 sites, and all were within 0.008%.
+The tail is now the number of rounds, not their latency. At 12 sites 0.1.0 took a median of 3 rounds (`scaling.md`, another district), so the more accurate rules may have cost small districts much.
+
+## The members' tools at 40,000 sites
+`python -m benchmarks.commands`, once each, on an 8-vCPU machine. The live figures are from run 5, while validators were failing, and the others from run 4's ledger of 698 blocks and 3 GB.
+
+| Tool | Seconds | Where they go |
+| --- | --- | --- |
+| A restart | 19.6 | 4.9 for the log, and 13 for the snapshot and the 47 blocks after it |
+| From a crash, a rollback and a wipe until it votes | 36, 41 and 49 | The snapshot has 124 MB. History is then fetched at 28 MB/s. |
+| `audit`, of 25 minutes with 13 solves | 102, or 553 of CPU time | At 8,000 sites, half went to signatures |
+| The gateway's start | 7 | |
+| Its endpoints | Under 0.02, but 0.6 to 2.2 for the whole schedule or its proof | 55 and 42 MB |
+| `account` | 13 | 3 of CPU time |
+| `read prices` | 19, with 1.2 GB | It read every row. It now reads the summary, which was not timed again. |
+| `read schedule` | 28 | 3.8 million rows of CSV |
+| `genesis show` | 16 | The cards' signatures |
+| `statement`, of the first two intervals | **59**, and 35 through the gateway | A first bill needs a read of every block since the genesis, 489 reads in all. |
+
+A sealed block now proves one leaf 14 times faster (`storage.md`), but these blocks were still in the log, which is read whole. I also meant to skip the signature checks in a replay of
+finalized blocks. They were a tenth of a restart at 8,000 sites, so I did not.
+
+## What breaks next
+- **Memory.** Validators peaked at up to 3.6 GB, of 4 GB.
+- **The event loop.** It is busy for 0.8 s of a full round's 1.3 s, with TLS, batches and sends.
+- **Connections.** A validator holds 14,000, and a restarted one needs three minutes to get them all back.
+- **Statements.** A site's day costs a validator some seconds, so 40,000 monthly statements would not fit. Agents could keep the proofs that they receive.
+- **The launcher** signs every meter's readings on one thread, so a simulated minute takes about 10 s.
+
 ## 400 sites against 0.1.0
 The winter reference district with 31 validators, 13 rolls after a cold solve, on an otherwise idle 32-vCPU AMD EPYC machine; 8a07f2c and 3dd5cdc alternated.
 
@@ -81,3 +144,17 @@ The winter reference district with 31 validators, 13 rolls after a cold solve, o
 
 Active sets gain a quarter, not the half that was the aim. A full round became 13% slower: executing it takes 14 instead of 10 ms under load, mostly for the two passes of the
 accuracy measure, which is what ended the false failures.
+
+After the kernels, 8a07f2c and b3e43a7 alternated on another such machine, whose host was busy at first: its vCPUs waited 1,067 s in the first run and 17 s in the last. The command was
+`benchmarks.resolve --solves 16 --seed 8107 --season spring`, and every schedule was within 0.014%.
+
+| Seconds | 8a07f2c | b3e43a7 |
+| --- | --- | --- |
+| Median re-solve | 1.13 / 0.61 / 0.42 | 0.55 / 0.40 / 0.33 |
+| Slowest drift solve | 1.68 / 0.88 / 0.70 | 0.64 / 0.48 / 0.41 |
+| Slowest roll | 2.11 / 1.16 / 0.74 | 1.65 / 1.00 / 0.91 |
+| Most rounds | 8 / 9 / 9 | 20 / 16 / 17 |
+| 200 forced rounds | 21.4 / 13.8 / 14.0 | 17.4 / 13.0 / 11.7 |
+
+The falling load favours the second of each pair, and the ranges of the medians overlap. Only the slowest drift solve is clearly faster. The slowest solve of all is no faster, since a roll
+now takes twice the rounds.
