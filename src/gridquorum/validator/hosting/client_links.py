@@ -12,7 +12,7 @@ from gridquorum.network.listener import MAX_CONNECTIONS_PER_KEY, divide_descript
 from gridquorum.protocol.client_messages import MAX_CLIENT_MESSAGE_SIZE, ServerMessage, Update
 from gridquorum.protocol.encoding import PublicKey, encode
 from gridquorum.validator.hosting.stepper import Stepper
-from gridquorum.validator.hosting.throttle import TRANSPORT_S_PER_BYTE, ClientThrottle, measure_cpu_s
+from gridquorum.validator.hosting.throttle import ClientThrottle, compute_frame_cost_s, measure_cpu_s
 from gridquorum.validator.node import Node
 
 CLIENT_LIMITS: Final = network.ConnectionLimits(
@@ -92,7 +92,7 @@ class ClientLinks:
             self._stepper.queue_step()
             node, start_s, start_cpu_s = self._node, time.monotonic(), measure_cpu_s(self._node)
             self._receive(connection, frame)
-            cpu_s = measure_cpu_s(node) - start_cpu_s + TRANSPORT_S_PER_BYTE * len(frame)
+            cpu_s = compute_frame_cost_s(frame, measure_cpu_s(node) - start_cpu_s)
             is_idle = node.dissemination.collection is None
             self._throttle.charge(connection, cpu_s, start_s, node.chain.height, is_idle)
 

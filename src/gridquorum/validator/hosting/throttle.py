@@ -39,6 +39,10 @@ def measure_cpu_s(node: Node) -> float:
     return time.thread_time() + (OFFLOADED_CHECK_S * node.offloader.check_count if node.offloader else 0)
 
 
+def compute_frame_cost_s(frame: bytes, cpu_s: float) -> float:
+    return cpu_s + TRANSPORT_S_PER_BYTE * len(frame)
+
+
 class Throttle:
     """Keep one per key, so that reconnecting gains nothing."""
 
@@ -47,8 +51,7 @@ class Throttle:
         self._budget = TokenBucket(cpu_share, max(CPU_BURST_S, CPU_BURST_S_PER_SITE * site_count))
 
     def charge(self, connection: Connection, frame: bytes, cpu_s: float) -> None:
-        cost_s = cpu_s + TRANSPORT_S_PER_BYTE * len(frame)
-        if pause_s := self._budget.borrow(cost_s, time.monotonic()):
+        if pause_s := self._budget.borrow(compute_frame_cost_s(frame, cpu_s), time.monotonic()):
             connection.pause_reading(pause_s)
 
 
