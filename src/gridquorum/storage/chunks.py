@@ -137,7 +137,10 @@ class _ColumnarStream:
     def _get_span(self, index: int) -> range:
         return range(self._starts[index], self._starts[index + 1])
 
-    def _prove_items(self, span: range, indexes: Iterable[int], digests: bytes) -> tuple[Inclusion, ...]:
+    def _prove_items(self, span: range, indexes: Iterable[int], digests: bytes) -> Inclusions:
+        if not digests:
+            return None
+
         def read_leaves(part: slice) -> tuple[bytes, ...]:
             return self._reader.read_items(span[part])
 
@@ -151,14 +154,9 @@ class DocumentStream(_ColumnarStream):
     def prove_leaves(self, index: int, document: int, leaf_indexes: Iterable[int]) -> Inclusions:
         with _convert_errors():
             *earlier_groups, group = self._groups[index][: document + 1]
-            span = self._get_span(index)[sum(item.item_count for item in earlier_groups) :][
-                : group.item_count
-            ]
-            return (
-                self._prove_items(span, leaf_indexes, group.subtree_digests)
-                if group.subtree_digests
-                else None
-            )
+            start = sum(item.item_count for item in earlier_groups)
+            span = self._get_span(index)[start : start + group.item_count]
+            return self._prove_items(span, leaf_indexes, group.subtree_digests)
 
 
 class BodyStream(_ColumnarStream):
