@@ -1,4 +1,4 @@
-"""Virtual environments with the first release, with this checkout, and with an invented next release.
+"""Virtual environments with an earlier release, with this checkout, and with an invented next release.
 
 They borrow this environment's libraries.
 """
@@ -14,12 +14,10 @@ import venv
 import zipfile
 from pathlib import Path
 
-import pytest
-
 from gridquorum.protocol.rules import RULES_VERSION
 
 ROOT = Path(__file__).parents[2]
-FIRST_RELEASE_COMMIT = "8a07f2c"
+COMMIT_BY_RELEASE = {"0.1.0": "8a07f2c", "0.2.0": "d90ddc8"}
 NEXT_RELEASE = "99.0.0"
 
 
@@ -31,11 +29,11 @@ def create_environment(directory):
     return packages
 
 
-def install_first_release(directory):
+def install_release(release, directory):
     """Build its wheel from the repository's history."""
-    archive = subprocess.run(["git", "archive", FIRST_RELEASE_COMMIT], cwd=ROOT, capture_output=True)
-    if archive.returncode:
-        pytest.skip(f"needs commit {FIRST_RELEASE_COMMIT}; run `git fetch --unshallow` in a clone")
+    commit = COMMIT_BY_RELEASE[release]
+    archive = subprocess.run(["git", "archive", commit], cwd=ROOT, capture_output=True)
+    assert archive.returncode == 0, f"needs commit {commit}; run `git fetch --unshallow` in a clone"
     source = directory / "source"
     with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as files:
         files.extractall(source, filter="data")

@@ -25,7 +25,7 @@ MAX_AGENT_PROCESS_COUNT = 16
 class Rehearsal:
     def __init__(self, root, district, log=lambda text: None):
         self.district, self._log = district, log
-        self.first = installations.install_first_release(root / "first")
+        self.first = installations.install_release("0.1.0", root / "first")
         self.current = installations.install_checkout(root / "current")
         self.next = installations.install_next_release(root / "next")
         self.down = len(district.validators) - 1

@@ -1,7 +1,7 @@
 import subprocess
 from pathlib import Path
 
-from tests.upgrades.installations import install_first_release
+from tests.upgrades.installations import install_release
 from tests.upgrades.interface_script import list_names
 
 # Each needs its upgrade step in the changelog.
@@ -10,7 +10,7 @@ REMOVED_NAMES = set()
 
 def test_commands_config_keys_and_api_fields_of_the_first_release_remain(tmp_path):
     command = [
-        install_first_release(tmp_path) / "bin/python",
+        install_release("0.1.0", tmp_path) / "bin/python",
         "-I",
         Path(__file__).with_name("interface_script.py"),
     ]

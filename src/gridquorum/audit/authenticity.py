@@ -87,8 +87,8 @@ def _find_context_error(height: int, parent: Header, header: Header) -> str | No
     if context.time_ms <= parent.context.time_ms:
         return f"`time_ms` = {context.time_ms} is not after the parent's {parent.context.time_ms}"
     with suppress(DecodeError):
-        # Release 0.1.0 does not mark its last block.
-        is_first_rules = header.rules_version == parent.rules_version == FIRST_RULES_VERSION
+        # Release 0.1.0 does not mark its last block, and any release may follow it.
+        is_first_rules = parent.rules_version == FIRST_RULES_VERSION
         if height > 1 and not is_first_rules and header.rules_version != parent.next_rules_version:
             return f"rules version {header.rules_version} was not approved for this height"
     return None

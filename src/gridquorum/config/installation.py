@@ -51,10 +51,10 @@ def inspect_installation(directory: Path) -> Installation:
 
 
 def inspect_earlier_installation(directory: Path) -> Installation:
-    """Raises InputError unless it has the rules that precede this release's."""
+    """Raises InputError unless it has earlier rules than this release."""
     earlier = inspect_installation(directory)
-    if earlier.rules_version != RULES_VERSION - 1:
+    if earlier.rules_version >= RULES_VERSION:
         raise InputError(
-            f"{directory}: holds release {earlier.name}; expected {describe_rules(RULES_VERSION - 1)}"
+            f"{directory}: holds release {earlier.name}; expected one before {describe_rules(RULES_VERSION)}"
         )
     return earlier

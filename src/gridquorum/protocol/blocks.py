@@ -112,7 +112,7 @@ class Header(Record, frozen=True, dict=True):
     def next_rules_version(self) -> int:
         """The rules under which this release may build on the block."""
         if self.rules_version == FIRST_RULES_VERSION:
-            return FIRST_RULES_VERSION + 1
+            return RULES_VERSION
         handover = self.outcome.handover if self.context.height else None
         return handover.rules_version if isinstance(handover, Upgrade) else self.rules_version
 

@@ -5,13 +5,14 @@ from typing import Final
 
 from msgspec import structs
 
-from gridquorum.market.migration import from_rules_1
+from gridquorum.market.migration import from_rules_1, from_rules_2
 from gridquorum.market.state import State, decode_snapshot, encode_state
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.genesis import Genesis
 
 _MIGRATION_BY_RULES_VERSION: Final[dict[int, Callable[[Genesis, bytes], State]]] = {
     1: from_rules_1.migrate_state,
+    2: from_rules_2.migrate_state,
 }
 
 
