@@ -91,8 +91,11 @@ def compute_totals(power_w: Int64Array, rounds: Int64Array, grid_sites: Sequence
 
 
 def amend_plan(old: Plan, new: Plan) -> Plan:
-    """Return `old` with the first interval of `new`. If `old` begins after that one, it loses its last."""
-    first_interval = min(old.first_interval, new.first_interval)
+    """Return `old` with the first interval of `new`. If that one is outside `old`, the horizon moves to it.
+
+    An earlier amendment may have cut the last interval off `old`, whose position can still be corrected.
+    """
+    first_interval = max(min(old.first_interval, new.first_interval), new.first_interval - HORIZON + 1)
 
     def merge_columns(old_values: Int64Array, new_values: Int64Array) -> Int64Array:
         values = np.roll(old_values, old.first_interval - first_interval, -1)

@@ -161,11 +161,13 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
     if result := solve.get_result():
         plan, warm_start = result
-        if plan.amended_interval is not None and state.schedule and state.warm_start:
-            plan, warm_start = amend_plan(state.schedule.plan, plan), state.warm_start
+        if plan.amended_interval is not None and state.schedule:
+            plan = amend_plan(state.schedule.plan, plan)
+        else:
+            state = structs.replace(state, warm_start=warm_start)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
-        state = structs.replace(state, schedule=schedule, warm_start=warm_start)
+        state = structs.replace(state, schedule=schedule)
     else:
         state = structs.replace(state, after_failure_ms=block.time_ms + 1)
         tolerance_w = state.roster.parameters.balance_tolerance_w
