@@ -1,7 +1,7 @@
-"""Takes a running district from release 0.1.0 to this one, and on to an invented next one.
+"""Takes a running district from an earlier release to this one, and on to an invented next one.
 
 In both upgrades the last validator is down, and validator 1 is killed midway. Run it at full size as
-`python -m tests.upgrades.rehearsal DIRECTORY --sites 400 --validators 31`.
+`python -m tests.upgrades.rehearsal DIRECTORY --sites 400 --validators 31 --release 0.2.0`.
 """
 
 import argparse
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.outcome import ScheduleRow
-from gridquorum.protocol.rules import RULES_VERSION
+from gridquorum.protocol.rules import RELEASE_BY_RULES_VERSION, RULES_VERSION
 from gridquorum.protocol.votes import compute_max_faulty
 from tests.deployment.processes import wait_until
 from tests.upgrades import installations
@@ -23,9 +23,9 @@ MAX_AGENT_PROCESS_COUNT = 16
 
 
 class Rehearsal:
-    def __init__(self, root, district, log=lambda text: None):
-        self.district, self._log = district, log
-        self.first = installations.install_release("0.1.0", root / "first")
+    def __init__(self, root, district, release, log=lambda text: None):
+        self.district, self._release, self._log = district, release, log
+        self.first = installations.install_release(release, root / "first")
         self.current = installations.install_checkout(root / "current")
         self.next = installations.install_next_release(root / "next")
         self.down = len(district.validators) - 1
@@ -42,9 +42,20 @@ class Rehearsal:
         district.start_meters(meter_period_s)
         self._wait_for_schedule_of_all_sites(0)
         self._wait_for_bills()
-        self._log("release 0.1.0 has published a schedule and bills")
+        self._log(f"release {self._release} has published a schedule and bills")
 
-    def upgrade_from_first_release(self):
+    def upgrade_to_current_release(self):
+        if self._release == "0.1.0":
+            self._upgrade_by_restart()
+        else:
+            self._upgrade_by_approval(
+                self.first, self.current, RULES_VERSION, RELEASE_BY_RULES_VERSION[RULES_VERSION]
+            )
+
+    def upgrade_to_next_release(self):
+        self._upgrade_by_approval(self.current, self.next, RULES_VERSION + 1, installations.NEXT_RELEASE)
+
+    def _upgrade_by_restart(self):
         district = self.district
         self._stop_down_validator()
         self._prepare(self.running, self.current, self.first)
@@ -59,14 +70,14 @@ class Rehearsal:
         self._prepare([0], self.current, self.first)
         self._finish_upgrade(self.current, RULES_VERSION, self.current)
 
-    def upgrade_to_next_release(self):
+    def _upgrade_by_approval(self, earlier, later, rules_version, release):
         """Validator 0 is prepared only after it has stopped, and so is the one that is down."""
-        district, proposal = self.district, self.district.root / "upgrade.proposal"
+        district, proposal = self.district, self.district.root / f"{release}.proposal"
         config = district.root / "auditor/auditor.toml"
         self._stop_down_validator()
-        self._prepare(self.running[1:], self.next, self.current)
+        self._prepare(self.running[1:], later, earlier)
         district.run(
-            self.current, "member", "propose", "upgrade", config, "--release", self.next, "--output", proposal
+            earlier, "member", "propose", "upgrade", config, "--release", later, "--output", proposal
         )
         quorum = len(district.validators) - compute_max_faulty(len(district.validators))
         keys = [district.get_config(index).with_name("owner.key") for index in range(quorum)]
@@ -74,7 +85,7 @@ class Rehearsal:
             list(
                 pool.map(
                     lambda key: district.run(
-                        self.current, "member", "approve", config, proposal, "--key", key, "--yes"
+                        earlier, "member", "approve", config, proposal, "--key", key, "--yes"
                     ),
                     keys,
                 )
@@ -82,13 +93,13 @@ class Rehearsal:
         self._wait_for_tip(lambda tip: tip.outcome.handover)
         self._record_tips()
         # It is restarted as its unit would: with the release that the unit names.
-        self._kill_midway(f"starting release {installations.NEXT_RELEASE}", 1, self.current)
-        status = district.run(self.current, "validator", "status", district.get_config(0), exit_code=1)
-        assert f"upgrade_needed: the district upgraded to release '{installations.NEXT_RELEASE}'" in status
-        self._prepare([0, self.down], self.next, self.current)
-        self._finish_upgrade(self.next, RULES_VERSION + 1, self.current)
+        self._kill_midway(f"starting release {release}", 1, earlier)
+        status = district.run(earlier, "validator", "status", district.get_config(0), exit_code=1)
+        assert f"upgrade_needed: the district upgraded to release '{release}'" in status
+        self._prepare([0, self.down], later, earlier)
+        self._finish_upgrade(later, rules_version, earlier)
 
-    def check_ledger(self, installation, earlier, validators):
+    def check_ledger(self, installation, earlier_installations, validators):
         """Return the pause of the ledger at each upgrade, in seconds."""
         district = self.district
         height = district.read_tip(0).context.height
@@ -96,7 +107,7 @@ class Rehearsal:
             wait_until(
                 lambda index=index: len(blocks := district.read_blocks(index)) >= height and all(blocks)
             )
-            options = ("--earlier-release", earlier) if index == self.down else ()
+            options = [f"--earlier-release={path}" for path in earlier_installations if index == self.down]
             data = district.get_config(index).with_name("data")
             output = district.run(
                 installation,
@@ -110,9 +121,8 @@ class Rehearsal:
                 *options,
             )
             assert "OK: whole and right" in output
-            assert ("needs rules version 1 (release 0.1.0)" in output) == (
-                options != ("--earlier-release", self.first)
-            )
+            assert (f"(release {self._release}); see --earlier-release" in output) == (not options)
+            assert ("needs rules version" in output) == (not options)
             assert (
                 district.read_blocks(index, height, 1)[0].block == district.read_blocks(0, height, 1)[0].block
             )
@@ -132,7 +142,7 @@ class Rehearsal:
         output = district.run(
             installation, "read", "schedule", site / "site.toml", "--height", schedule_height
         )
-        assert "release 0.1.0" in output
+        assert f"release {self._release}" in output
         return [
             (child.context.time_ms - parent.context.time_ms) / 1000
             for parent, child in pairwise(headers)
@@ -246,6 +256,7 @@ def main():
     parser.add_argument("--sites", type=int, default=400)
     parser.add_argument("--validators", type=int, default=31)
     parser.add_argument("--meter-period-s", type=float, default=10)
+    parser.add_argument("--release", choices=installations.COMMIT_BY_RELEASE, default="0.2.0")
     arguments, start_s = parser.parse_args(), time.monotonic()
 
     def log(text):
@@ -257,11 +268,11 @@ def main():
     with LiveDistrict(
         root / "district", arguments.sites, arguments.validators, agent_process_count
     ) as district:
-        rehearsal = Rehearsal(root, district, log)
+        rehearsal = Rehearsal(root, district, arguments.release, log)
         rehearsal.found_district(arguments.meter_period_s, min_round_count=10)
-        rehearsal.upgrade_from_first_release()
+        rehearsal.upgrade_to_current_release()
         log(f"all {rehearsal.check_readings():,} readings were accepted")
-        pauses_s = rehearsal.check_ledger(rehearsal.current, rehearsal.first, [rehearsal.down])
+        pauses_s = rehearsal.check_ledger(rehearsal.current, [rehearsal.first], [rehearsal.down])
         log(f"the audit passes; the ledger paused for {pauses_s[0]:.1f} s")
 
 

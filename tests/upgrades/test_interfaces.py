@@ -1,16 +1,19 @@
 import subprocess
 from pathlib import Path
 
-from tests.upgrades.installations import install_release
+import pytest
+
+from tests.upgrades.installations import COMMIT_BY_RELEASE, install_release
 from tests.upgrades.interface_script import list_names
 
 # Each needs its upgrade step in the changelog.
 REMOVED_NAMES = set()
 
 
-def test_commands_config_keys_and_api_fields_of_the_first_release_remain(tmp_path):
+@pytest.mark.parametrize("release", COMMIT_BY_RELEASE)
+def test_commands_config_keys_and_api_fields_of_earlier_releases_remain(tmp_path, release):
     command = [
-        install_release("0.1.0", tmp_path) / "bin/python",
+        install_release(release, tmp_path) / "bin/python",
         "-I",
         Path(__file__).with_name("interface_script.py"),
     ]

@@ -1,21 +1,24 @@
 import pytest
 
 from tests.upgrades.district import LiveDistrict
+from tests.upgrades.installations import COMMIT_BY_RELEASE
 from tests.upgrades.rehearsal import KILLED, Rehearsal
 
 pytestmark = pytest.mark.district
 
 
-def test_running_district_upgrades_twice(tmp_path):
+@pytest.mark.parametrize("release", COMMIT_BY_RELEASE)
+def test_running_district_upgrades_twice(tmp_path, release):
     (root := tmp_path / "district").mkdir()
     with LiveDistrict(root, site_count=3, validator_count=4, agent_process_count=3) as district:
-        rehearsal = Rehearsal(tmp_path, district)
+        rehearsal = Rehearsal(tmp_path, district, release)
         rehearsal.found_district(meter_period_s=0.5, min_round_count=100)
-        rehearsal.upgrade_from_first_release()
-        assert len(rehearsal.check_ledger(rehearsal.current, rehearsal.first, [KILLED, rehearsal.down])) == 1
+        rehearsal.upgrade_to_current_release()
+        checked, earlier = [KILLED, rehearsal.down], [rehearsal.first, rehearsal.current]
+        assert len(rehearsal.check_ledger(rehearsal.current, earlier[:1], checked)) == 1
         rehearsal.upgrade_to_next_release()
         assert rehearsal.check_readings() > 0
-        assert len(rehearsal.check_ledger(rehearsal.next, rehearsal.current, [KILLED, rehearsal.down])) == 2
+        assert len(rehearsal.check_ledger(rehearsal.next, earlier, checked)) == 2
 
         # The new rule is in force: a proposal may be open for one day only.
         config, proposal = root / "auditor/auditor.toml", root / "limits.proposal"

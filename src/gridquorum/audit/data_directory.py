@@ -22,7 +22,7 @@ def audit_data_directory(
     job_count: int,
     on_progress: ProgressCallback = lambda _: None,
     from_height: int = 1,
-    earlier: Installation | None = None,
+    earlier: Sequence[Installation] = (),
 ) -> AuditResult:
     try:
         copy = LedgerCopy(directory, genesis.fingerprint)

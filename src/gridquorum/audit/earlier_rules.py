@@ -1,19 +1,21 @@
 """Checks the blocks of earlier releases. Only their own release can execute them again."""
 
 from bisect import bisect_left
+from collections.abc import Mapping
 from contextlib import closing, suppress
 from itertools import pairwise
 from typing import Final
 
 import numpy as np
 
+from gridquorum import market
 from gridquorum.audit.findings import FaultError, FaultKind, Findings
 from gridquorum.audit.ledger_copy import LedgerCopy, Snapshot
 from gridquorum.audit.replay import restore_snapshot
 from gridquorum.audit.tasks import Monitor
 from gridquorum.config.installation import Installation
 from gridquorum.protocol.bills import Bill, BillsSummary
-from gridquorum.protocol.blocks import FinalizedBlock
+from gridquorum.protocol.blocks import Block, FinalizedBlock, Header
 from gridquorum.protocol.encoding import decode, decode_power_vector
 from gridquorum.protocol.errors import DecodeError, InputError, SafetyError
 from gridquorum.protocol.genesis import Genesis
@@ -74,17 +76,20 @@ def check_stored_results(
 def replay_earlier_heights(
     genesis: Genesis,
     copy: LedgerCopy,
-    installation: Installation,
+    installations: Mapping[int, Installation],
+    rules_version: int,
     start: Snapshot | None,
     heights: range,
     monitor: Monitor,
     findings: Findings,
 ) -> None:
     """Execute `heights` in their own release, and then the next block, which repeats the migration."""
-    with closing(EarlierRelease(installation, genesis)) as earlier:
+    with closing(EarlierRelease(installations[rules_version], genesis)) as earlier:
+        state_bytes = b""
         if start is not None:
-            state = restore_snapshot(genesis, copy, start)
-            earlier.add_snapshot(copy.read_block(start.height).block.header, copy.read_state(start) or b"")
+            restore_snapshot(genesis, copy, start)
+            state_bytes = copy.read_state(start) or b""
+            earlier.add_snapshot(copy.read_block(start.height).block.header, state_bytes)
         for height in heights:
             block = copy.read_block(height).block
             if not earlier.can_execute(block.header):
@@ -93,11 +98,35 @@ def replay_earlier_heights(
                 earlier.execute_block(block, height - 1)
             except SafetyError as error:
                 raise FaultError(FaultKind.INVALID, height, copy, str(error)) from error
-        if heights.stop <= copy.height:
-            first = copy.read_block(heights.stop).block
-            state = earlier.migrate_result(copy.read_block(heights[-1]).block).state if heights else state
-            if execute_batches(state, first.header.context, first.batches).header != first.header:
-                raise FaultError(FaultKind.INVALID, heights.stop, copy, "the migration gives another result")
+        if heights.stop > copy.height:
+            return
+        last, first = (copy.read_block(height).block for height in (heights.stop - 1, heights.stop))
+        state_bytes = earlier.export_result(last.header)[0] if heights else state_bytes
+    try:
+        _repeat_migration(genesis, installations, last.header, state_bytes, first)
+    except SafetyError as error:
+        raise FaultError(
+            FaultKind.INVALID, heights.stop, copy, "the migration gives another result"
+        ) from error
+
+
+def _repeat_migration(
+    genesis: Genesis,
+    installations: Mapping[int, Installation],
+    last: Header,
+    state_bytes: bytes,
+    first: Block,
+) -> None:
+    """Raises SafetyError on another result. Without its release, `first` is among the unexecuted heights."""
+    if (version := first.header.rules_version) == RULES_VERSION:
+        state = market.migrate_state(genesis, last.rules_version, state_bytes, last.state_root)
+        if execute_batches(state, first.header.context, first.batches).header != first.header:
+            raise SafetyError(
+                f"the result at height {first.header.context.height} differs from the signed one"
+            )
+    elif version in installations:
+        with closing(EarlierRelease(installations[version], genesis)) as later:
+            later.execute_migration(last, state_bytes, first)
 
 
 def _is_balanced(

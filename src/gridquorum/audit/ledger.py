@@ -61,12 +61,12 @@ def audit_ledger(
     on_progress: ProgressCallback = lambda _: None,
     extra_tasks: Sequence[Task] = (),
     from_height: int = 1,
-    earlier: Installation | None = None,
+    earlier: Sequence[Installation] = (),
 ) -> AuditResult:
     """Replay the first of `copies`, and compare the others with it. Only the first must be complete.
 
     The blocks up to the last snapshot below `from_height` are taken as audited. Those of an earlier
-    release are executed only by its installation, `earlier`.
+    release are executed only by its installation in `earlier`.
     """
     copy, epochs = copies[0], find_epochs(genesis, copies[0])
     if faults := _check_cards(genesis):
@@ -77,7 +77,7 @@ def audit_ledger(
     base_height = max((height for height in intact if height < from_height), default=0)
     # The replays come first, since they are the longest tasks.
     tasks: list[Task] = []
-    unexecuted_heights = {}
+    unexecuted_heights, installations = {}, {item.rules_version: item for item in earlier}
     for version, all_heights in list_rules_heights(copy).items():
         if not (heights := range(max(all_heights.start, base_height + 1), all_heights.stop)):
             continue
@@ -92,8 +92,9 @@ def audit_ledger(
                 partial(replay_heights, genesis, copy, *span) for span in zip(starts, stops, strict=True)
             ]
             heights = range(heights.start, replayed.start)
-        elif earlier and earlier.rules_version == version:
-            tasks.insert(0, partial(replay_earlier_heights, genesis, copy, earlier, start, replayed))
+        elif version in installations:
+            replay = partial(replay_earlier_heights, genesis, copy, installations, version, start, replayed)
+            tasks.insert(0, replay)
         else:
             unexecuted_heights[version] = heights
         tasks += [

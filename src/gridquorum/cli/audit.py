@@ -33,9 +33,12 @@ def run_audit(
     from_height: Annotated[
         int, typer.Option(min=1, help="Start at the last snapshot below it, after an earlier audit.")
     ] = 1,
-    earlier_directory: Annotated[
-        Path | None,
-        typer.Option("--earlier-release", help="Its virtual environment, to execute its heights again."),
+    earlier_directories: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--earlier-release",
+            help="Its virtual environment, to execute its heights. One per release.",
+        ),
     ] = None,
     job_count: Annotated[int | None, typer.Option("--jobs", min=1, help="By default one per core.")] = None,
 ) -> None:
@@ -52,7 +55,7 @@ def run_audit(
         if genesis_path is None:
             from gridquorum.simulation.run_audit import audit_run
 
-            if references or reference_paths or from_height > 1 or earlier_directory:
+            if references or reference_paths or from_height > 1 or earlier_directories:
                 raise InputError(
                     "--min-height, --compare, --from-height and --earlier-release need --genesis"
                 )
@@ -67,7 +70,7 @@ def run_audit(
         else:
             genesis = read_genesis_file(genesis_path, fingerprint)
             references += [load_reference(genesis, path) for path in reference_paths or ()]
-            earlier = None if earlier_directory is None else inspect_earlier_installation(earlier_directory)
+            earlier = [inspect_earlier_installation(path) for path in earlier_directories or ()]
             result = audit_data_directory(
                 genesis, directory, references, job_count, on_progress, from_height, earlier
             )

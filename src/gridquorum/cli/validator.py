@@ -60,6 +60,7 @@ def run_upgrade(
     ],
 ) -> None:
     """Prepare a validator for this release, and rehearse the migration. The earlier one may keep running."""
+    from gridquorum.config.installation import inspect_installation
     from gridquorum.protocol.rules import FIRST_RULES_VERSION, RULES_VERSION, describe_rules
     from gridquorum.validator.hosting.config import load_validator_setup
     from gridquorum.validator.hosting.service import explain_storage_errors
@@ -72,7 +73,7 @@ def run_upgrade(
         typer.echo(f"The ledger is past the upgrade to {rules}; nothing to do")
         return
     typer.echo(f"The state at height {height} migrates to {rules}; the ledger is unchanged")
-    if RULES_VERSION == FIRST_RULES_VERSION + 1:
+    if inspect_installation(earlier_directory).rules_version == FIRST_RULES_VERSION:
         typer.echo("At the agreed time, restart the validator with this release")
     else:
         typer.echo("The validator starts this release by itself when the approved upgrade takes effect")

@@ -94,7 +94,8 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.PEERS_NOT_UPGRADED: (
         "too many validators run an earlier release",
-        "the ledger goes on once a quorum runs this one",
+        "the ledger goes on once a quorum runs this one. If the upgrade has taken effect, "
+        "have their owners restart them with this release",
     ),
 }
 

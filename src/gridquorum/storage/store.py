@@ -171,6 +171,12 @@ class Store:
             raise SafetyError(f"the snapshot of height {height} is ahead of the log at height {self.height}")
         self._pending_snapshot = (height, parts)
 
+    def write_snapshot(self, height: int, *parts: bytes | memoryview) -> None:
+        """Durable on return, and so are the blocks up to `height`."""
+        self.sync()
+        snapshots.write_snapshot(self._disk, self._fingerprint, height, parts)
+        snapshots.prune_snapshots(self._disk, self.height)
+
     def read_snapshot(self) -> tuple[int, bytes] | None:
         """The latest intact snapshot whose block is not in a gap."""
         snapshot = self.read_compressed_snapshot()

@@ -3,13 +3,13 @@
 from collections.abc import Collection, Sequence
 from typing import Final
 
-from gridquorum import market
 from gridquorum.consensus.simplex import BlockId
-from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock
+from gridquorum.protocol.blocks import Batch, Block, Context, FinalizedBlock, Header
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.outcome import DocumentKind
 from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.store import Store
@@ -25,6 +25,11 @@ from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 # Blocks that failed to be notarized in their view are kept for peers that may yet ask for them.
 MAX_ABANDONED_BLOCK_COUNT: Final = 16
+
+
+def _borders_upgrade(header: Header) -> bool:
+    """Whether it is the last block of this release's rules, or the first after a migration."""
+    return header.next_rules_version > RULES_VERSION or DocumentKind.STATE in header.outcome.document_kinds
 
 
 class Chain:
@@ -142,8 +147,7 @@ class Chain:
                 documents = tuple(tuple(document.leaves) for document in executed.documents)
                 certificate = finalization if executed is committed[-1] else None
                 self._store.commit(FinalizedBlock(executed.block, documents, certificate))
-                if executed.snapshot is not None:
-                    self._store.save_snapshot(self.height, *executed.snapshot)
+                self._save_snapshot(executed)
         self._prune()
         return committed
 
@@ -201,9 +205,17 @@ class Chain:
                 return
             self.tip = executed
             self._prune()
-            # The next release starts from this snapshot, which a crash has kept from being written.
-            if executed.header.next_rules_version > RULES_VERSION:
-                self._store.save_snapshot(self.height, market.encode_state(executed.state))
+            # A crash has kept this snapshot from being written.
+            if _borders_upgrade(executed.header):
+                self._save_snapshot(executed)
+
+    def _save_snapshot(self, executed: ExecutedBlock) -> None:
+        """Without the snapshots at an upgrade, a restart would need the other release, which may be gone."""
+        if executed.snapshot is not None:
+            save = (
+                self._store.write_snapshot if _borders_upgrade(executed.header) else self._store.save_snapshot
+            )
+            save(executed.context.height, *executed.snapshot)
 
     def _replay_earlier_blocks(self) -> None:
         """Migrate only the last of their states."""

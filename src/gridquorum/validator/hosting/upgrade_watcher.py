@@ -32,15 +32,15 @@ class SwitchDue(Exception):  # noqa: N818
 class UpgradeWatcher:
     def __init__(self, node: Node, probe: PortProbe, data_directory: Path) -> None:
         self._node, self._probe, self._data_directory = node, probe, data_directory
-        # Of the peers that run another release.
-        self._peer_rules_versions: list[int] = []
+        # By index, of the peers that run another release.
+        self._peer_rules_versions: dict[int, int] = {}
 
     async def await_switch(self) -> NoReturn:
         """Raises SwitchDue."""
         node, end_ms = self._node, None
         while True:
             await asyncio.sleep(POLL_S)
-            if self._get_upgrade() or self._is_left_behind():
+            if self._is_upgrade_known() or self._is_left_behind():
                 now_ms = node.clock.get_monotonic_ms()
                 end_ms = end_ms or now_ms + MAX_LINGER_MS
                 statuses = (node.peers.by_index[peer].status for peer in node.peers.list_connected())
@@ -50,14 +50,18 @@ class UpgradeWatcher:
                     raise SwitchDue
 
     async def probe_peers(self) -> NoReturn:
-        """While a quorum is missing, ask the others for their release."""
+        """While a quorum is missing or the switch is due, ask the others for their release."""
         node = self._node
         while True:
             await asyncio.sleep(PROBE_PERIOD_S)
             missing = [index for index, peer in node.peers.by_index.items() if not peer.is_connected]
-            missing = missing if len(missing) > node.committee.max_faulty else []
+            missing = missing if len(missing) > node.committee.max_faulty or self._get_upgrade() else []
             versions = await asyncio.gather(*map(self._probe.fetch_rules_version, missing))
-            self._peer_rules_versions = [version for version in versions if version is not None]
+            self._peer_rules_versions = {
+                index: version
+                for index, version in zip(missing, versions, strict=True)
+                if version is not None
+            }
 
     def list_problems(self) -> list[Problem]:
         chain, header = self._node.chain, self._node.chain.tip.header
@@ -65,12 +69,12 @@ class UpgradeWatcher:
             cause = f"the district upgraded to release {upgrade.release!r} at height {chain.height}"
             return [Problem(ProblemCode.UPGRADE_NEEDED, f"{cause}, so this release has stopped there")]
         if self._is_left_behind():
-            cause = f"the other validators have upgraded to {describe_rules(max(self._peer_rules_versions))}"
-            return [Problem(ProblemCode.UPGRADE_NEEDED, cause)]
+            rules = describe_rules(max(self._peer_rules_versions.values()))
+            return [Problem(ProblemCode.UPGRADE_NEEDED, f"the other validators have upgraded to {rules}")]
         if header.rules_version < RULES_VERSION and not chain.is_extendable:
             cause = f"the blocks after height {chain.height} need {describe_rules(header.rules_version)}"
             return [Problem(ProblemCode.EARLIER_RELEASE_NEEDED, cause)]
-        earlier_count = sum(version < RULES_VERSION for version in self._peer_rules_versions)
+        earlier_count = sum(version < RULES_VERSION for version in self._peer_rules_versions.values())
         if earlier_count > self._node.committee.max_faulty:
             return [
                 Problem(ProblemCode.PEERS_NOT_UPGRADED, f"{earlier_count} validators run an earlier release")
@@ -82,9 +86,23 @@ class UpgradeWatcher:
         handover = header.outcome.handover if header.next_rules_version > RULES_VERSION else None
         return handover if isinstance(handover, Upgrade) else None
 
+    def _is_upgrade_known(self) -> bool:
+        """Whether a quorum has finalized the upgrade.
+
+        The next release cannot serve that block to this one. But f + 1 of a quorum are honest, and each of
+        them serves it until it switches too. Once all of them have, the others are left behind, and follow.
+        """
+        node = self._node
+        informed_count = sum(
+            self._peer_rules_versions.get(index, 0) > RULES_VERSION
+            or (peer.status is not None and peer.status.height >= node.chain.height)
+            for index, peer in node.peers.by_index.items()
+        )
+        return self._get_upgrade() is not None and 1 + informed_count >= node.committee.quorum
+
     def _is_left_behind(self) -> bool:
         """One of f + 1 validators is honest."""
-        later_count = sum(version > RULES_VERSION for version in self._peer_rules_versions)
+        later_count = sum(version > RULES_VERSION for version in self._peer_rules_versions.values())
         return later_count > self._node.committee.max_faulty
 
     def _is_prepared(self) -> bool:

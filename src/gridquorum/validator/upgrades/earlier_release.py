@@ -54,12 +54,23 @@ class EarlierRelease:
             digest: height for digest, height in heights.items() if height >= min_height
         }
 
-    def migrate_result(self, block: Block) -> ExecutedBlock:
-        """`block` must have been executed."""
-        header = block.header
+    def execute_migration(self, parent: Header, state_bytes: bytes, block: Block) -> None:
+        """Execute the release's first block, on the state of the release before it."""
+        with self._open_pipes() as (requests, _):
+            write_frame(requests, ("migrate", encode(parent), state_bytes))
+        self.execute_block(block, parent.context.height)
+
+    def export_result(self, header: Header) -> tuple[bytes, list[list[bytes]]]:
+        """Return the encoded state, and the leaves of the documents, of a block that has been executed."""
         with self._open_pipes() as (requests, responses):
             write_frame(requests, ("export", header.digest))
             state_bytes, documents = read_frame(responses)
+        return state_bytes, documents
+
+    def migrate_result(self, block: Block) -> ExecutedBlock:
+        """`block` must have been executed."""
+        header = block.header
+        state_bytes, documents = self.export_result(header)
         state = market.migrate_state(self._genesis, header.rules_version, state_bytes, header.state_root)
         return ExecutedBlock(block, state, tuple(map(Document, documents)))
 

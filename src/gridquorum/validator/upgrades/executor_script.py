@@ -49,6 +49,10 @@ def _serve_requests(requests: IO[bytes], responses: IO[bytes]) -> None:
                 header = msgpack.decode(header_bytes, type=Header)
                 state = market.restore_state(genesis, state_bytes, header.state_root)
                 blocks[header.digest] = ExecutedBlock(Block(header, ()), state)
+            case ["migrate", header_bytes, state_bytes]:
+                header = msgpack.decode(header_bytes, type=Header)
+                state = market.migrate_state(genesis, header.rules_version, state_bytes, header.state_root)
+                blocks[header.digest] = ExecutedBlock(Block(header, ()), state)
             case ["execute", block_bytes, min_height]:
                 block = msgpack.decode(block_bytes, type=Block)
                 context = block.header.context
