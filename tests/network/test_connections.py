@@ -164,6 +164,46 @@ async def test_peer_over_its_rate_is_paused_and_loses_nothing():
     assert server.frames == frames
 
 
+@pytest.mark.parametrize("frames_per_second", [500, 1 << 20])
+@run_in_loop
+async def test_deferred_frames_are_redelivered_in_order(frames_per_second):
+    class DeferringHandler(RecordingHandler):
+        deferred_frame = None
+
+        def handle_frame(self, connection, frame):
+            if frame == self.deferred_frame or frame[1] % 3:
+                self.frames.append(frame)
+            else:
+                self.deferred_frame = frame
+                connection.defer_frame(frame)
+                asyncio.get_running_loop().call_soon(connection.redeliver_frame)
+
+    server, limits = DeferringHandler(), LIMITS._replace(frames_per_second=frames_per_second)
+    connection = await connect_member((await start_server(server, limits))[1])
+    frames = [index.to_bytes(2) * 500 for index in range(600)]
+    for frame in frames:
+        connection.send(frame)
+    await wait_until(lambda: len(server.frames) == len(frames))
+    assert server.frames == frames
+
+
+@run_in_loop
+async def test_many_handshakes_at_once_leave_the_event_loop_its_turns(monkeypatch):
+    def verify_slowly(*arguments):
+        verification_counts[-1] += 1
+        time.sleep(0.01)
+        return handshake.verify_response(*arguments)
+
+    verification_counts = [0]
+    monkeypatch.setattr(listener_module, "verify_response", verify_slowly)
+    _, card = await start_server(RecordingHandler())
+    attempts = asyncio.gather(*(connect_member(card) for _ in range(40)))
+    while not attempts.done():
+        verification_counts.append(0)
+        await asyncio.sleep(0)
+    assert sum(verification_counts) == 40 and max(verification_counts) <= 12
+
+
 @run_in_loop
 async def test_peer_that_does_not_read_is_disconnected():
     server, client = RecordingHandler(), RecordingHandler()

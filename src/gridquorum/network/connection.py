@@ -71,6 +71,8 @@ class TlsConnection(asyncio.Protocol):
         self._handshake_size = 0
         self._ciphertext = b""
         self._corked_data = b""
+        self._deferred_frame: bytes | None = None
+        self._is_reading = True
         self._is_tls_up = self._is_paused = self._is_corked = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
 
@@ -87,8 +89,21 @@ class TlsConnection(asyncio.Protocol):
     def get_unsent_size(self) -> int:
         return 0 if self._is_closed else self._transport.get_write_buffer_size()
 
+    def get_buffered_size(self) -> int:
+        if self._is_closed:
+            return 0
+        return self._transport.get_write_buffer_size() + len(self._ciphertext) + len(self._decoder.buffer)
+
     def pause_reading(self, duration_s: float) -> None:
         self._requested_pause_s = duration_s
+
+    def defer_frame(self, frame: bytes) -> None:
+        self._deferred_frame = frame
+
+    def redeliver_frame(self) -> None:
+        frame, self._deferred_frame = self._deferred_frame, None
+        if frame is not None and not self._is_closed:
+            self._process_input(deferred_frame=frame)
 
     def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
         if self._is_closed:
@@ -148,22 +163,31 @@ class TlsConnection(asyncio.Protocol):
                 self.close(f"the handshake exceeds {MAX_HANDSHAKE_SIZE} bytes")
                 return
         self._ciphertext += data
-        self._process_input(len(data))
+        if self.remote_key:
+            self._process_input(len(data))
+        else:
+            self._process_handshake_input()
 
     def connection_lost(self, exc: Exception | None) -> None:
         if exc is not None and not self._is_closed:
             self.close_cause = str(exc)
         self._is_closed = True
         self._cancel_timer()
-        self._decoder = FrameDecoder()
+        self._decoder, self._ciphertext = FrameDecoder(), b""
         self._handler.handle_disconnect(self)
 
-    def _process_input(self, received_size: int = 0) -> None:
+    def _process_handshake_input(self) -> None:
+        """A subclass may call `_process_input` later instead."""
+        self._process_input()
+
+    def _process_input(self, received_size: int = 0, deferred_frame: bytes | None = None) -> None:
         pause_s = 0.0
         try:
-            if not self._is_tls_up:
+            if deferred_frame is not None:
+                self._handler.handle_frame(self, deferred_frame)
+            if not (self._is_tls_up or self._is_closed):
                 self._advance_tls_handshake()
-            if self._is_tls_up:
+            if self._is_tls_up and not (self._is_paused or self._is_closed):
                 pause_s = self._deliver_frames(received_size, self._decrypt())
         except DecodeError as error:
             self.close(str(error))
@@ -177,16 +201,18 @@ class TlsConnection(asyncio.Protocol):
             # Reported here because a transport would discard an OSError, such as a handler's full disk.
             self.close(repr(error))
             self._loop.call_exception_handler({"message": "a connection handler failed", "exception": error})
-        if pause_s and self.remote_key and not self._is_closed:
+        if self._is_closed:
+            return
+        if pause_s and self.remote_key:
             self._is_paused = True
-            self._transport.pause_reading()
-            self._timer = self._loop.call_later(pause_s, self._resume_reading)
+            self._timer = self._loop.call_later(pause_s, self._end_pause)
+        if self._is_reading != (not self._is_paused and self._deferred_frame is None):
+            self._is_reading = not self._is_reading
+            (self._transport.resume_reading if self._is_reading else self._transport.pause_reading)()
 
-    def _resume_reading(self) -> None:
+    def _end_pause(self) -> None:
         self._is_paused = False
         self._process_input()
-        if not self._is_paused and not self._is_closed:
-            self._transport.resume_reading()
 
     def _advance_tls_handshake(self) -> None:
         self._incoming.write(self._ciphertext)
@@ -240,7 +266,9 @@ class TlsConnection(asyncio.Protocol):
         record with a frame, and any other short record costs as much as one.
         """
         decoder, pause_s = self._decoder, 0.0
-        while (buffered_size := len(decoder.buffer)) and not (pause_s or self._is_closed):
+        while (buffered_size := len(decoder.buffer)) and self._deferred_frame is None:
+            if pause_s or self._is_closed:
+                break
             frame = decoder.take_frame(self.max_frame_size, self._budget.limits.accepts_compression)
             if frame is None:
                 break

@@ -35,7 +35,7 @@ class Traffic:
 
 
 class Connection(Protocol):
-    """No method calls the handler or raises, and all do nothing on a closed connection."""
+    """Only `redeliver_frame` calls the handler. No method raises, and all do nothing once it is closed."""
 
     # On a dialed connection, the validator's `tls_key`; on an accepted one, the key that the dialer proved.
     remote_key: PublicKey
@@ -48,9 +48,18 @@ class Connection(Protocol):
     traffic: Traffic
 
     def pause_reading(self, duration_s: float) -> None:
-        """Call from `handle_frame` to delay the next frame."""
+        """Call from `handle_connect` or `handle_frame` to delay the next frame."""
+
+    def defer_frame(self, frame: bytes) -> None:
+        """Call from `handle_frame` to keep that frame, and read no other, until `redeliver_frame`."""
+
+    def redeliver_frame(self) -> None:
+        """Pass the deferred frame to the handler, and continue reading."""
 
     def get_unsent_size(self) -> int: ...
+
+    def get_buffered_size(self) -> int:
+        """Return the unsent bytes, plus the received ones that have not been delivered."""
 
     def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
         """`compressor` compresses the first `prefix_size` bytes, once for all sends that share them."""

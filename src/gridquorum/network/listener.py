@@ -3,6 +3,7 @@
 import asyncio
 import os
 import resource
+import time
 from collections.abc import Callable
 from typing import Final
 
@@ -10,12 +11,16 @@ from gridquorum.network.connection import ReceiveBudget, TlsConnection
 from gridquorum.network.handshake import Verdict, encode_challenge, verify_response
 from gridquorum.network.interfaces import Connection, ConnectionLimits, Handler
 from gridquorum.network.tls import create_server_context
+from gridquorum.network.work_queue import WorkQueue
 from gridquorum.protocol.encoding import DIGEST_SIZE, Digest, PublicKey, encode
 from gridquorum.protocol.keys import SigningKey
 
 MAX_UNAUTHENTICATED_COUNT: Final = 2048
 MAX_CONNECTIONS_PER_KEY: Final = 8
 ACCEPT_BACKLOG: Final = 4096
+# Of the event loop's time. A handshake costs the listener about 1 ms before it knows the dialer's key.
+HANDSHAKE_SHARE: Final = 0.5
+HANDSHAKE_BURST_S: Final = 0.05
 
 Authorize = Callable[[PublicKey], tuple[ConnectionLimits, Handler] | None]
 
@@ -47,6 +52,8 @@ class Listener:
         self._max_unauthenticated_count = divide_descriptors()[0]
         # One per key, kept across connections, so that reconnecting gains no tokens.
         self._budgets: dict[PublicKey, ReceiveBudget] = {}
+        # By the dialer's address.
+        self.handshakes = WorkQueue(lambda: HANDSHAKE_SHARE, HANDSHAKE_BURST_S, time.thread_time)
 
     @property
     def port(self) -> int:
@@ -126,6 +133,7 @@ class _AcceptedConnection(TlsConnection):
         self._listener.register(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._listener.handshakes.discard(self.address, self)
         self._listener.unregister(self)
         super().connection_lost(exc)
 
@@ -138,6 +146,10 @@ class _AcceptedConnection(TlsConnection):
 
     def handle_disconnect(self, connection: Connection) -> None:
         pass
+
+    def _process_handshake_input(self) -> None:
+        if self._ciphertext:
+            self._listener.handshakes.add(self.address, self, self._process_input)
 
 
 async def listen(

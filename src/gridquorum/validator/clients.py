@@ -120,6 +120,21 @@ class ClientService:
     def disconnect(self, client: Client) -> None:
         self._sessions.close_session(client)
 
+    def has_site_subscription(self, client: Client) -> bool:
+        session = self._sessions.get(client)
+        return bool(session and session.subscription and session.subscription.site is not None)
+
+    def suspend_updates(self, client: Client) -> None:
+        """Blocks then cost nothing for this client, which still gets its receipts."""
+        self._sessions.set_suspended(client, True)
+
+    def resume_updates(self, client: Client) -> bool:
+        """Return whether `client` was suspended. It then gets the latest update."""
+        if is_suspended := client in self._sessions.suspended:
+            self._sessions.set_suspended(client, False)
+            self._push_tip([client])
+        return is_suspended
+
     def unsubscribe_revoked(self) -> None:
         """Call before announcing a new roster. A revoked key still gets the receipts of that block."""
         for client in self._sessions:
@@ -212,6 +227,8 @@ class ClientService:
     def _push(
         self, client: Client, executed: ExecutedBlock, proof: Proof, receipts: tuple[Receipt, ...]
     ) -> None:
+        if client in self._sessions.suspended and not receipts:
+            return
         if update := self._updates.build_update(self._sessions[client], executed, proof, receipts):
             self._outbox.send_to_client(client, update)
 

@@ -20,6 +20,8 @@ class SessionTable(dict[Client, Session]):
         self._relayed: dict[Client, Session] = {}
         self._by_site: dict[int, dict[Client, Session]] = {}
         self._awaiting: dict[Client, Session] = {}
+        # Those that only get receipts for now.
+        self.suspended: set[Client] = set()
 
     def __missing__(self, client: Client) -> Session:
         return self.setdefault(client, Session())
@@ -28,6 +30,7 @@ class SessionTable(dict[Client, Session]):
         if client in self:
             self.set_subscription(client, None, 0)
             self._awaiting.pop(client, None)
+            self.suspended.discard(client)
             del self[client]
 
     def await_receipt(self, client: Client, digest: Digest) -> None:
@@ -43,7 +46,7 @@ class SessionTable(dict[Client, Session]):
             del self._by_site[site][client]
             self._count_relay_session(site, -(session.rank == 0))
         session.subscription, session.rank = subscription, rank
-        if subscription and rank == 0:
+        if subscription and rank == 0 and client not in self.suspended:
             self._relayed[client] = session
         if subscription and (site := subscription.site) is not None:
             self._by_site.setdefault(site, {})[client] = session
@@ -56,6 +59,10 @@ class SessionTable(dict[Client, Session]):
         for site in unserved_sites:
             receivers.update(self._by_site.get(site, ()))
         return receivers
+
+    def set_suspended(self, client: Client, is_suspended: bool) -> None:
+        (self.suspended.add if is_suspended else self.suspended.discard)(client)
+        self.set_subscription(client, self[client].subscription, self[client].rank)
 
     def _count_relay_session(self, site: int, change: int) -> None:
         self._relay_session_counts[site] += change

@@ -8,13 +8,19 @@ from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection
+from gridquorum.network.connection import INPUT_ERRORS
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.votes import Committee, Statement, Vote, VoteKind
+from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
 from gridquorum.validator.hosting.stepper import Stepper
-from gridquorum.validator.hosting.throttle import ALL_PEERS_CPU_SHARE, Throttle, measure_cpu_s
+from gridquorum.validator.hosting.throttle import (
+    ALL_PEERS_CPU_SHARE,
+    HANDSHAKE_CPU_S,
+    Throttle,
+    measure_cpu_s,
+)
 from gridquorum.validator.node import Node
 
 PEER_BYTES_PER_SECOND: Final = 128 << 20
@@ -24,8 +30,12 @@ MAX_UNREQUESTED_FRAME_BYTES: Final = 2 << 20
 # A peer's requests are ignored while this much is waiting to be sent to it.
 MAX_BACKLOG_BYTES: Final = 2 << 20
 VOTE_CPU_S: Final = 100e-6
+# A peer that is paused for longer gets no new connection, whose greeting would cost more time.
+MAX_ADMITTED_PAUSE_S: Final = 1.0
 
 _RESPONSE_TYPES: Final = (messages.SyncResponse, messages.HistoryResponse)
+# Handling these changes the consensus state, the chain or the store.
+_STATEFUL_TYPES: Final = (Vote, Certificate, *_RESPONSE_TYPES)
 _REQUEST_TYPES: Final = (messages.SyncRequest, messages.HistoryRequest, messages.BatchRequest)
 
 _VOTE_FIELDS: Final = (Statement(VoteKind.NOTARIZE, 0, 0, b""), 0, b"")
@@ -120,8 +130,18 @@ class PeerLinks:
             self._node.receive_from_peer(peer, message)
         except VerificationError as error:
             _logger.warning("validator %d sent invalid data: %s", peer, error)
+        except INPUT_ERRORS as error:
+            if not isinstance(message, _STATEFUL_TYPES):
+                raise
+            # The change may be half done. A restart rebuilds that state from the disk.
+            name = type(message).__name__
+            raise RuntimeError(f"handling a {name} of validator {peer} failed: {error!r}") from error
 
     def add_connection(self, peer: int, connection: Connection) -> None:
+        throttle, start_cpu_s = self._throttles[peer], measure_cpu_s(self._node)
+        if throttle.get_pause_s() > MAX_ADMITTED_PAUSE_S:
+            connection.close()
+            return
         if previous := self.connections.get(peer):
             previous.close()
         self.connections[peer] = connection
@@ -130,6 +150,8 @@ class PeerLinks:
         if self._stepper.is_running:
             self._node.connect_peer(peer)
             self._stepper.queue_step()
+        # This also pauses the new connection for the debt of earlier ones.
+        throttle.charge(connection, b"", HANDSHAKE_CPU_S + measure_cpu_s(self._node) - start_cpu_s)
 
     def remove_connection(self, peer: int, connection: Connection) -> None:
         if self.connections.get(peer) is connection:

@@ -13,8 +13,10 @@ from gridquorum.common.runtime import tune_runtime
 from gridquorum.health.problems import Problem
 from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.network import Clock, Connection
+from gridquorum.network.connection import INPUT_ERRORS
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, StatusReport, StatusRequest
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
+from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
@@ -141,7 +143,7 @@ class ValidatorProcess:
 
     def receive_from_peer(self, peer: int, frame: bytes) -> None:
         self.peer_links.deliver_frame(peer, frame)
-        self._perform_effects()
+        self._perform_input_effects()
 
     def receive_from_client(self, connection: Connection, frame: bytes) -> None:
         message = _decode_client_message(frame)
@@ -149,7 +151,7 @@ class ValidatorProcess:
             self.send_to_client(connection, self._create_status_report(message.request_id))
         else:
             self.node.receive_from_client(connection, message)
-            self._perform_effects()
+            self._perform_input_effects()
 
     def _create_status_report(self, request_id: int) -> StatusReport:
         status, disk_usage = self.get_status(), shutil.disk_usage(self._data_directory)
@@ -191,7 +193,15 @@ class ValidatorProcess:
             self._roster = self.node.chain.tip.state.roster
             self.client_links.close_revoked_connections()
             self.peer_links.connect_committee()
+        self.client_links.release_bidders()
         return wake_ms
+
+    def _perform_input_effects(self) -> None:
+        """Jobs execute blocks and sync votes, and the remaining effects would be lost after an error."""
+        try:
+            self._perform_effects()
+        except (DecodeError, *INPUT_ERRORS) as error:
+            raise RuntimeError(f"an effect of the node failed: {error!r}") from error
 
     def _perform_effects(self) -> bool:
         """Return whether a job has finished."""
