@@ -180,7 +180,7 @@ def test_schedule_and_state_survive_a_restart_until_the_schedule_ends(setup):
         restarted.planner.record_state(2, interval, -19.0)
     restarted.set_interval(START + 101)
     set_points = restarted.compute_set_points(START_MS + 101 * INTERVAL_MS)
-    [freezer] = set_points.devices["freezer"]
+    freezer, _ = set_points.devices["freezer"]
     assert (freezer.source, freezer.controls_kw, set_points.schedule) == ("local", {"power_kw": 300}, [])
 
 
@@ -198,7 +198,7 @@ def test_running_site_moves_to_the_next_interval(setup):
     run_with_site(setup, check)
 
 
-def test_override_outranks_the_hard_limit_and_both_expire(setup):
+def test_override_outranks_the_hard_limit_until_it_expires(setup):
     def measure(site, temperature_c):
         send(site, "state", device="freezer", time=format_time(START_MS / 1000), temperature_c=temperature_c)
         return get_current(site, "freezer")
@@ -226,7 +226,7 @@ def test_override_outranks_the_hard_limit_and_both_expire(setup):
     assert currents == [
         ("override", {"power_kw": 0}),
         ("hard_limit", {"power_kw": 300}),
-        ("local", {"power_kw": 300}),
+        ("hard_limit", {"power_kw": 300}),
     ]
 
 

@@ -329,3 +329,29 @@ async def test_agent_skips_an_old_row_and_adopts_a_new_one_only_once_it_binds():
         [100, 2], abs=0.01
     )
     agent.close()
+
+
+def test_agent_with_an_old_store_skips_a_solve_in_which_the_ledger_has_its_bid(ledger):
+    ledger.pending += create_core(ledger).answer_request(*open_round(ledger))
+    core = create_core(ledger)
+    assert [core.answer_request(*open_round(ledger)) for _ in range(2)] == [[], []]
+    core.adopt_row(*publish_row(ledger))
+    assert len(core.answer_request(*open_round(ledger))) == 1
+
+
+@run_in_loop
+async def test_agent_that_may_have_signed_skips_the_round_that_is_open_at_its_start():
+    cluster, bids = await FakeCluster.start(), []
+    cluster.ledger.open_round()
+    publish_row(cluster.ledger)
+    cluster.ledger.open_round()
+    core = create_core(cluster.ledger)
+    agent = SiteAgent(core, Verifier(cluster.genesis), may_have_signed=True)
+    agent.client.submit_bid = bids.append
+    await wait_until(lambda: agent.client.request and core.row and core.is_solve_recorded(2))
+    await asyncio.sleep(0.02)
+    cluster.ledger.open_round()
+    cluster.announce()
+    await wait_until(lambda: bids)
+    assert [entry.payload.round for entry in bids] == [2]
+    agent.close()

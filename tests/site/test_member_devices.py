@@ -159,7 +159,7 @@ def test_meter_far_from_the_schedule_is_a_warning(metered_wh, expected_hint):
     assert [expected_hint in warning for warning in warnings] == [True] * bool(expected_hint)
 
 
-def test_plan_counts_on_a_device_from_its_expected_return_until_that_has_passed():
+def test_plan_counts_on_a_device_from_its_expected_return():
     controller = create_controller(Generator("electricity", 100, 0.01, min_kw=50, ramp_kw=30))
     time = datetime.datetime.fromtimestamp(START_INTERVAL * 900 + 50 * 60, datetime.UTC)
     report(controller, 5, in_service=False, expected_return=time)
@@ -169,8 +169,9 @@ def test_plan_counts_on_a_device_from_its_expected_return_until_that_has_passed(
 
     controller.freeze_inputs()
     controller.set_interval(START_INTERVAL + 4)
-    assert controller.record.needs_solve
-    assert not answer_prices(controller.planner.create_problem(START_INTERVAL + 5), 0.2).power_w.any()
+    assert controller.record.devices["device"].is_in_service and not controller.record.needs_solve
+    plan = answer_prices(controller.planner.create_problem(START_INTERVAL + 5), 0.2)
+    assert -plan.power_w[0, 3:] / 1000 == pytest.approx([100] * 93, abs=0.01)
 
 
 def test_site_is_warned_when_its_row_sheds_load():

@@ -4,7 +4,7 @@ Together with `AgentCore`, it keeps these rules:
 
 - It answers only the latest finalized request, and only after adopting the row in force.
 - It syncs a solve's number before it signs that solve's first bid. After a restart it skips the rest of that
-  solve.
+  solve. It also skips a solve in which the ledger has a bid that this run did not sign.
 - It signs no vector that fails the validators' convexity check.
 - It adopts the plan behind its published bid, or the nearest feasible plan if it was held. It adopts only the
   intervals that the schedule binds. Until the next block has said which those are, it goes by its own clock.
@@ -53,7 +53,10 @@ class SiteAgent:
         on_row: RowCallback | None = None,
         on_adoption: RowCallback | None = None,
         recorder: SolveRecorder | None = None,
+        may_have_signed: bool = False,
     ) -> None:
+        """Set `may_have_signed` if the core's store can be older than the site's latest bid."""
+        self._may_have_signed = may_have_signed
         self.core = core
         self.client = SiteClient(verifier, core.key, core.site, self._handle_change)
         self._on_row, self._on_adoption = on_row, on_adoption
@@ -98,6 +101,11 @@ class SiteAgent:
             _logger.warning("site %d dropped a %s: %s", self.core.site, type(entry.payload).__name__, error)
 
     def _handle_change(self) -> None:
+        if self._may_have_signed and (header := self.client.header) is not None:
+            # An earlier run's bid for the round that is open at the first contact may be on its way.
+            self._may_have_signed = False
+            if header.outcome.open_solve is not None and header.outcome.schedule is not None:
+                self.core.skip_round(header.outcome.open_solve)
         row, previous = self.client.row, self._latest_row
         if row is None or row is previous:
             self._answer_request()

@@ -13,7 +13,7 @@ from gridquorum.protocol.encoding import decode_power_vector, decode_vector64, e
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleRow
+from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.steps import decode_steps
@@ -38,6 +38,20 @@ HELD_REQUEST_SPACING_MS: Final = 5000
 _logger: Final = logging.getLogger(__name__)
 
 
+def create_commitment(schedule: ScheduleReference, row: ScheduleRow, plan: LocalPlan | None) -> Commitment:
+    """`schedule` must bind. `plan` is the one behind the site's bid, if the site has it."""
+    binding_interval, rest_power_w = schedule.binding_interval or row.first_interval, None
+    if binding_interval == schedule.corrected_interval:
+        # Only the plan tells which set-points a correction's mean stands for. Without it, they stay.
+        if plan is None:
+            binding_interval += 1
+        else:
+            rest_power_w = tuple(plan.problem.compute_rest_power_w(plan.power_w).tolist())
+    return Commitment(
+        schedule.height, schedule.solve, row.first_interval, binding_interval, row.power_w, rest_power_w
+    )
+
+
 class AgentCore:
     """Pass it only finalized headers, with leaves that were verified against them."""
 
@@ -55,7 +69,7 @@ class AgentCore:
         self._join_height = join_height
         self.genesis, self.site, self.key, self.store, self.clock = genesis, site, key, store, clock
         self.controller, self.planner = controller, (planner := controller.planner)
-        planner.demand_cost_factor = derive_cost_factor(planner.specification, len(genesis.sites), key)
+        self.record_site_count(len(genesis.sites))
         planner.account_unit_value = genesis.parameters.account_unit.value
         # The latest adopted row.
         self.row: ScheduleRow | None = None
@@ -77,6 +91,16 @@ class AgentCore:
         self._held_request_times_ms: list[int] = []
         # The schedule in force at the latest of those requests.
         self._held_request_solve: int | None = None
+
+    def record_site_count(self, site_count: int) -> None:
+        """The cost mask depends on it. It never decreases, since one unmasked solve shows the costs."""
+        record, planner = self.controller.record, self.planner
+        record.site_count = max(record.site_count, site_count)
+        planner.demand_cost_factor = derive_cost_factor(planner.specification, record.site_count, self.key)
+
+    def skip_round(self, solve: OpenSolve) -> None:
+        """Sign nothing for the open round of `solve`, or for an earlier one."""
+        self._min_round_id = max(self._min_round_id, (solve.solve, solve.round + 1))
 
     def answer_request(self, header: Header, request: Request) -> list[Entry]:
         """Return the bid for the open round; none for an old round, or if the vector fails its own check."""
@@ -103,17 +127,23 @@ class AgentCore:
         is_row_adopted = self._schedule_solve == (schedule.solve if schedule and has_row else -1)
         if not is_row_adopted or solve.first_interval < self.controller.interval:
             return None
+        history = self._history if self._history and self._history.solve == solve.solve else None
+        if request.last_heard_round and (history is None or request.last_heard_round < history.first_round):
+            # An earlier run has bid in this solve, and an older state directory has been restored since.
+            self._min_round_id = (solve.solve + 1, 0)
+            return None
         self._min_round_id = round_id
-        if self._history is None or self._history.solve != solve.solve:
+        if history is None:
             limits = request.limits
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
-            self._history = SolveHistory(solve.solve, self._create_problem(solve, request, header))
+            problem = self._create_problem(solve, request, header)
+            self._history = history = SolveHistory(solve.solve, problem, solve.round)
             self.controller.freeze_inputs()
             self._is_change_announced = False
         if self._unsigned_plan is None or self._unsigned_plan[0] != round_id:
             reference_w, step_w = decode_power_vector(request.reference_w), decode_steps(request.step_bits)
             step = StepInput(reference_w, step_w, request.decode_prices(header.outcome))
-            self._unsigned_plan = (round_id, step, self._history.problem.solve_step(*step))
+            self._unsigned_plan = (round_id, step, history.problem.solve_step(*step))
         return self._unsigned_plan[1:]
 
     def is_solve_recorded(self, solve: int) -> bool:
@@ -136,12 +166,11 @@ class AgentCore:
 
         Return False if the schedule does not bind yet, or if it is older than one that the site has followed.
         """
-        outcome, commitments = header.outcome, self.controller.record.commitments
-        schedule = outcome.schedule
+        outcome, schedule = header.outcome, header.outcome.schedule
         if schedule is None or schedule.binding_interval is None or schedule.solve <= self._schedule_solve:
             return False
         # After a restart, a lagging relay may send an older schedule.
-        known_height = commitments[-1].height if commitments else 0
+        known_height = self.controller.record.height
         if schedule.height < known_height:
             return False
         self.advance_time()
@@ -153,15 +182,7 @@ class AgentCore:
             plan, self._history = self._history.get_plan(row.round), None
             self._min_round_id = max(self._min_round_id, (schedule.solve + 1, 0))
         if schedule.height > known_height:  # Otherwise the controller has restored the plan.
-            binding_interval, rest_power_w = schedule.binding_interval, None
-            if binding_interval == schedule.corrected_interval:
-                # Only the plan tells which set-points a correction's mean stands for. Without it, they stay.
-                if plan is None:
-                    binding_interval += 1
-                else:
-                    rest_power_w = tuple(plan.problem.compute_rest_power_w(plan.power_w).tolist())
-            commitment = schedule.height, schedule.solve, row.first_interval, binding_interval, row.power_w
-            self.controller.adopt_commitment(Commitment(*commitment, rest_power_w), plan)
+            self.controller.adopt_commitment(create_commitment(schedule, row, plan), plan)
         if outcome.open_solve is None:
             prices = decode_vector64(row.add_premiums(outcome.prices))
             self.planner.record_prices(row.first_interval, decode_power_vector(row.power_w), prices)
@@ -181,7 +202,8 @@ class AgentCore:
     def update_fallback(self) -> Entry | None:
         """Return a new fallback at the start, and when it has changed materially."""
         first_interval = max(self.controller.interval, 0 if self.row is None else self.row.first_interval)
-        if first_interval < self._fallback_review_interval:
+        # After the clock has stepped back, the review may be further away.
+        if 0 < self._fallback_review_interval - first_interval <= FALLBACK_REVIEW_INTERVAL_COUNT:
             return None
         power_w = self.planner.compute_fallback(first_interval)
         self._fallback_review_interval = first_interval + FALLBACK_REVIEW_INTERVAL_COUNT

@@ -53,8 +53,9 @@ class _Record:
 class SolveHistory:
     """The site does not learn of every acceptance, so it checks against all answers that may be accepted."""
 
-    def __init__(self, solve: int, problem: LocalProblem) -> None:
-        self.solve = solve
+    def __init__(self, solve: int, problem: LocalProblem, first_round: int = 1) -> None:
+        """`first_round` is the first that this run of the agent has seen."""
+        self.solve, self.first_round = solve, first_round
         self.problem = problem
         self._records: dict[int, _Record] = {}
 

@@ -1,6 +1,7 @@
 """A site's private planner: it builds each solve's problem and carries device state between plans."""
 
 import contextlib
+import sys
 from typing import NamedTuple
 
 import numpy as np
@@ -24,7 +25,7 @@ from gridquorum.site.timeline import DeviceTimeline
 
 __all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "rotate_profile"]
 
-HISTORY_INTERVAL_COUNT = HORIZON  # How long before the newest plan's start intervals stay accessible.
+HISTORY_INTERVAL_COUNT = HORIZON  # How long past intervals stay accessible.
 
 
 class _PricedRow(NamedTuple):
@@ -54,7 +55,8 @@ class SitePlanner:
         self.forecast = forecast
         self.demand_cost_factor = 1.0
         self.account_unit_value = 1.0
-        self._has_grid = any(isinstance(device, Grid) for device in specification.devices)
+        # If set, no interval from this one on is discarded, and states are projected at most one day past it.
+        self.present_interval = sys.maxsize
         self._trading_limits_w: Int64Array | None = None
         self.reset(start_interval, start_interval)
 
@@ -66,6 +68,7 @@ class SitePlanner:
     def reset(self, start_interval: int, origin_interval: int) -> None:
         """Forget all plans and states. Only `origin_interval`, the first run's start, cuts a window."""
         self.origin_interval = origin_interval
+        self._has_grid = any(isinstance(device, Grid) for device in self.specification.devices)
         self.timelines = [
             DeviceTimeline(create_model(device, origin_interval), start_interval)
             for device in self.specification.devices
@@ -110,7 +113,7 @@ class SitePlanner:
             raise ValueError(
                 f"`first_interval` = {first_interval}, but the plan's is {plan.problem.first_interval}"
             )
-        self._cover_intervals(first_interval)
+        self.cover_intervals(first_interval)
         self._set_controls(plan)
         self._last_plan = plan
         if plan.prices is not None:
@@ -124,7 +127,11 @@ class SitePlanner:
 
     def follow_row(self, first_interval: int, power_w: Int64Array, plan: LocalPlan | None) -> None:
         """`plan` is behind the site's bid. Where the row is another, the nearest plan to it applies."""
-        if plan is None or plan.problem.first_interval != first_interval:
+        if (
+            plan is None
+            or plan.problem.first_interval != first_interval
+            or plan.problem.specification is not self.specification
+        ):
             self.adopt_row(first_interval, power_w)
         elif (remainder := plan.problem.remainder) is not None:
             self.adopt_plan(first_interval, plan)
@@ -156,12 +163,12 @@ class SitePlanner:
     def list_controls(self, intervals: range) -> list[FloatArray]:
         """Return each device's set-points in force, by control and interval."""
         self._check_interval(intervals.start)
-        self._cover_intervals(intervals.stop)
+        self.cover_intervals(intervals.stop)
         return [item.list_controls(self.forecast, intervals.start, intervals.stop) for item in self.timelines]
 
     def compute_draw_w(self, first_interval: int) -> Int64Array:
         """Return what the set-points draw, by market and by interval until the end of the plan in force."""
-        self._cover_intervals(first_interval + 1)
+        self.cover_intervals(first_interval + 1)
         intervals = range(first_interval, self.end_interval)
         draw_kw = np.zeros((MARKET_COUNT, len(intervals)))
         for timeline, controls_kw in zip(self.timelines, self.list_controls(intervals), strict=True):
@@ -170,7 +177,7 @@ class SitePlanner:
 
     def project_states(self, interval: int) -> list[State]:
         """Return each device's state at the start of `interval`, along the set-points in force."""
-        self._cover_intervals(interval)
+        self.cover_intervals(interval := self._limit_interval(interval))
         return [timeline.project_state(self.forecast, interval) for timeline in self.timelines]
 
     def record_state(self, device_index: int, interval: int, state: float) -> None:
@@ -209,7 +216,7 @@ class SitePlanner:
         context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
         if margins_w is not None:
             context.grid_margins_kw = margins_w / W_PER_KW
-        devices = self._list_devices(first_interval, 1.0 if remainder is None else remainder.fraction)
+        devices = self._list_devices(first_interval, None if remainder is None else remainder.fraction)
         problem = LocalProblem(
             self.specification, context, devices, rescheduling, trading_limits_w, remainder
         )
@@ -217,14 +224,15 @@ class SitePlanner:
             problem.start_from(self._last_plan)
         return problem
 
-    def _list_devices(self, interval: int, fraction: float = 1.0) -> list[DeviceInput]:
-        """Return the inputs of a plan for the last `fraction` of `interval`, and the intervals after it."""
+    def _list_devices(self, interval: int, fraction: float | None = None) -> list[DeviceInput]:
+        """Return the inputs of a plan from `interval` on. A correction plans the last `fraction` of that."""
+        interval = self._limit_interval(interval)
         devices = [
             DeviceInput(timeline.model, state, timeline.get_outage_length(interval))
             for timeline, state in zip(self.timelines, self.project_states(interval), strict=True)
         ]
-        if fraction < 1:
-            self._cover_intervals(interval + 1)
+        if fraction is not None:
+            self.cover_intervals(interval + 1)
             for index, timeline in enumerate(self.timelines):
                 state = timeline.project_within(self.forecast, interval, 1 - fraction)
                 devices[index] = devices[index]._replace(
@@ -232,6 +240,10 @@ class SitePlanner:
                     controls_kw=timeline.get_controls(self.forecast, interval),
                 )
         return devices
+
+    def _limit_interval(self, interval: int) -> int:
+        """A ledger that is ahead of the site's clock can ask for a plan any number of days later."""
+        return min(interval, self.present_interval + HORIZON)
 
     def _plan_fallback(self, first_interval: int) -> LocalPlan:
         """Answer the last published prices by time of day, near the last row; without them, self-schedule."""
@@ -243,7 +255,7 @@ class SitePlanner:
         step_w = np.tile(problem.width_w * FALLBACK_STEP_PER_WIDTH, HORIZON).astype(np.int64)
         return problem.solve_step(row.power_w[:, columns], step_w, row.prices[:, columns])
 
-    def _cover_intervals(self, end_interval: int) -> None:
+    def cover_intervals(self, end_interval: int) -> None:
         """Ensure that every interval before `end_interval` has set-points."""
         self._check_interval(end_interval)
         while self.end_interval < end_interval:
@@ -256,7 +268,7 @@ class SitePlanner:
             self.timelines,
             plan.get_controls(),
             plan.problem.devices,
-            self._list_devices(first_interval, fraction),
+            self._list_devices(first_interval, None if plan.problem.remainder is None else fraction),
             strict=True,
         ):
             # The set-points so far are about to be replaced, so their effect is recorded.
@@ -267,7 +279,8 @@ class SitePlanner:
                 timeline.record_state(first_interval, state, 1 - fraction)
             timeline.set_plan(first_interval, controls_kw, is_consistent=frozen == current)
         self.end_interval = first_interval + HORIZON
-        if (history_start := first_interval - HISTORY_INTERVAL_COUNT) > self.first_interval:
+        history_start = min(first_interval, self.present_interval) - HISTORY_INTERVAL_COUNT
+        if history_start > self.first_interval:
             for timeline in self.timelines:
                 timeline.discard_history(self.forecast, history_start)
             self.first_interval = history_start

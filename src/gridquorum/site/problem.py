@@ -95,7 +95,7 @@ class LocalProblem:
         remainder: Remainder | None = None,
     ) -> None:
         """`trading_limits_w` has a lower and an upper limit by market, within the connection's."""
-        self.first_interval = context.first_interval
+        self.specification, self.first_interval = specification, context.first_interval
         self.first_fraction = context.first_fraction = 1.0 if remainder is None else remainder.fraction
         self.devices, self.remainder = devices, remainder
         # In a correction, by market: the part of the first mean that no set-point can still change.

@@ -29,6 +29,16 @@ class DeviceTimeline:
         self._elapsed_fractions = {first_interval: 0.0}
         # From this interval on, the plan was made from the projected state, so it needs no limits.
         self._consistent_interval = _OPEN_END
+        # By interval, the limited set-points that follow from `_states`.
+        self._limited_kw: dict[int, list[float]] = {}
+
+    @property
+    def end_interval(self) -> int:
+        """The first interval without a plan."""
+        return self._first_interval + int(self._planned_kw.shape[1])
+
+    def is_out_of_service(self, interval: int) -> bool:
+        return any(interval in outage for outage in self._outages)
 
     def get_outage_length(self, first_interval: int) -> int:
         """Return how many intervals of a plan from `first_interval` on precede the device's return."""
@@ -55,13 +65,30 @@ class DeviceTimeline:
         ]
         if not is_in_service:
             self._outages.append(range(interval, return_interval or _OPEN_END))
-        self._consistent_interval = _OPEN_END
-        self._discard_projections(interval)
+        self.reset_projections(interval)
 
     def record_state(self, interval: int, state: float, elapsed_fraction: float = 0.0) -> None:
         self._states[interval], self._elapsed_fractions[interval] = state, elapsed_fraction
+        self.reset_projections(interval)
+
+    def discard_later_states(self, interval: int) -> State:
+        """Forget the states that were recorded after `interval`, and return the latest of them."""
+        state = None
+        for later in sorted(item for item in self._elapsed_fractions if item > interval):
+            del self._elapsed_fractions[later]
+            state = self._states[later]
+        self._discard_projections(interval)
+        return state
+
+    def reset_projections(self, interval: int) -> None:
+        """Call when an input of the projection has changed from `interval` on."""
         self._consistent_interval = _OPEN_END
         self._discard_projections(interval)
+
+    def enforce_limits(self, interval: int) -> None:
+        """Limit even a plan that was made from the projected state, as is done for a restored plan."""
+        if self._consistent_interval != _OPEN_END:
+            self.reset_projections(interval)
 
     def get_elapsed_fraction(self, interval: int) -> float:
         """Return the point in `interval` to which `project_state` refers."""
@@ -89,19 +116,24 @@ class DeviceTimeline:
         return self.model.advance_within(forecast, interval, state, controls_kw, fraction)
 
     def get_controls(self, forecast: Forecast, interval: int) -> list[float]:
-        if any(interval in outage for outage in self._outages):
+        if interval in self._limited_kw:
+            return self._limited_kw[interval]
+        if self.is_out_of_service(interval):
             return [0.0] * len(self._planned_kw)
         planned_kw: list[float] = self._planned_kw[:, interval - self._first_interval].tolist()
         if interval >= self._consistent_interval:
             return planned_kw
         state, fraction = self.project_state(forecast, interval), 1 - self.get_elapsed_fraction(interval)
-        return self.model.limit_controls(forecast, interval, state, planned_kw, fraction)
+        self._limited_kw[interval] = self.model.limit_controls(
+            forecast, interval, state, planned_kw, fraction
+        )
+        return self._limited_kw[interval]
 
     def list_controls(self, forecast: Forecast, first_interval: int, end_interval: int) -> FloatArray:
         """Return the set-points by control and interval."""
         controls_kw = self.get_plan(first_interval, end_interval).copy()
-        for interval in range(first_interval, min(end_interval, self._consistent_interval)):
-            controls_kw[:, interval - first_interval] = self.get_controls(forecast, interval)
+        if intervals := range(first_interval, min(end_interval, self._consistent_interval)):
+            controls_kw.T[: len(intervals)] = [self.get_controls(forecast, item) for item in intervals]
         return controls_kw
 
     def discard_history(self, forecast: Forecast, first_interval: int) -> None:
@@ -110,12 +142,14 @@ class DeviceTimeline:
         for interval in range(self._first_interval, first_interval):
             self._states.pop(interval, None)
             self._elapsed_fractions.pop(interval, None)
+            self._limited_kw.pop(interval, None)
         self._planned_kw = self._planned_kw[:, first_interval - self._first_interval :]
         self._outages = [outage for outage in self._outages if outage.stop > first_interval]
         self._first_interval = first_interval
 
     def _discard_projections(self, changed_interval: int) -> None:
         last_valid = max(changed_interval, self._first_interval)
+        self._limited_kw = {key: item for key, item in self._limited_kw.items() if key < last_valid}
         for interval in [interval for interval in self._states if interval > last_valid]:
             if interval not in self._elapsed_fractions:
                 del self._states[interval]

@@ -7,11 +7,9 @@ from typing import Final
 from gridquorum.config.times import convert_to_ms
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import INTERVAL_MS
-from gridquorum.site.control.messages import Measurement, Override, Source
-from gridquorum.site.control.records import DeviceRecord, TimedControls
+from gridquorum.site.control.messages import Measurement, Override
+from gridquorum.site.control.records import TimedControls
 from gridquorum.site.devices import create_model
-from gridquorum.site.devices.model import DeviceModel
-from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import Device, EvCharger, Grid, Pv, Sessions, Storage, ThermalZone
 
 MAX_MEASUREMENT_AGE_MS: Final = INTERVAL_MS
@@ -26,12 +24,8 @@ HYSTERESIS_K: Final = 0.25
 # A zone does not change this much within this time, but a sensor that resets reports 85 or 0.
 SPIKE_K: Final = 20.0
 SPIKE_PERIOD_MS: Final = 4 * INTERVAL_MS
-# An override must be possible for this share of an interval, after which the next measurement is awaited.
-OVERRIDE_LOOKAHEAD_FRACTION: Final = 1 / 15
 
 _STATE_KEYS: Final = ("temperature_c", "stored_kwh", "delivered_kwh", "peak_kw")
-
-ControlException = tuple[Source, TimedControls]
 
 
 def check_measurement(location: str, device: Device, measurement: Measurement, time_ms: int) -> float | None:
@@ -61,7 +55,7 @@ def check_measurement(location: str, device: Device, measurement: Measurement, t
         lowest, highest = ranges[key]
         if not lowest <= value <= highest:
             raise InputError(f"{location}: `{key}` = {value:g} is not between {lowest:g} and {highest:g}")
-        state = value
+        state = min(value, device.capacity_kwh) if isinstance(device, Storage) else value
     if state is None and measurement.in_service is None and measurement.sessions is None:
         raise InputError(f"{location}: expected `{'`, `'.join(_STATE_KEYS)}`, `sessions` or `in_service`")
     return state
@@ -89,20 +83,17 @@ def check_override(location: str, device: Device, override: Override, time_ms: i
     if override.until is None or convert_to_ms(override.until) <= time_ms:
         raise InputError(f"{location}: `until` must be a time in the future")
     controls_kw = {name: override.controls_kw.get(name, 0.0) for name in names}
-    return TimedControls(controls_kw, convert_to_ms(override.until))
+    return TimedControls(controls_kw, convert_to_ms(override.until), time_ms)
 
 
-def compute_protection(
-    zone: ThermalZone, temperature_c: float, time_ms: int, is_active: bool
-) -> TimedControls | None:
-    """Return full or zero power while the zone is past a hard limit. It expires with the measurement."""
+def compute_protection_kw(zone: ThermalZone, temperature_c: float, is_active: bool) -> float | None:
+    """Return full or zero power while the zone is past a hard limit."""
     margin_k = HYSTERESIS_K if is_active else 0.0
     is_too_warm = zone.hard_max_c is not None and temperature_c > zone.hard_max_c - margin_k
     is_too_cold = zone.hard_min_c is not None and temperature_c < zone.hard_min_c + margin_k
     if is_too_warm == is_too_cold:
         return None
-    power_kw = zone.max_kw if is_too_warm == (zone.gain < 0) else 0.0
-    return TimedControls({"power_kw": power_kw}, time_ms + MAX_MEASUREMENT_AGE_MS)
+    return zone.max_kw if is_too_warm == (zone.gain < 0) else 0.0
 
 
 def is_spike(
@@ -119,23 +110,3 @@ def is_spike(
         plausible_c.append(unconfirmed[0])
     is_jump = all(abs(temperature_c - value_c) > SPIKE_K for value_c in plausible_c)
     return is_jump and time_ms - previous_ms < SPIKE_PERIOD_MS
-
-
-def list_exceptions(
-    record: DeviceRecord, model: DeviceModel[Device], forecast: Forecast, time_ms: int
-) -> list[ControlException]:
-    """Return what replaces a device's plan now, by priority. An override gives way only to the impossible."""
-    exceptions = []
-    if (override := record.override) and override.expiry_ms > time_ms:
-        controls_kw = [record.is_in_service * override.controls_kw[name] for name in model.control_names]
-        state, measured_ms = record.measured_state or (None, 0)
-        if isinstance(model.device, Storage) and time_ms - measured_ms <= MAX_MEASUREMENT_AGE_MS:
-            interval = time_ms // INTERVAL_MS
-            controls_kw = model.limit_controls(
-                forecast, interval, state, controls_kw, OVERRIDE_LOOKAHEAD_FRACTION
-            )
-        named_controls_kw = dict(zip(model.control_names, controls_kw, strict=True))
-        exceptions.append((Source.OVERRIDE, TimedControls(named_controls_kw, override.expiry_ms)))
-    if record.is_in_service and record.protection and record.protection.expiry_ms > time_ms:
-        exceptions.append((Source.HARD_LIMIT, record.protection))
-    return exceptions

@@ -6,13 +6,14 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.encoding import PowerVector, decode_power_vector
 from gridquorum.protocol.units import HORIZON, Int64Array
 from gridquorum.site.planner import rotate_profile
-from gridquorum.site.specification import Sessions
+from gridquorum.site.specification import Device, Sessions
 
 FILE_NAME: Final = "devices.json"
 _KIND: Final = "site state"
@@ -44,6 +45,7 @@ class Commitment(msgspec.Struct, frozen=True):
 class TimedControls(msgspec.Struct, frozen=True):
     controls_kw: dict[str, float]
     expiry_ms: int
+    start_ms: int = 0
 
 
 class DeviceRecord(msgspec.Struct):
@@ -53,6 +55,7 @@ class DeviceRecord(msgspec.Struct):
     elapsed_fraction: float = 0.0
     # By control, and by interval from the site record's on.
     planned_kw: list[list[float]] = []
+    # Here and in `measured_state`, by the sender's clock.
     measured_ms: int = 0
     # The latest measurement that had a state, and its time.
     measured_state: tuple[float, int] | None = None
@@ -62,8 +65,20 @@ class DeviceRecord(msgspec.Struct):
     # None while those of the device file apply.
     sessions: Sessions | None = None
     override: TimedControls | None = None
-    # Set while a hard temperature limit is enforced.
+    # Set while a hard temperature limit is enforced. From its expiry on, the projected state can end it.
     protection: TimedControls | None = None
+    # It stays in use while the forecast lacks a column of the device file's newer one.
+    definition: Device | None = None
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """The states and plans before a step of the clock that no schedule has confirmed."""
+
+    interval: int
+    # Of the latest commitment then.
+    height: int
+    devices: dict[str, DeviceRecord]
+    devices_digest: bytes
 
 
 class SiteRecord(msgspec.Struct):
@@ -76,10 +91,49 @@ class SiteRecord(msgspec.Struct):
     devices_digest: bytes = b""
     # Whether an input has changed so much since the latest solve that it should not wait for the next roll.
     needs_solve: bool = False
+    # The site has missed no schedule up to this height that still binds.
+    complete_height: int = 0
+    checkpoint: Checkpoint | None = None
+    # Devices whose set-points a broker may still retain.
+    removed_names: list[str] = []
+    # The most sites that the district is known to have had.
+    site_count: int = 0
+
+    @property
+    def height(self) -> int:
+        """Of the latest commitment; 0 if there is none."""
+        return self.commitments[-1].height if self.commitments else 0
+
+    def is_step_undone(self, interval: int) -> bool:
+        """Whether a change of the time to `interval` is a step back into the day of the checkpoint."""
+        checkpoint = self.checkpoint
+        if checkpoint is None or self.interval is None or checkpoint.interval <= self.interval <= interval:
+            return False
+        return 0 <= interval - checkpoint.interval <= HORIZON and interval != self.interval + 1
+
+    def follow_clock_step(self, interval: int) -> None:
+        """Keep or restore a checkpoint, so that a wrong clock leaves no trace once it is corrected."""
+        if self.checkpoint is not None and self.is_step_undone(interval):
+            self._restore_checkpoint(self.checkpoint)
+        elif self.checkpoint is None and self.interval and not 0 <= interval - self.interval <= HORIZON:
+            devices = {name: replace(item) for name, item in self.devices.items()}
+            self.checkpoint = Checkpoint(self.interval, self.height, devices, self.devices_digest)
 
     def find_commitment(self, interval: int) -> Commitment | None:
         begun = [item for item in self.commitments if item.binding_interval <= interval]
         return begun[-1] if begun and interval < begun[-1].end_interval else None
+
+    def _restore_checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Inputs that were confirmed since then stay in force."""
+        self.checkpoint, self.interval = None, checkpoint.interval
+        self.devices_digest = checkpoint.devices_digest if checkpoint.height == self.height else b""
+        for name, current in self.devices.items():
+            if (old := checkpoint.devices.get(name)) is None or old.type_name != current.type_name:
+                continue
+            if old.measured_ms == current.measured_ms:
+                self.devices[name] = replace(old, override=current.override, definition=current.definition)
+            else:
+                current.planned_kw = old.planned_kw
 
 
 def read_site_record(directory: Path) -> SiteRecord:

@@ -28,6 +28,10 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
     def add_controls(self, context: PlanContext, state: State) -> Sequence[int]:
         unit, builder = self.device, context.builder
         state = 0.0 if context.outage_length else state
+        if unit.ramp_kw is not None and context.controls_kw and state is not None:
+            # After a trip within the interval, the set-point in force is beyond a ramp of the last output.
+            current_kw = context.controls_kw[0]
+            state = min(max(state, current_kw - unit.ramp_kw), current_kw + unit.ramp_kw)
         lower_kw, upper_kw = self._compute_output_range(context, state)
         durations = create_durations(context.first_fraction)
         if unit.ramp_kw is not None and context.controls_kw:

@@ -27,10 +27,12 @@ class CurtailableLoadModel(DeviceModel[CurtailableLoad]):
         demand_kw = load.scale_kw * context.get_series(load.profile)
         lower_kw = np.minimum(load.min_fraction * demand_kw, demand_kw)
         # The curtailment cost, expanded in the served power.
-        unit_cost = load.cost_per_kwh * context.demand_cost_factor + load.quadratic_cost * demand_kw
-        context.constant_cost += float(unit_cost @ demand_kw)
-        cost = -load.cost_per_kwh * context.demand_cost_factor - 2 * load.quadratic_cost * demand_kw
-        return [context.builder.add_variable(lower_kw, demand_kw, cost, 2 * load.quadratic_cost)]
+        linear_cost, quadratic_cost = (
+            context.demand_cost_factor * item for item in (load.cost_per_kwh, load.quadratic_cost)
+        )
+        context.constant_cost += float((linear_cost + quadratic_cost * demand_kw) @ demand_kw)
+        cost = -linear_cost - 2 * quadratic_cost * demand_kw
+        return [context.builder.add_variable(lower_kw, demand_kw, cost, 2 * quadratic_cost)]
 
 
 class PvModel(DeviceModel[Pv]):

@@ -130,7 +130,7 @@ class OptimizerPlanner(SitePlanner):
     def compute_fallback(self, first_interval: int) -> Int64Array:
         return _convert_to_w(self._limits_w, self._optimizer.compute_fallback(first_interval))
 
-    def _cover_intervals(self, end_interval: int) -> None:
+    def cover_intervals(self, end_interval: int) -> None:
         """There are no devices, so no interval lacks set-points."""
 
 

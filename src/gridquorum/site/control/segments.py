@@ -1,0 +1,86 @@
+"""Applies a device's override and hard limit to its plan, and projects its state along the result.
+
+A timeline projects only the plan, since bids reflect no override.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.site.control.device_inputs import compute_protection_kw
+from gridquorum.site.control.messages import Source
+from gridquorum.site.control.records import DeviceRecord, TimedControls
+from gridquorum.site.devices.model import State, require_state
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.specification import Device, Storage, ThermalZone
+from gridquorum.site.timeline import DeviceTimeline
+
+
+class Segment(NamedTuple):
+    """A part of one interval with constant set-points."""
+
+    start_ms: int
+    end_ms: int
+    # None where the plan applies.
+    source: Source | None
+    controls_kw: list[float]
+    # At `start_ms`. None if the device's state changes only between intervals.
+    state: State
+    # Whether the zone is still past its hard limit, even if an override or an outage outranks that.
+    is_protected: bool
+
+
+def has_exceptions(record: DeviceRecord, first_interval: int) -> bool:
+    """Whether an override or a hard limit applies at any time from `first_interval` on."""
+    is_overridden = record.override is not None and record.override.expiry_ms > first_interval * INTERVAL_MS
+    return is_overridden or record.protection is not None
+
+
+def project_segments(
+    record: DeviceRecord, timeline: DeviceTimeline, forecast: Forecast, intervals: range, time_ms: int
+) -> Iterator[Segment]:
+    """Begin at the state that `timeline` has for the first interval. `time_ms` is the present."""
+    model, override, protection = timeline.model, record.override, record.protection
+    elapsed_fraction = timeline.get_elapsed_fraction(intervals.start)
+    state = timeline.project_within(forecast, intervals.start, elapsed_fraction)
+    # After a step of the clock, a recorded time can be later than the present.
+    start_ms = min(round((intervals.start + elapsed_fraction) * INTERVAL_MS), time_ms)
+    exceptions = [item for item in (override, protection) if item is not None]
+    boundaries_ms = {ms for item in exceptions for ms in (min(item.start_ms, time_ms), item.expiry_ms)}
+    for interval in intervals:
+        interval_end_ms = (interval + 1) * INTERVAL_MS
+        for end_ms in [
+            *sorted(ms for ms in boundaries_ms if start_ms < ms < interval_end_ms),
+            interval_end_ms,
+        ]:
+            if protection and protection.expiry_ms <= start_ms and _is_back(model.device, state, protection):
+                protection = None
+            is_in_service = not timeline.is_out_of_service(interval)
+            source, limited_end_ms = None, interval_end_ms
+            if override and min(override.start_ms, time_ms) <= start_ms < override.expiry_ms:
+                source, limited_end_ms = Source.OVERRIDE, end_ms
+                controls_kw = [is_in_service * override.controls_kw[name] for name in model.control_names]
+            elif protection and is_in_service and min(protection.start_ms, time_ms) <= start_ms:
+                source, controls_kw = Source.HARD_LIMIT, list(protection.controls_kw.values())
+            elif state is None or not is_in_service:
+                controls_kw = timeline.get_controls(forecast, interval)
+            else:
+                controls_kw = timeline.get_plan(interval, interval + 1)[:, 0].tolist()
+            # An override gives way only to the impossible.
+            if state is not None and (source is not Source.OVERRIDE or isinstance(model.device, Storage)):
+                fraction = (limited_end_ms - start_ms) / INTERVAL_MS
+                controls_kw = model.limit_controls(forecast, interval, state, controls_kw, fraction)
+            yield Segment(start_ms, end_ms, source, controls_kw, state, protection is not None)
+            if state is not None:
+                advance = model.advance_part if end_ms == interval_end_ms else model.advance_within
+                state = advance(forecast, interval, state, controls_kw, (end_ms - start_ms) / INTERVAL_MS)
+            start_ms = end_ms
+
+
+def _is_back(device: Device, state: State, protection: TimedControls) -> bool:
+    """Whether the projected temperature no longer calls for the power of `protection`."""
+    return (
+        not isinstance(device, ThermalZone)
+        or compute_protection_kw(device, require_state(state), is_active=True)
+        != protection.controls_kw["power_kw"]
+    )

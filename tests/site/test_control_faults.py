@@ -1,0 +1,244 @@
+"""Set-points under overrides, hard limits, wrong clocks and missed schedules."""
+
+import datetime
+
+import msgspec
+import numpy as np
+import pytest
+
+from gridquorum.protocol.encoding import encode_power_vector
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.site import specification as spec
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.messages import Override
+from gridquorum.site.control.records import Commitment, SiteRecord
+from gridquorum.site.forecast import Forecast
+from gridquorum.site.planner import SitePlanner
+from gridquorum.site.problem import Remainder
+from tests.site.builders import answer_prices, create_planner, create_vector
+from tests.site.random_sites import START_INTERVAL as START
+from tests.site.random_sites import UTC
+from tests.site.test_control import BATTERY, FREEZER, GENERATOR, Site
+
+LOAD = spec.CurtailableLoad("electricity", 1.0, 500, 0.0, 0.2)
+
+
+def set_override(site, device, controls_kw, minutes=60):
+    until = datetime.datetime.fromtimestamp(site.time_ms // 1000 + 60 * minutes, datetime.UTC)
+    site.controller.apply_override("test", Override(device, controls_kw, until), site.time_ms)
+
+
+def convert_to_s(text):
+    return datetime.datetime.fromisoformat(text).timestamp()
+
+
+def list_levels_kwh(site, stored_kwh):
+    """Return the battery's level at the end of each set-point, given that at present."""
+    levels_kwh = [stored_kwh]
+    for item in site.compute_set_points().devices["storage"]:
+        hours = (convert_to_s(item.expires) - max(convert_to_s(item.start), site.time_ms / 1000)) / 3600
+        inflow_kw = 0.95 * item.controls_kw["charge_kw"] - item.controls_kw["discharge_kw"] / 0.95
+        levels_kwh.append(levels_kwh[-1] + hours * inflow_kw)
+    return levels_kwh
+
+
+def create_row(height, binding_interval, power_kw):
+    power_w = encode_power_vector(create_vector(1000 * power_kw))
+    return Commitment(height, height, binding_interval, binding_interval, power_w)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_store_that_follows_its_set_points_stays_in_its_range_under_overrides(seed):
+    generator = np.random.default_rng(seed)
+    site = Site(msgspec.structs.replace(BATTERY, min_kwh=20.0), prices=generator.uniform(0, 0.4, 96))
+    site.measure("storage", stored_kwh=(stored_kwh := generator.choice([30.0, 390.0]).item()))
+    for minute in range(1, 120):
+        if generator.random() < 0.1:
+            controls_kw = [{"charge_kw": 200.0}, {"discharge_kw": 200.0}, None][generator.integers(3)]
+            set_override(site, "storage", controls_kw, int(generator.integers(1, 90)))
+        if generator.random() < 0.1:
+            site.restart()
+        levels_kwh = list_levels_kwh(site, stored_kwh)
+        assert min(levels_kwh) >= 19.9 and max(levels_kwh) <= 400.1
+        controls_kw = site.compute_set_points().devices["storage"][0].controls_kw
+        stored_kwh += (0.95 * controls_kw["charge_kw"] - controls_kw["discharge_kw"] / 0.95) / 60
+        site.set_minute(minute)
+
+
+def test_hard_limit_is_enforced_until_the_projected_temperature_is_back():
+    site = Site(FREEZER, prices=1000)
+    site.measure("thermal_zone", temperature_c=-17)
+    before = site.compute_set_points().devices["thermal_zone"]
+    # Full power cools by about 0.048 K per interval, and the hysteresis is 0.25 K.
+    assert [item.source for item in before[:28]] == ["hard_limit"] * 27 + ["schedule"]
+    for offset in (1, 2, 26, 27, 40):
+        site.set_minute(15 * offset)
+        assert site.compute_set_points().devices["thermal_zone"] == before[offset:]
+        site.restart()
+    assert site.controller.record.devices["thermal_zone"].protection is None
+
+
+def test_new_forecast_cuts_the_set_points_that_would_pass_a_hard_limit():
+    def create_forecast(ambient_c):
+        return Forecast(START, {"ambient": np.full(3 * HORIZON, ambient_c)}, UTC)
+
+    zone = spec.ThermalZone("electricity", 300, -2.0, 50, 8, "ambient", 2, 2, 6, 500, 2, 8)
+    controller = Controller(
+        create_planner(zone, **create_forecast(30.0).columns), ["zone"], SiteRecord(), START
+    )
+    plan = answer_prices(controller.planner.create_problem(START), -0.1)
+    controller.adopt_commitment(Commitment(1, 1, START, START, encode_power_vector(plan.power_w)), plan)
+    for ambient_c, expected_kw in ((30.0, 112), (10.0, 32)):
+        controller.set_forecast(create_forecast(ambient_c), is_material=False)
+        set_points = controller.compute_set_points(START * INTERVAL_MS).devices["zone"]
+        assert [item.controls_kw["power_kw"] for item in set_points] == pytest.approx(
+            [expected_kw] * 96, abs=0.1
+        )
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_restart_changes_no_set_point_after_any_inputs(seed):
+    generator, site, minute = np.random.default_rng(seed), Site(BATTERY, FREEZER, GENERATOR), 0
+
+    def correct_interval():
+        interval, fraction = site.controller.interval, 1 - minute % 15 / 15
+        expected_w = site.controller.planner.compute_draw_w(interval)[:, 0]
+        problem = site.controller.planner.create_problem(interval, remainder=Remainder(fraction, expected_w))
+        plan = answer_prices(problem, generator.uniform(-0.2, 0.4, 96))
+        power_w, rest_w = encode_power_vector(plan.power_w), problem.compute_rest_power_w(plan.power_w)
+        height = site.controller.record.height + 1
+        commitment = Commitment(height, height, interval, interval, power_w, tuple(rest_w.tolist()))
+        site.controller.adopt_commitment(commitment, plan)
+
+    actions = [
+        lambda: site.measure("storage", stored_kwh=generator.choice([0, 150, 420]).item()),
+        lambda: site.measure("thermal_zone", temperature_c=generator.uniform(-29, -16)),
+        lambda: site.measure("generator", in_service=bool(generator.integers(2))),
+        lambda: set_override(site, "storage", {"discharge_kw": 150}, int(generator.integers(1, 40))),
+        lambda: set_override(site, "thermal_zone", {"power_kw": 0}, int(generator.integers(1, 40))),
+        lambda: site.publish(site.controller.interval + 1, generator.uniform(-0.2, 0.4, 96)),
+        correct_interval,
+    ]
+    for _ in range(15):
+        site.set_minute(minute := max(minute + int(generator.integers(-4, 10)), 0))
+        for record in site.controller.record.devices.values():
+            record.measured_ms = min(record.measured_ms, site.time_ms)
+        actions[generator.integers(len(actions))]()
+        before, controller = site.compute_set_points(), site.controller
+        site.restart()
+        assert site.compute_set_points() == before
+        if generator.integers(2):
+            site.controller = controller
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("step_minutes", [-10, -300, -3 * 1440, -27 * 365 * 1440, 3 * 1440])
+def test_wrong_clock_changes_no_set_point_once_it_is_corrected(step_minutes, is_restarted):
+    site = Site(BATTERY, FREEZER)
+    site.set_minute(20)
+    site.measure("storage", stored_kwh=70)
+    set_override(site, "thermal_zone", {"power_kw": 0})
+    site.set_minute(35)
+    before = site.compute_set_points()
+    site.set_minute(35 + step_minutes)
+    if is_restarted:
+        site.restart()
+    assert convert_to_s(site.compute_set_points().devices["storage"][0].start) <= site.time_ms / 1000
+    site.set_minute(35)
+    after = site.compute_set_points()
+    assert after.devices["thermal_zone"] == before.devices["thermal_zone"]
+    assert after.devices["storage"] == before.devices["storage"]
+
+
+@pytest.mark.parametrize("lead_count", [8, 2 * HORIZON, 27 * 365 * HORIZON])
+def test_ledger_that_is_ahead_leaves_the_schedule_in_force_and_binds_at_its_time(lead_count, monkeypatch):
+    site, built_intervals, build_problem = Site(LOAD), [], SitePlanner._build_problem
+
+    def record_problem(planner, first_interval, *arguments):
+        built_intervals.append(first_interval)
+        assert len(built_intervals) < 100
+        return build_problem(planner, first_interval, *arguments)
+
+    monkeypatch.setattr(SitePlanner, "_build_problem", record_problem)
+    before = site.list_set_points("curtailable_load")
+    for interval in range(START + lead_count, START + lead_count + 8):
+        site.controller.planner.compute_fallback(interval)
+        site.publish(interval, prices=0.1 + interval % 2)
+        site.restart()
+    set_points = site.compute_set_points().devices["curtailable_load"]
+    assert [(item.height, item.controls_kw["power_kw"]) for item in set_points[:8]] == [
+        (START, power_kw) for power_kw in before[:8]
+    ]
+    site.set_minute(15 * (lead_count - 1))
+    site.set_minute(15 * lead_count)
+    expected_kw = [500 * (1 - (START + lead_count + offset) % 2) for offset in range(8)]
+    assert site.list_set_points("curtailable_load")[:8] == pytest.approx(expected_kw, abs=0.01)
+
+
+def test_retry_from_a_sender_that_is_ahead_neither_confirms_a_spike_nor_undoes_a_later_state():
+    site = Site(FREEZER)
+    site.measure("thermal_zone", age_minutes=-0.3, temperature_c=-22)
+    for minute in (0.1, 0.2):
+        site.set_minute(minute)
+        with pytest.raises(InputError, match="jumped"):
+            site.measure("thermal_zone", age_minutes=minute - 0.5, temperature_c=85)
+    site.measure("thermal_zone", age_minutes=-0.5, in_service=True)
+    site.set_minute(0.3)
+    with pytest.raises(InputError, match="a later measurement"):
+        site.measure("thermal_zone", age_minutes=-0.1, in_service=False)
+
+
+def test_local_control_covers_the_next_interval_too():
+    site = Site(BATTERY)
+    site.set_minute(15 * 96 + 14)
+    set_points = site.compute_set_points().devices["storage"]
+    assert [(item.source, convert_to_s(item.expires) // 900 - START) for item in set_points] == [
+        ("local", 97),
+        ("local", 98),
+    ]
+
+
+def test_correction_after_a_generators_trip_plans_from_the_set_point_in_force():
+    site = Site(spec.Generator("electricity", 400, 0.01, min_kw=150, ramp_kw=100), prices=0.3)
+    site.set_minute(20)
+    planner = site.controller.planner
+    for minute, is_in_service in ((20, False), (23, True)):
+        site.set_minute(minute)
+        site.measure("generator", in_service=is_in_service)
+        remainder = Remainder((30 - minute) / 15, planner.compute_draw_w(START + 1)[:, 0])
+        plan = answer_prices(planner.create_problem(START + 1, remainder=remainder), 0.3)
+        planner.adopt_plan(START + 1, plan)
+    powers_kw = site.list_set_points("generator")
+    assert 0 < powers_kw[0] <= 150.01 and np.diff(powers_kw).max() <= 100.01
+    assert powers_kw[5] == pytest.approx(400, abs=0.01)
+
+
+def test_missed_schedule_replaces_the_stored_one_only_until_the_latest_binds():
+    site = Site(LOAD)
+    site.controller.adopt_commitment(create_row(START + 9, START + 2, 300))
+    site.set_minute(16)
+    site.restart()
+    assert site.controller.may_lack_schedule
+    site.controller.insert_commitments([create_row(START + 5, START + 1, 120)], START + 9)
+    assert site.list_set_points("curtailable_load")[:3] == pytest.approx([120, 300, 300], abs=0.01)
+    site.controller.adopt_commitment(create_row(START + 10, START + 2, 310))
+    assert not site.controller.may_lack_schedule
+
+
+@pytest.mark.parametrize(
+    "device",
+    [
+        spec.CurtailableLoad("electricity", 1.0, 200, 0.0, 0.1, quadratic_cost=0.002),
+        spec.ThermalZone("electricity", 300, -2.0, 200, 8, 10, -22, -25, -20, 1),
+    ],
+)
+def test_cost_mask_scales_the_whole_cost_of_a_load(device):
+    plans = []
+    for factor in (1.0, 1.5):
+        planner = create_planner(device)
+        planner.demand_cost_factor = factor
+        plans.append(answer_prices(planner.create_problem(START), 0.4 * factor))
+    assert plans[1].power_w == pytest.approx(plans[0].power_w, abs=500)
+    assert plans[1].compute_cost() == pytest.approx(1.5 * plans[0].compute_cost(), rel=1e-2)
+    assert plans[0].compute_cost() > 1
