@@ -164,8 +164,11 @@ def test_buyer_gets_no_refund_of_a_real_shortage_by_letting_a_shell_default():
 
 
 def test_shortage_that_raises_the_price_of_earlier_sales_costs_an_honest_plant_no_credit():
-    step = LoadStep(("hospital",), "electricity", 300, at_minute=5, duration_minutes=120)
-    district = run_district(create_scenario(1200), 8, step)
+    scenario = create_scenario(1200)
+    district = run_district(scenario, 0, end_minute=5)
+    scenario.forecast.columns["extra"][1:8] = 150
+    district.agents[HOSPITAL].controller.set_forecast(copy(scenario.forecast), is_material=True)
+    district.run_until(15 * 8 + 1)
     assert max(summary.prices_micros_per_kwh[0] for summary, _ in district.bills) == PRICE_CAP * 1e6
     credit = district.state.accounts.credit
     assert credit.available_micros[PLANT] == pytest.approx(credit.collateral_micros[PLANT], rel=0.01)

@@ -379,3 +379,14 @@ def test_a_correction_does_not_end_a_streak_of_failed_rolls():
     run_until(district, 36)
     assert [end.failure for end in list_corrections(district)] == [None]
     assert [streak.recovery for streak in timeline.failure_streaks] == [None]
+
+
+def test_a_bid_in_a_later_interval_does_not_stop_a_single_interval_correction():
+    district = start_infeasible_district("grid", 60, events=(create_step(300),))
+    agent = district.agents[PLANT]
+    sign_bid, extra_w = agent.sign_bid, np.outer([50_000, 0], np.arange(96) == 5)
+    agent.sign_bid = lambda solve, power_w: sign_bid(solve, power_w + extra_w * (not power_w[0, 5]))
+    run_until(district, 20.5)
+    assert [end.failure is None for end in list_corrections(district)[:2]] == [False, True]
+    assert {(flag.site, flag.rule) for flag in district.flags} == {(PLANT, "beyond_limit")}
+    assert list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW

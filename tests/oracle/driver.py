@@ -100,6 +100,12 @@ class Driver:
         self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
         self.problems = list(map(self.create_problem, range(len(self.keys))))
         result = Result(KINDS[step], *self._run_rounds())
+        retry, tolerance_w = self.state.solve, self.genesis.parameters.balance_tolerance_w
+        is_balanced = self.solve_end.max_imbalance_w <= tolerance_w
+        if retry is not None and is_balanced and self.solve_end.failure.feeder is None:
+            # The shift would have made power scarce, so the oracle gets the retry's too.
+            self.state, self.shift_w = structs.replace(parent, solve_count=retry.number), retry.task.shift_w
+            return self.run_solve(step)
         if not result.is_published:
             # A retry would solve another problem than the oracle.
             self.state = structs.replace(parent, solve_count=self.state.solve_count)

@@ -10,17 +10,29 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import open_correction, plan_correction, relax_correction
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
 from gridquorum.market.credit.claims import find_backed_sites
-from gridquorum.market.credit.ranges import clip_to_range, compute_bid_ranges, find_suspended_sites
+from gridquorum.market.credit.ranges import (
+    clip_to_range,
+    compute_bid_ranges,
+    find_suspended_sites,
+    find_trusted_sites,
+)
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
 from gridquorum.market.schedule import Correction, amend_plan, compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable
-from gridquorum.market.solve.failures import compute_claimed_energy, describe_failure, plan_containment
+from gridquorum.market.solve.failures import (
+    compute_claimed_energy,
+    describe_failure,
+    plan_containment,
+    plan_range_extension,
+)
+from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
 from gridquorum.market.solve.requests import encode_terms
+from gridquorum.market.solve.shifts import describe_harmful_shift, find_harmful_shifts, reduce_shift
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
@@ -90,6 +102,8 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
     limits = compute_bid_ranges(
         topology, credit, get_flagged_sites(cases), bounds_w, planned_w, block.time_ms // INTERVAL_MS
     )
+    for extension_w in task.range_extensions_w:
+        limits = limits.add_excess(np.minimum(extension_w, bounds_w - limits.allowed_w))
     contained_sites = get_quarantined_sites(cases)
     if task.containment is not None:
         limits = limits.remove_excess(task.containment.is_narrowed)
@@ -107,20 +121,17 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
             standing_w[..., 1:] = 0
             task = structs.replace(task, shift_w=task.shift_w * (np.arange(HORIZON) == 0))
         warm_start = warm_start and _include_current_interval(warm_start, task.first_interval, correction)
-    bids = BidTable.create(bounds_w, clip_to_range(standing_w, limits.held_w, out=standing_w), limits)
+    held_w = clip_to_range(standing_w, limits.held_w, out=standing_w)
+    bids = BidTable.create(bounds_w, held_w, limits, correction is not None and correction.is_single_interval)
     grid_sites = topology.grid_sites[-1:] if margins.grid_margins_w.any() else []
     margins_w = {site: encode_power_vector(margins.grid_margins_w) for site in grid_sites}
+    zones = margins.create_zones(topology)
+    exchange = start_exchange(parameters, upper_w - lower_w, warm_start, task.first_interval, zones)
     solve = Solve(
         number=state.solve_count + 1,
         task=task,
-        is_cold=state.warm_start is None,
-        exchange=start_exchange(
-            parameters,
-            upper_w - lower_w,
-            warm_start,
-            task.first_interval,
-            margins.create_zones(topology),
-        ),
+        warm_start=warm_start,
+        exchange=exchange,
         bids=bids.contain_sites(contained_sites),
         participation=Participation.create(state.is_site_expected),
         term=block.term,
@@ -128,9 +139,11 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         grace=start_grace(
             parameters.grace_ms, len(lower_w), block.time_ms, 1, is_connecting=False, last=Grace()
         ),
+        pacing=Pacing.create(len(lower_w), block.time_ms),
         terms=encode_terms(limits, [standing.salt for standing in state.standings], margins_w, correction),
         margins=margins,
         correction=correction,
+        first_prices=exchange.requests.prices,
     )
     return structs.replace(state, solve=solve, solve_count=solve.number)
 
@@ -159,7 +172,11 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     else:
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
         state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
-    if result := solve.get_result():
+    is_harmful = find_harmful_shifts(state.roster.topology, solve)
+    if is_harmful.any():
+        failure = describe_harmful_shift(task, is_harmful)
+        state = _open_solve(state, block, structs.replace(task, shift_w=task.shift_w * ~is_harmful))
+    elif result := solve.get_result():
         plan, warm_start = result
         if plan.amended_interval is not None and state.schedule:
             plan = amend_plan(state.schedule.plan, plan)
@@ -196,28 +213,24 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
     if task.correction is not None:
         state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
+    accounts, interval = state.accounts, block.time_ms // INTERVAL_MS
+    is_trusted = find_trusted_sites(accounts.credit, get_flagged_sites(accounts.cases), interval)
+    if (extension_w := plan_range_extension(solve, is_trusted, tolerance_w)) is not None:
+        extensions_w = (*task.range_extensions_w, extension_w)
+        return _open_solve(state, block, structs.replace(task, range_extensions_w=extensions_w))
     if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
         return _open_solve(state, block, structs.replace(task, has_margins=False))
-    accounts, claimed_qwh = state.accounts, compute_claimed_energy(solve, tolerance_w)
+    claimed_qwh = compute_claimed_energy(solve, tolerance_w)
     if task.containment is None:
         is_backed = find_backed_sites(state.roster.topology, accounts.credit, accounts.claims, claimed_qwh)
-        is_suspended = find_suspended_sites(accounts.credit, block.time_ms // INTERVAL_MS)
+        is_suspended = find_suspended_sites(accounts.credit, interval)
         if containment := plan_containment(solve, is_backed, is_suspended, tolerance_w):
             return _open_solve(state, block, structs.replace(task, containment=containment))
-    if task.shift_w.any():
-        return _open_solve(
-            state, block, structs.replace(task, shift_w=_drop_shift(task.shift_w, failure.market))
-        )
+    if unshifted_task := reduce_shift(solve, failure.market, keep_target(accounts, task.first_interval)[1]):
+        return _open_solve(state, block, unshifted_task)
     vectors_w = solve.bids.answers.power_w, solve.bids.held_w
     accounts = record_failure(accounts, failure, task.first_interval, *vectors_w, claimed_qwh > 0)
     return structs.replace(state, accounts=accounts)
-
-
-def _drop_shift(shift_w: Int64Array, market: int) -> Int64Array:
-    """Keep the other market's shift if `market` has one of its own."""
-    kept_w: Int64Array = shift_w * shift_w[market].any()
-    kept_w[market] = 0
-    return kept_w
 
 
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:

@@ -26,15 +26,18 @@ def get_next_solve(state: State, time_ms: int) -> tuple[int, Trigger]:
     due_ms = due_ms and max(due_ms, state.drift_delay_end_ms)
     if state.is_solve_requested and (due_ms is None or due_ms > time_ms):
         due_ms, trigger = time_ms, Trigger.REQUEST
-    # After the boundary, the roll is only seconds away and serves the same purpose.
-    if due_ms is not None and state.solve_count and max(due_ms, time_ms) < boundary_ms:
-        return max(due_ms, time_ms), trigger
-    return _get_roll_time_ms(state, boundary_ms), Trigger.ROLL
+    delay_ms = state.roster.parameters.roll_delay_ms
+    if due_ms is not None and state.solve_count:
+        if (start_ms := max(due_ms, time_ms)) < boundary_ms:
+            return start_ms, trigger
+        # After the boundary the roll serves the same purpose, so it may be only seconds away.
+        delay_ms = min(delay_ms, max(start_ms - boundary_ms, FIRST_POWER_TIMEOUT_MS))
+    return _get_roll_time_ms(state, boundary_ms, delay_ms), Trigger.ROLL
 
 
-def _get_roll_time_ms(state: State, boundary_ms: int) -> int:
+def _get_roll_time_ms(state: State, boundary_ms: int, delay_ms: int) -> int:
     """A roll briefly awaits each meter's first power, or new forecast errors would open a second solve."""
-    metering, roll_ms = state.accounts.metering, boundary_ms + state.roster.parameters.roll_delay_ms
+    metering, roll_ms = state.accounts.metering, boundary_ms + delay_ms
     until_ms = metering.reported_until_ms
     if ((until_ms > max(boundary_ms - MAX_READING_AGE_MS, 0)) & (until_ms <= boundary_ms)).any():
         return max(

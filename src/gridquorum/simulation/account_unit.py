@@ -3,7 +3,7 @@
 import numpy as np
 
 from gridquorum.protocol.money import MAX_EXPONENT, AccountUnit
-from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, FloatArray
 from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Grid, Series
 
@@ -28,7 +28,11 @@ def choose_account_unit(scenario: Scenario) -> AccountUnit:
 
 
 def find_highest_price(scenario: Scenario) -> float:
-    return max(float(prices.max(initial=0)) for prices in _list_prices(scenario))
+    """A peak that is set in one interval adds the whole demand charge to that interval's tariff."""
+    grids = [device for site in scenario.sites for device in site.devices if isinstance(device, Grid)]
+    import_price, *others = (float(prices.max(initial=0)) for prices in _list_prices(scenario))
+    peak_price = max((grid.peak_charge_per_kw or 0.0 for grid in grids), default=0.0) / INTERVAL_HOURS
+    return max(import_price + peak_price, *others)
 
 
 def _list_prices(scenario: Scenario) -> list[FloatArray]:

@@ -1,6 +1,7 @@
 """A whole district in one process: the market, real site agents and the physics, without consensus.
 
-Every block is final at once, and a round takes ROUND_MS of simulated time. Validator faults have no effect.
+Every block is final at once, and a round takes ROUND_MS of simulated time, or longer if every awaited site is
+slow. Validator faults have no effect.
 """
 
 from collections import Counter
@@ -16,6 +17,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable
 from gridquorum.protocol.outcome import DocumentKind, Flag, Reason, Request, ScheduleRow, SolveEnd
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.event_schedule import EventSchedule
 from gridquorum.simulation.events import Event
@@ -26,6 +28,7 @@ from gridquorum.simulation.simulated_core import SimulatedCore, create_controlle
 from gridquorum.site.agent_store import MemorySolveStore
 
 ROUND_MS = 100
+MAX_ROUND_MS = 2000
 VALIDATOR_COUNT = 4
 
 
@@ -95,8 +98,15 @@ class InProcessDistrict:
 
     def _choose_block_time_ms(self, end_ms: int) -> int:
         next_event_ms = self._events.get_next_time_ms() or end_ms
-        if market.get_open_round(self.state) is not None:
-            return self.time_ms + ROUND_MS
+        if (open_round := market.get_open_round(self.state)) is not None:
+            times_ms = (
+                due_ms
+                for due_ms, entry in self._queue
+                if isinstance(bid := entry.payload, Bid)
+                and (bid.solve, bid.round) == open_round[:2]
+                and bid.site in open_round.awaited_sites
+            )
+            return self.time_ms + min(max(min(times_ms, default=0) - self.time_ms, ROUND_MS), MAX_ROUND_MS)
         next_reading_ms = (self.time_ms // self._reading_period_ms + 1) * self._reading_period_ms
         queued_ms = [due_ms for due_ms, _ in self._queue]
         return max(

@@ -30,10 +30,10 @@ PLAN_HOURS: Final = 24
 # Smaller rows are not tested: forecast errors can outweigh a net power near 0.
 MIN_TESTED_PERCENT_OF_CONNECTION: Final = 10
 # A row of which less than half is delivered adds MISS_SCORE, and any other interval subtracts 1. Above the
-# first limit a site has no excess in that market and direction. At the second, its metered range restarts.
+# limit a site has no excess in that market and direction. It always keeps its metered range.
 MISS_SCORE: Final = 8
 EXCESS_SCORE_LIMIT: Final = 2 * MISS_SCORE
-RESTART_SCORE: Final = 24 * MISS_SCORE
+MAX_MISS_SCORE: Final = 24 * MISS_SCORE
 # After a violation or a false claim, a site has no excess for this long, and a retry may hold it.
 SUSPENSION_INTERVAL_COUNT: Final = HORIZON
 
@@ -65,6 +65,9 @@ class BidRanges(Struct, frozen=True):
         has_excess = find_excesses(range_w, self.metered_w.take(sites, 0))
         is_undeclared = has_excess & ~(has_notice | self.is_new[sites])
         return find_excesses(range_w, self.allowed_w.take(sites, 0)), is_undeclared
+
+    def add_excess(self, excess_w: Int64Array) -> "BidRanges":
+        return replace(self, allowed_w=self.allowed_w + excess_w)
 
     def remove_excess(self, is_removed: Mask) -> "BidRanges":
         allowed_w = np.where(is_removed, self.metered_w, self.allowed_w)
@@ -98,8 +101,7 @@ def compute_bid_ranges(
     # The grid connection's meter shows the other sites' deviations.
     metered_w[topology.grid_sites] = bounds_w[topology.grid_sites]
 
-    is_trusted = ~find_suspended_sites(credit, interval)
-    is_trusted[sorted(flagged_sites)] = False
+    is_trusted = find_trusted_sites(credit, flagged_sites, interval)
     excess_w = _compute_excess(topology, credit, is_new) * (is_trusted[:, None, None] & ~is_failing)
     allowed_w = np.minimum(metered_w + excess_w, bounds_w)
     held_w = np.where(is_failing, np.minimum(add_margin(topology, credit.delivered_w), allowed_w), allowed_w)
@@ -107,9 +109,17 @@ def compute_bid_ranges(
 
 
 def record_deliveries(
-    topology: Topology, credit: Credit, scheduled_w: Int64Array, metered_w: Int64Array, is_measured: Mask
+    topology: Topology,
+    credit: Credit,
+    scheduled_w: Int64Array,
+    metered_w: Int64Array,
+    is_measured: Mask,
+    has_failed_solve: bool = False,
 ) -> Credit:
-    """Add a settled interval. The powers are by site and market."""
+    """Add a settled interval. The powers are by site and market.
+
+    If the interval's last solves were infeasible, no site could sell its row back, so none has missed it.
+    """
     promised_w, delivered_w = measure_range(scheduled_w[..., None]), measure_range(metered_w[..., None])
     is_known = is_measured[:, None, None]
     is_missed = (
@@ -119,10 +129,11 @@ def record_deliveries(
         & (promised_w > topology.members.parameters.balance_tolerance_w)
     )
     is_missed[topology.grid_sites] = False
-    miss_scores = (credit.miss_scores + np.where(is_missed, MISS_SCORE, -1)).clip(0, RESTART_SCORE)
+    changes = np.where(is_missed, MISS_SCORE * (not has_failed_solve), -1)
+    miss_scores = (credit.miss_scores + changes).clip(0, MAX_MISS_SCORE)
     return replace(
         credit,
-        envelope_w=np.maximum(credit.envelope_w * (miss_scores < RESTART_SCORE), delivered_w * is_known),
+        envelope_w=np.maximum(credit.envelope_w, delivered_w * is_known),
         measured_counts=credit.measured_counts + is_measured,
         delivered_w=np.where(is_known, delivered_w, credit.delivered_w),
         miss_scores=miss_scores,
@@ -137,6 +148,12 @@ def suspend_credit(credit: Credit, sites: Sequence[int], interval: int) -> Credi
 
 def find_suspended_sites(credit: Credit, interval: int) -> Mask:
     return credit.suspension_end_intervals > interval
+
+
+def find_trusted_sites(credit: Credit, flagged_sites: Collection[int], interval: int) -> Mask:
+    is_trusted = ~find_suspended_sites(credit, interval)
+    is_trusted[sorted(flagged_sites)] = False
+    return is_trusted
 
 
 def measure_range(power_w: Int64Array) -> Int64Array:

@@ -124,6 +124,7 @@ def bill_interval(
         clearing_rules.list_accounts(clearing),
         map(feeder_prices.get, topology.site_feeders),
     )
+    has_failed_solve = any(claim.first_interval == interval for claim in accounts.claims)
     price_history = accounts.price_history
     if is_planned:
         price_history = record_prices(parameters, price_history, interval, position.shadow_prices)
@@ -132,7 +133,9 @@ def bill_interval(
         positions={key: item for key, item in accounts.positions.items() if key != interval},
         cases=replace(cases, resolutions=()),
         funds=funds,
-        credit=record_deliveries(topology, credit, position.power_w, metered_w, is_measured),
+        credit=record_deliveries(
+            topology, credit, position.power_w, metered_w, is_measured, has_failed_solve
+        ),
         penalties=replace(accounts.penalties, due_micros={}),
         price_history=price_history,
         claims=tuple(claim for claim in accounts.claims if claim.interval > interval),

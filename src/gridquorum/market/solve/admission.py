@@ -71,9 +71,13 @@ class BidTable(Struct, frozen=True):
     answers: Answers
     previous: Answers
     has_previous: Mask
+    # If so, a bid must be 0 after its first interval.
+    is_single_interval: bool = False
 
     @classmethod
-    def create(cls, bounds_w: Int64Array, held_w: Int64Array, limits: BidRanges) -> "BidTable":
+    def create(
+        cls, bounds_w: Int64Array, held_w: Int64Array, limits: BidRanges, is_single_interval: bool = False
+    ) -> "BidTable":
         zeros, held = np.zeros(len(held_w), np.int64), Answers.create_held(held_w)
         return cls(
             bounds_w,
@@ -90,6 +94,7 @@ class BidTable(Struct, frozen=True):
             answers=held,
             previous=held,
             has_previous=zeros > 0,
+            is_single_interval=is_single_interval,
         )
 
     def replace_rows(self, sites: Int64Array, answers: Answers) -> "BidTable":
@@ -143,8 +148,17 @@ class Admission:
         self._history, self._answers = bids.history, bids.answers
         self._rounds = dict(bids.rounds)
 
-    def admit(self, submissions: Submissions, exchange: Exchange, participation: Participation) -> Int64Array:
-        """Accept each site's newest bid if it is valid. Return the heard rounds with this block's bids."""
+    def admit(
+        self,
+        submissions: Submissions,
+        exchange: Exchange,
+        participation: Participation,
+        first_open_round: int,
+    ) -> Int64Array:
+        """Accept each site's newest bid if it is valid. Return the heard rounds with this block's bids.
+
+        The rounds from `first_open_round` on stay open to late bids, whatever their age.
+        """
         heard_rounds = participation.heard_rounds.copy()
         no_entries = SiteEntries.create(len(heard_rounds))
         self._rounds[self._round] = RoundRecord(self._table.sites, exchange.requests, no_entries)
@@ -161,6 +175,7 @@ class Admission:
             number: record.advance_age(length)
             for number, record in self._rounds.items()
             if record.age + length <= MAX_LATE_ROUND_COUNT * FULL_ROUND_LENGTH
+            or (number >= first_open_round and len(record.sites))
         }
         return heard_rounds
 
@@ -229,6 +244,8 @@ class Admission:
         bounds_w = table.bounds_w.take(sites, 0)
         is_out_of_bounds = find_excesses(range_w, bounds_w)
         is_beyond_limit, is_unannounced = table.limits.find_violations(sites, range_w, candidates.has_notice)
+        if table.is_single_interval:
+            is_beyond_limit |= answers.power_w[rows, :, 1:].any((1, 2))
         is_valid = ~(is_out_of_bounds | is_beyond_limit | is_unannounced)
         is_non_convex = np.zeros_like(is_valid)
         checked = sites[is_valid], rows[is_valid], answers, table.max_width_w[sites[is_valid]]

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from gridquorum.market.arrays import Mask
-from gridquorum.market.credit.ranges import DRAW, clip_to_range, measure_range
+from gridquorum.market.credit.ranges import DRAW, SUPPLY, clip_to_range, measure_range
 from gridquorum.market.exchange.weights import SCARCITY_PRICE
 from gridquorum.market.solve.solve import Containment, Solve
 from gridquorum.protocol.outcome import FailureCause, SolveFailure
@@ -13,6 +13,27 @@ from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
+MAX_RANGE_EXTENSION_COUNT: Final = 3
+# Of the imbalance. With no room to spare, the price would stay at its maximum.
+RANGE_EXTENSION_FACTOR: Final = 2
+
+
+def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:
+    """Return what a retry adds to the ranges that keep trusted sites from removing the imbalance, if any."""
+    bids, excess_w = solve.bids, _find_failing_excesses(solve, tolerance_w)
+    if len(solve.task.range_extensions_w) >= MAX_RANGE_EXTENSION_COUNT:
+        return None
+    if not _exceeds_shift(solve, excess_w, tolerance_w):
+        return None
+    signs, allowed_w = solve.exchange.zones.spread_signs(np.sign(excess_w)), bids.limits.allowed_w
+    is_limited = measure_range(bids.answers.power_w * (bids.answers.power_w * signs < 0)) >= allowed_w
+    is_limited[..., SUPPLY] &= (signs > 0).any(-1)
+    is_limited[..., DRAW] &= (signs < 0).any(-1)
+    is_limited &= (is_trusted & (bids.accepted_rounds > 0) & (bids.violation_counts == 0))[:, None, None]
+    # A shortage, which is an excess of draw, needs supply.
+    needed_w = RANGE_EXTENSION_FACTOR * measure_range(-excess_w).max(0)
+    extension_w: Int64Array = np.minimum(needed_w, bids.bounds_w - allowed_w) * is_limited
+    return extension_w if extension_w.any() else None
 
 
 def plan_containment(
@@ -30,8 +51,7 @@ def plan_containment(
     is_narrowed[is_backed, :, DRAW] = False
     has_excess = (measure_range(_compute_excess(solve, site_signs) * site_signs) * is_narrowed).any()
     is_held = is_suspended & (((bids.answers.power_w - bids.held_w) * site_signs).max((1, 2)) > tolerance_w)
-    exceeds_shift = signs[1:].any() or ((excess_w[0] + solve.task.shift_w) * signs[0] > tolerance_w).any()
-    if not (exceeds_shift and (has_excess or is_held.any())):
+    if not (_exceeds_shift(solve, excess_w, tolerance_w) and (has_excess or is_held.any())):
         return None
     return Containment(is_narrowed, np.flatnonzero(is_held).tolist())
 
@@ -62,6 +82,11 @@ def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> 
         () if is_interrupted else _rank_sites(solve, standing_w, tolerance_w),
         solve.exchange.zones.feeders[zone - 1] if zone else None,
     )
+
+
+def _exceeds_shift(solve: Solve, excess_w: Int64Array, tolerance_w: int) -> bool:
+    unshifted_w = (excess_w[0] + solve.task.shift_w) * np.sign(excess_w[0])
+    return bool(excess_w[1:].any() or (unshifted_w > tolerance_w).any())
 
 
 def _rank_sites(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> tuple[int, ...]:

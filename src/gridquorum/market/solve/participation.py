@@ -10,7 +10,7 @@ from gridquorum.market.arrays import Mask
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
 
-# A bid counts until this many full rounds after the one that it answers.
+# A bid counts until this many full rounds after the one that it answers, and longer if they are quick.
 MAX_LATE_ROUND_COUNT: Final = 12
 # Active rounds are quicker, and must not shorten that time. So a full round counts as this many of them.
 FULL_ROUND_LENGTH: Final = 3

@@ -15,7 +15,7 @@ Each block that closes a round admits its bids, measures the error of the standi
    move the prices to publish, use up MAX_STEP_COUNT, or shrink the step scale, so delaying bids gains a
    leader nothing.
 3. SEARCHING determines the prices. It becomes CLOSING once the error is within its target, unless an
-   imbalance remains at the maximum price.
+   imbalance remains at the maximum price, or a price is to be reset (see `price_reset.py`).
 4. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
    and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED,
    unless a signature is invalid: that contains its site, and restarts the search. So does an error beyond
@@ -32,6 +32,9 @@ Each block that closes a round admits its bids, measures the error of the standi
 8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is early in
    a cold start, is overdue and awaits a step, has used half of its steps but not of its time, has an
    imbalance at the maximum price, or must last a minimum number of rounds.
+9. Slow sites (see `pacing.py`) set the pace at once if they have over 1/8 of a market's first steps. If the
+   search so far has lacked them, it begins again. Smaller ones set it from when the search would end or fail,
+   or becomes long. So no solve ends before they have answered its last prices.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
 is heard, published prices agree with the marginal costs that those sites had signed when the search ended.
@@ -56,6 +59,7 @@ from gridquorum.market.exchange.update import (
     Pace,
     adapt_exchange,
     observe_round,
+    start_exchange,
     update_exchange,
 )
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
@@ -68,6 +72,7 @@ from gridquorum.market.solve.participation import (
     MAX_STALE_ROUND_COUNT,
     start_grace,
 )
+from gridquorum.market.solve.price_reset import find_unsupported_prices, reset_prices
 from gridquorum.market.solve.solve import Phase, Progress, Solve
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.protocol.entry_table import SignatureChecker
@@ -126,14 +131,27 @@ def close_round(
     check: SignatureChecker,
     findings: Findings,
 ) -> Solve:
-    """Apply rules 1 to 6 and 8."""
+    """Apply rules 1 to 6, 8 and 9."""
     parameters, tolerance_w = roster.parameters, roster.parameters.balance_tolerance_w
-    solve = _admit_bids(solve, submissions, roster, check, findings)
+    parent, solve = solve, _admit_bids(solve, submissions, roster, check, findings)
+    is_newly_slow = solve.is_slow & ~parent.is_slow
+    if is_newly_slow.any() and _may_begin_pacing(solve, parameters):
+        solve = _await_large_sites(solve, is_newly_slow & (parent.bids.accepted_rounds == 0), parameters)
+        if solve.round > parent.round:
+            return solve
+    if solve.round == 1 and not solve.is_cold:
+        solve = replace(solve, first_imbalance_w=solve.imbalance_w)
     observation = _observe_round(solve)
     is_counted, is_step = _find_counted_sites(solve), _is_step(solve, observation)
     solve = _adapt_weights(solve, observation, is_step)
     accuracy = _measure_accuracy(solve, observation, is_counted)
     progress = _advance_progress(solve, observation, accuracy, is_step, parameters)
+    is_pacing_due = _is_pacing_due(solve, progress, observation, parameters)
+    if is_pacing_due:
+        solve = replace(solve, pacing=replace(solve.pacing, end_ms=solve.task.closing_deadline_ms))
+        progress = replace(progress, phase=Phase.SEARCHING)
+    if reset := _plan_price_reset(solve, progress, accuracy, tolerance_w):
+        progress = replace(progress, phase=Phase.SEARCHING)
     solve, admitted = replace(solve, progress=progress), solve.bids
     is_balanced = not solve.find_excesses(tolerance_w).any() and (
         accuracy.is_imbalance_negligible
@@ -143,7 +161,7 @@ def close_round(
     step_scale = _choose_step_scale(solve, accuracy, is_step and not is_balanced)
     if solve.may_end and solve.is_closing and is_balanced:
         solve = _try_publishing(include_all_sites(solve), roster, check, findings)
-    elif solve.may_end and solve.standing is None:
+    elif solve.may_end and solve.standing is None and not is_pacing_due:
         solve = _try_failing(solve, observation, tolerance_w)
     if solve.has_ended:
         return replace(solve, round=solve.round + 1)
@@ -152,7 +170,7 @@ def close_round(
         phase = Phase.OVERDUE if progress.phase == Phase.OVERDUE else Phase.SEARCHING
         solve = replace(solve, progress=replace(progress, phase=phase))
         step_scale = solve.exchange.full_step_scale
-    elif _needs_full_round(solve, observation, parameters):
+    elif reset or _needs_full_round(solve, observation, parameters):
         solve = include_all_sites(solve)
     else:
         solve = choose_asked_sites(solve, accuracy, is_counted)
@@ -163,7 +181,52 @@ def close_round(
     participation = solve.participation.skip_others(solve.bids.sites, solve.round + 1)
     # Frees the previous answers.
     bids = solve.bids.replace_rows(solve.bids.sites, solve.bids.answers)
-    return replace(solve, exchange=exchange, bids=bids, participation=participation, round=solve.round + 1)
+    solve = replace(solve, exchange=exchange, bids=bids, participation=participation, round=solve.round + 1)
+    return reset_prices(solve, *reset) if reset else solve
+
+
+def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:
+    is_overdue = solve.progress.phase == Phase.OVERDUE or solve.is_past_closing_deadline
+    return solve.pacing.end_ms is None and not is_overdue and solve.round >= parameters.min_round_count
+
+
+def _await_large_sites(solve: Solve, is_first_bid: Mask, parameters: MarketParameters) -> Solve:
+    """Apply the first part of rule 9. If the search begins again, the result has the next round open."""
+    full, task = include_all_sites(solve), solve.task
+    width_w, zones = full.bids.bounds_w.sum(2, keepdims=True), full.exchange.zones
+    first = start_exchange(parameters, width_w, solve.warm_start, task.first_interval, zones)
+    slow_step_w = zones.sum_steps(first.step_bits, solve.is_slow)
+    if (MISSING_STEP_DIVISOR * slow_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
+        return solve
+    # The others could not balance an overdue solve without these sites.
+    pacing = replace(solve.pacing, end_ms=(task.closing_deadline_ms + task.deadline_ms) // 2)
+    if not is_first_bid.any():
+        return replace(solve, pacing=pacing)
+    progress = Progress(step_round=solve.round)
+    return replace(
+        full, exchange=first, pacing=pacing, progress=progress, slack_w=None, round=solve.round + 1
+    )
+
+
+def _is_pacing_due(
+    solve: Solve, progress: Progress, observation: Observation, parameters: MarketParameters
+) -> bool:
+    """Apply the second part of rule 9."""
+    if not (solve.is_slow.any() and _may_begin_pacing(solve, parameters)):
+        return False
+    is_failing = bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
+    return progress.phase == Phase.CLOSING or progress.step_count >= STRICT_STEP_COUNT or is_failing
+
+
+def _plan_price_reset(
+    solve: Solve, progress: Progress, accuracy: Accuracy, tolerance_w: int
+) -> tuple[Mask, Int64Array] | None:
+    """A long search is not repeated."""
+    is_search_over = (solve.progress.phase, progress.phase) == (Phase.SEARCHING, Phase.CLOSING)
+    if not is_search_over or solve.slack_w is not None or 2 * progress.step_count > MAX_STEP_COUNT:
+        return None
+    is_reset, slack_w = find_unsupported_prices(solve, accuracy, tolerance_w)
+    return (is_reset, slack_w) if is_reset.any() else None
 
 
 def _adapt_weights(solve: Solve, observation: Observation, is_step: bool) -> Solve:
@@ -307,12 +370,15 @@ def _admit_bids(
     is_overdue = solve.progress.phase == Phase.OVERDUE and bool(solve.bids.accepted_rounds.any())
     admission = Admission(solve.bids, solve.round, is_overdue, roster.district, findings)
     rejection_count = len(findings.rejections)
-    heard_rounds = admission.admit(submissions, solve.exchange, solve.participation)
+    first_open_round = solve.pacing.find_first_open_round(solve.time_ms)
+    heard_rounds = admission.admit(submissions, solve.exchange, solve.participation, first_open_round)
+    new_rounds = heard_rounds * (heard_rounds > solve.participation.heard_rounds)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
     return replace(
         solve,
         bids=admission.build_table(),
         participation=solve.participation.record_bids(heard_rounds, solve.round),
+        pacing=solve.pacing.close_round(new_rounds, solve.time_ms),
         submission_count=solve.submission_count + accepted_count,
     )
 
@@ -323,7 +389,8 @@ def _observe_round(solve: Solve) -> Observation:
     is_absent = (bids.accepted_rounds == 0) & ~solve.participation.is_expected
     is_held = bids.is_contained | is_absent | (stale_round_counts > MAX_STALE_ROUND_COUNT)
     is_accepted = stale_round_counts[bids.sites] == 0
-    return observe_round(solve.exchange, solve.target_w, bids.answers, is_accepted, is_held[bids.sites])
+    target_w = solve.target_w if solve.slack_w is None else solve.target_w + solve.slack_w
+    return observe_round(solve.exchange, target_w, bids.answers, is_accepted, is_held[bids.sites])
 
 
 def _find_counted_sites(solve: Solve) -> Mask:

@@ -13,6 +13,7 @@ from gridquorum.market.exchange.update import Exchange, WarmStart
 from gridquorum.market.margins import Margins
 from gridquorum.market.schedule import Correction, Plan
 from gridquorum.market.solve.admission import BidTable
+from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import RETURN_ROUND_COUNT, Grace, Participation
 from gridquorum.market.solve.requests import RequestTerms, build_request_document
 from gridquorum.protocol.encoding import encode_power_vector
@@ -59,6 +60,10 @@ class Task(Struct, frozen=True):
     # False in a retry, since a margin gives way before planning stops.
     has_margins: bool = True
     correction: CorrectionTask | None = None
+    # The markets in which a retry has returned to the shift in force.
+    restored_markets: tuple[int, ...] = ()
+    # What each retry so far has added to the sites' allowed ranges.
+    range_extensions_w: tuple[Int64Array, ...] = ()
 
 
 class Progress(Struct, frozen=True):
@@ -76,7 +81,7 @@ class Progress(Struct, frozen=True):
 class Solve(Struct, frozen=True, dict=True):
     number: int
     task: Task
-    is_cold: bool
+    warm_start: WarmStart | None
     exchange: Exchange
     bids: BidTable
     participation: Participation
@@ -84,9 +89,15 @@ class Solve(Struct, frozen=True, dict=True):
     term: int
     time_ms: int
     grace: Grace
+    pacing: Pacing
     terms: RequestTerms
     margins: Margins
     correction: Correction | None
+    # The district's prices in round 1, and in a warm solve the imbalance after it.
+    first_prices: Int64Array
+    first_imbalance_w: Int64Array | None = None
+    # The imbalance that the exchange leaves; None until `price_reset.py` has been applied.
+    slack_w: Int64Array | None = None
     # The round that sites are to answer now.
     round: int = 1
     progress: Progress = Progress()
@@ -101,6 +112,14 @@ class Solve(Struct, frozen=True, dict=True):
     @property
     def site_count(self) -> int:
         return len(self.bids.held_w)
+
+    @property
+    def is_cold(self) -> bool:
+        return self.warm_start is None
+
+    @property
+    def is_slow(self) -> Mask:
+        return self.pacing.is_slow & ~self.bids.is_contained
 
     @property
     def is_closing(self) -> bool:
@@ -164,7 +183,9 @@ class Solve(Struct, frozen=True, dict=True):
 
     @cached_property
     def awaited_sites(self) -> frozenset[int]:
-        is_awaited = self.participation.find_awaited(self.round, self.is_in_grace)
+        is_awaited = self.is_slow & (self.participation.skipped_rounds < self.round)
+        if not (self.pacing.is_active(self.time_ms) and is_awaited.any()):
+            is_awaited = self.participation.find_awaited(self.round, self.is_in_grace)
         return frozenset(np.flatnonzero(is_awaited & ~self.bids.is_contained).tolist())
 
     def is_bid_pending(self, bid: Bid) -> bool:

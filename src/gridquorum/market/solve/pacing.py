@@ -1,0 +1,63 @@
+"""Slow sites, whose answers take longer than many rounds of the others. A round can take 25 ms.
+
+1. A bid counts for LATE_BID_TIMEOUT_MS after its round opened, however many rounds have closed since.
+2. A site is *slow* once a bid of it is over MAX_STALE_ROUND_COUNT rounds late. That ends when it answers a
+   round in half of that time, or when it has not been heard for LATE_BID_TIMEOUT_MS.
+3. A *paced* round awaits only the slow sites, so it lasts until they answer, or for the longest window.
+   `phases.py` decides when pacing begins. It ends at a deadline, so that a slow site cannot fail a solve.
+"""
+
+from bisect import bisect_left
+from typing import Final
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
+from gridquorum.protocol.units import Int64Array
+
+LATE_BID_TIMEOUT_MS: Final = 5_000
+
+
+class Pacing(Struct, frozen=True):
+    # When each round opened, from round 1 on.
+    start_times_ms: tuple[int, ...]
+    # By site: how long the bid took that made it slow, or 0 if it is not slow; and when it was last heard.
+    latencies_ms: Int64Array
+    arrival_times_ms: Int64Array
+    # Until when rounds are paced; None until that begins.
+    end_ms: int | None = None
+
+    @classmethod
+    def create(cls, site_count: int, time_ms: int) -> "Pacing":
+        zeros = np.zeros(site_count, np.int64)
+        return cls((time_ms,), zeros, zeros)
+
+    @property
+    def is_slow(self) -> Mask:
+        return self.latencies_ms > 0
+
+    def is_active(self, time_ms: int) -> bool:
+        return self.end_ms is not None and time_ms < self.end_ms
+
+    def find_first_open_round(self, time_ms: int) -> int:
+        """Apply rule 1."""
+        return 1 + bisect_left(self.start_times_ms, time_ms - LATE_BID_TIMEOUT_MS)
+
+    def close_round(self, answered_rounds: Int64Array, time_ms: int) -> "Pacing":
+        """Apply rule 2. `answered_rounds` has the round of each site's bid in this block, or 0."""
+        round_number, is_heard = len(self.start_times_ms), answered_rounds > 0
+        arrival_times_ms = np.where(is_heard, time_ms, self.arrival_times_ms)
+        elapsed_ms = time_ms - np.array(self.start_times_ms, np.int64)[answered_rounds - 1]
+        is_quick = (answered_rounds == round_number) & (2 * elapsed_ms < self.latencies_ms)
+        is_silent = time_ms - arrival_times_ms > LATE_BID_TIMEOUT_MS
+        is_late = is_heard & (round_number - answered_rounds > MAX_STALE_ROUND_COUNT)
+        is_late &= elapsed_ms <= LATE_BID_TIMEOUT_MS
+        return replace(
+            self,
+            start_times_ms=(*self.start_times_ms, time_ms),
+            latencies_ms=np.where(is_late, elapsed_ms, self.latencies_ms * ~(is_quick | is_silent)),
+            arrival_times_ms=arrival_times_ms,
+        )

@@ -1,0 +1,58 @@
+"""A shift only repays drift, so it gives way before it stops a plan, passes a limit or makes power scarce."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.arrays import Mask
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.metering.limit_flows import DIRECTION_SIGNS, GRID_LIMIT
+from gridquorum.market.solve.solve import Phase, Solve, Task
+from gridquorum.protocol.bills import MICROS_PER_CURRENCY
+from gridquorum.protocol.outcome import SolveFailure
+from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE, VECTOR_SHAPE, Int64Array
+
+
+def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
+    """Return by market and interval where a balanced solve is not to be published with its shift.
+
+    That is where the shift takes the members' rows past the grid contract, or where it pushes a price beyond
+    the price cap.
+    """
+    shift_w, prices = solve.task.shift_w, solve.progress.prices
+    is_harmful = np.zeros(VECTOR_SHAPE, np.bool_)
+    if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.correction or not shift_w.any():
+        return is_harmful
+    # A later retry might not finish.
+    if not solve.is_past_closing_deadline:
+        cap_micros, signs = topology.members.parameters.billing.price_cap_micros_per_kwh, -np.sign(shift_w)
+        cap = cap_micros * PRICE_SCALE // MICROS_PER_CURRENCY
+        is_harmful = (prices[0] * signs > cap) & (solve.first_prices * signs <= cap)
+    import_w = shift_w[ELECTRICITY] - solve.bids.answers.power_w[topology.grid_sites, ELECTRICITY].sum(0)
+    excess_w = import_w * DIRECTION_SIGNS[:, None] - solve.margins.limits_w[GRID_LIMIT, ELECTRICITY]
+    is_shifted = shift_w[ELECTRICITY] * DIRECTION_SIGNS[:, None] > 0
+    is_harmful[ELECTRICITY] |= ((excess_w > MIN_TOLERANCE_W) & is_shifted).any(0)
+    return is_harmful
+
+
+def describe_harmful_shift(task: Task, is_harmful: Mask) -> SolveFailure:
+    """The imbalance is the one that the largest such shift leaves if no site follows it."""
+    market, offset = map(int, np.unravel_index(np.abs(task.shift_w * is_harmful).argmax(), VECTOR_SHAPE))
+    return SolveFailure(market, task.first_interval + offset, -int(task.shift_w[market, offset]))
+
+
+def reduce_shift(solve: Solve, market: int, old_shift_w: Int64Array) -> Task | None:
+    """Return the retry of a solve that is infeasible in `market`; None if it has no shift to give up.
+
+    A held row contains `old_shift_w`, the shift in force, so that one is tried before none.
+    """
+    task, shift_w = solve.task, solve.task.shift_w.copy()
+    has_held_row = (solve.bids.accepted_rounds == 0).any()
+    is_new = old_shift_w[market].any() and (old_shift_w[market] != shift_w[market]).any()
+    if has_held_row and is_new and market not in task.restored_markets:
+        shift_w[market] = old_shift_w[market]
+        return replace(task, shift_w=shift_w, restored_markets=(*task.restored_markets, market))
+    # The other market keeps its shift if `market` has one of its own.
+    shift_w *= shift_w[market].any()
+    shift_w[market] = 0
+    return replace(task, shift_w=shift_w) if task.shift_w.any() else None

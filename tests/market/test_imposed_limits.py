@@ -1,0 +1,163 @@
+"""What the market imposes never stops an honest district's planning, sets its prices or passes a limit."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
+from gridquorum.site.specification import CurtailableLoad, Pv, Storage
+from tests.market.plant_district import (
+    create_boiler_site,
+    create_grid_site,
+    create_load,
+    create_site,
+    get_prices,
+    list_final_failures,
+    start_district,
+)
+
+TOLERANCE_W = MarketParameters().balance_tolerance_w
+
+
+def create_step(delta_kw, at_minute, duration_minutes, market="electricity"):
+    timing = {"at_minute": at_minute, "duration_minutes": duration_minutes}
+    return LoadStep(sites=("works",), market=market, delta_kw=delta_kw, **timing)
+
+
+def create_heat_sites(boiler, load_kw, profile=1.0):
+    loads = create_load(200), create_load(load_kw, "heat", profile)
+    return (
+        create_grid_site(500, 100),
+        create_site("works", *loads, electricity=(300, 0), heat=(1500, 0)),
+        boiler,
+    )
+
+
+def test_shift_in_a_held_row_stays_when_new_drift_cannot_be_repaid():
+    events = create_step(200, 1, 20, "heat"), SiteSilent(sites=("boiler",), at_minute=10)
+    district = start_district(create_heat_sites(create_boiler_site(1500), 1000), events)
+    district.run_until(50)
+    assert district.state.schedule.plan.rounds[2] == 0
+    assert list_final_failures(district) == []
+
+
+@pytest.mark.parametrize(("delta_kw", "shed_kw"), [(60, 0), (-60, 0), (300, 200)])
+def test_shift_that_would_set_a_price_beyond_the_cap_is_dropped(delta_kw, shed_kw):
+    line = CurtailableLoad(
+        market="electricity", profile=1.0, scale_kw=shed_kw, min_fraction=0, cost_per_kwh=20
+    )
+    sites = create_grid_site(2000, 500), create_site("works", create_load(500), line, electricity=(1500, 0))
+    district = start_district(sites, (SiteSilent(sites=("grid",), at_minute=1), create_step(delta_kw, 5, 10)))
+    for minute in (6, 16):
+        district.run_until(minute)
+        assert get_prices(district)[ELECTRICITY] == pytest.approx(0.2, abs=0.01)
+    assert list_final_failures(district) == []
+
+
+@pytest.mark.parametrize(("pv_kw", "delta_kw"), [(2700, 500), (1970, 500), (2000, -500)])
+def test_shifted_rows_keep_the_grid_contract(pv_kw, delta_kw):
+    """The last case has an import limit of 0, and the others an export limit of 0."""
+    limits_kw = (3000, 0) if delta_kw > 0 else (0, 3000)
+    sites = (
+        create_grid_site(*limits_kw),
+        create_site("works", create_load(2000), electricity=(3000, 0)),
+        create_site("solar", Pv(profile=1.0, peak_kw=pv_kw), electricity=(0, 3000)),
+    )
+    district = start_district(sites, [create_step(delta_kw, 1, 25)])
+    for minute in (2, 16, 31):
+        district.run_until(minute)
+        import_w = district.state.schedule.plan.power_w[1:, ELECTRICITY].sum(0)
+        assert -1000 * limits_kw[1] - TOLERANCE_W <= import_w.min() <= import_w.max()
+        assert import_w.max() <= 1000 * limits_kw[0] + TOLERANCE_W
+    assert list_final_failures(district) == []
+
+
+def test_repaired_boiler_is_scheduled_at_once():
+    outage = DeviceOutage(sites=("boiler",), device_type="generator", at_minute=1, duration_minutes=65)
+    sites = create_heat_sites(create_boiler_site(1500), 1000)
+    district = start_district(sites, [outage], reading_period_ms=300_000)
+    district.run_until(65.5)
+    assert list_final_failures(district)
+    district.solve_ends.clear()
+    district.run_until(76)
+    assert {end.failure for end in district.solve_ends} == {None}
+    assert get_prices(district)[HEAT] == pytest.approx(0.07, abs=0.005)
+
+
+@pytest.mark.parametrize("adder_micros", [60_000, 3_000_000])
+def test_credit_does_not_keep_the_only_supplier_from_ending_a_shortage(adder_micros):
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=adder_micros))
+    district = start_district(create_heat_sites(create_boiler_site(1000), 800), parameters=parameters)
+    district.run_until(1)
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.power_w[1, HEAT] == pytest.approx(800_000)
+    assert get_prices(district)[HEAT] == pytest.approx(0.07, abs=0.005)
+    assert not district.flags
+
+
+def test_demand_charge_is_below_the_infeasible_price():
+    grid = create_grid_site(2000, 0, import_price=0.055, peak_charge_per_kw=15, base_peak_kw=500)
+    works = create_site("works", create_load(600, profile="load"), electricity=(1000, 0))
+    district = start_district((grid, works), columns={"load": np.where(np.arange(HORIZON) == 40, 1, 0.5)})
+    district.run_until(1)
+    assert list_final_failures(district) == []
+    assert get_prices(district)[ELECTRICITY].max() == pytest.approx(60, rel=0.05)
+
+
+def test_roll_delay_does_not_delay_drift():
+    sites = create_grid_site(2000, 500), create_site("works", create_load(500), electricity=(1500, 0))
+    district = start_district(
+        sites, [create_step(300, 15.25, 5)], parameters=MarketParameters(roll_delay_ms=100_000)
+    )
+    district.run_until(15.2)
+    interval = district.time_ms // INTERVAL_MS
+    assert district.state.schedule.plan.first_interval == interval
+    district.run_until(15.5)
+    assert district.solve_ends[-1].trigger == Trigger.ROLL
+    assert district.state.schedule.plan.first_interval == interval + 1
+    assert district.state.schedule.plan.shift_w[ELECTRICITY, 0] < 0
+
+
+@pytest.mark.parametrize("change_kw", [-5, 0, 5])
+@pytest.mark.parametrize("shed_kw", [0, 200])
+def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(change_kw, shed_kw):
+    line = CurtailableLoad(
+        market="electricity", profile=1.0, scale_kw=shed_kw, min_fraction=0, cost_per_kwh=20
+    )
+    works = create_site("works", create_load(1, profile="load"), line, electricity=(1500, 0))
+    silence = SiteSilent(sites=("grid",), at_minute=1)
+    district = start_district((create_grid_site(2000, 500), works), [silence], {"load": [500] * HORIZON})
+    district.run_until(2)
+    forecast = copy.deepcopy(district.agents[1].planner.forecast)
+    forecast.columns["load"] += change_kw
+    district.agents[1].controller.set_forecast(forecast, is_material=True)
+    for minute in (3, 16, 31):
+        district.run_until(minute)
+        assert get_prices(district)[ELECTRICITY] == pytest.approx(0.2, abs=0.015)
+    assert {end.failure for end in district.solve_ends} == {None}
+
+
+@pytest.mark.parametrize(("load_kw", "new_load_kw"), [(200, 0), (400, 0), (100, 450)])
+def test_price_does_not_overshoot_where_every_site_is_at_a_bound(load_kw, new_load_kw):
+    """The battery prolongs the first solves, in which the steps of the heat market shrink."""
+    battery = Storage(market="electricity", capacity_kwh=470, max_kw=235, initial_kwh=235, efficiency=0.9)
+    sites = (
+        create_grid_site(550, 0, import_price="tariff"),
+        create_site("offices", create_load(100), battery, electricity=(1000, 470)),
+        create_site("works", create_load(1, "heat", "load"), heat=(450, 0)),
+        create_boiler_site(450),
+    )
+    columns = {"tariff": np.repeat([0.1, 0.2, 0.3, 0.2], 24), "load": [load_kw] * HORIZON}
+    district = start_district(sites, columns=columns)
+    district.run_until(5)
+    forecast = copy.deepcopy(district.agents[2].planner.forecast)
+    forecast.columns["load"][:] = new_load_kw
+    district.agents[2].controller.set_forecast(forecast, is_material=True)
+    for minute in (5.5, 6):
+        district.run_until(minute)
+    assert district.state.schedule.plan.power_w[2, HEAT] == pytest.approx(1000 * new_load_kw)
+    assert get_prices(district)[HEAT] == pytest.approx(0.07, abs=0.005)

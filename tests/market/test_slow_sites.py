@@ -1,0 +1,59 @@
+"""A site that answers within the grace period determines the plan, however quick the others' rounds are."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from gridquorum.protocol.outcome import Trigger
+from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.simulation import in_process
+from gridquorum.simulation.events import DeviceOutage, SiteSlow
+from gridquorum.site.specification import CurtailableLoad, Generator, Storage
+from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
+
+
+@pytest.fixture(autouse=True)
+def close_rounds_quickly(monkeypatch):
+    monkeypatch.setattr(in_process, "ROUND_MS", 25)
+
+
+@cache
+def replan_outage(grid_kw, *events):
+    """When the engine fails, the grid and then the small standby plant take over.
+
+    Return the plan of that solve, and its duration in ms.
+    """
+    battery = Storage(market="electricity", capacity_kwh=470, max_kw=235, initial_kwh=235, efficiency=0.9)
+    line = CurtailableLoad(market="electricity", profile=1.0, scale_kw=100, min_fraction=0, cost_per_kwh=2)
+    engine = Generator(market="electricity", max_kw=400, cost_per_kwh=0.05)
+    standby = Generator(market="electricity", max_kw=150, cost_per_kwh=0.4)
+    sites = (
+        create_grid_site(grid_kw, 200, import_price="tariff"),
+        create_site("works", create_load(700), line, engine, electricity=(1500, 400)),
+        create_site("offices", create_load(50), battery, electricity=(1000, 470)),
+        create_site("standby", standby, electricity=(0, 150)),
+    )
+    results = []
+
+    def record_result(block, transition):
+        if (end := transition.outcome.solve_end) and end.trigger == Trigger.REQUEST:
+            assert end.failure is None
+            results.append((transition.state.schedule.plan, block.time_ms % 60_000))
+
+    outage = DeviceOutage(sites=("works",), device_type="generator", at_minute=2)
+    columns = {"tariff": np.repeat([0.1, 0.2, 0.3, 0.2], 24)}
+    district = start_district(sites, (outage, *events), columns, on_block=record_result)
+    district.run_until(2.01)
+    assert not district.flags
+    return results[0]
+
+
+@pytest.mark.parametrize("delay_ms", [250, 1000])
+@pytest.mark.parametrize(("site", "grid_kw"), [("grid", 1500), ("offices", 1500), ("standby", 750)])
+def test_slow_site_gets_the_row_and_the_prices_of_a_punctual_one(site, grid_kw, delay_ms):
+    expected, _ = replan_outage(grid_kw)
+    plan, duration_ms = replan_outage(grid_kw, SiteSlow(sites=(site,), at_minute=1, delay_ms=delay_ms))
+    assert plan.rounds.all()
+    assert plan.prices[ELECTRICITY] == pytest.approx(expected.prices[ELECTRICITY], rel=0.05)
+    assert duration_ms < 45_000
