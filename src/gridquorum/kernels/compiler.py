@@ -4,7 +4,6 @@ Numba lowers each kernel to a C function in LLVM's IR, which needs nothing of Nu
 """
 
 import importlib
-import multiprocessing
 import os
 import re
 import sys
@@ -27,8 +26,8 @@ from numba.extending import intrinsic
 from gridquorum.kernels.arguments import Input, list_declarations
 from gridquorum.kernels.calls import call_function, get_address
 from gridquorum.kernels.loading import KERNELS, create_target_machine, get_file_name, get_symbol
+from gridquorum.kernels.worker_pool import map_in_workers
 
-MAX_PROCESS_COUNT: Final = 4
 # Without reference counts, and without an exception for a division by zero.
 _OPTIONS: Final = {"_nrt": False, "error_model": "numpy", "no_cpython_wrapper": True}
 _WORD: Final = ir.IntType(64)
@@ -136,6 +135,5 @@ if __name__ == "__main__":
         importlib.import_module(module_name)
     # Before the fork, since it takes a second.
     cpu_target.target_context.refresh()
-    with multiprocessing.get_context("fork").Pool(min(len(module_names), MAX_PROCESS_COUNT)) as pool:
-        for module_name, code in zip(module_names, pool.map(compile_module, module_names, 1), strict=True):
-            print(get_file_name(module_name), code.hex())
+    for module_name, code in zip(module_names, map_in_workers(compile_module, module_names), strict=True):
+        print(get_file_name(module_name), code.hex())
