@@ -103,3 +103,9 @@ def test_reboot_during_a_step_keeps_the_true_time(machine, error_after_ms, outag
 def test_damaged_file_leaves_the_wall_clock(machine):
     machine.state_path.write_bytes(b"\xff{")
     assert machine.get_error_ms(machine.start_clock()) == 0
+
+
+def test_step_ahead_is_ignored_before_the_districts_start(machine):
+    clock = GuardedClock(machine, machine.state_path, START_MS + 30 * DAY_MS)
+    machine.error_ms = 60 * DAY_MS
+    assert machine.get_error_ms(clock) == 0

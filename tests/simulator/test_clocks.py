@@ -7,7 +7,7 @@ from gridquorum.protocol.units import DAY_MS, HOUR_MS, MINUTE_MS
 from gridquorum.validator.district_clock import MAX_CLOCK_SKEW_MS
 from gridquorum.validator.hosting.health import HealthTracker
 from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_next_solve, check_recovery, wait_until
-from tests.simulator.scripting import run_to_height
+from tests.simulator.scripting import FOREVER_MS, run_to_height
 
 
 def start_idle_cluster(create_cluster, **settings):
@@ -64,3 +64,20 @@ def test_ledger_that_is_ahead_goes_on_and_says_so(create_cluster, restarts):
     check_recovery(cluster)
     assert abs(get_lead_ms(cluster)) <= MAX_CLOCK_SKEW_MS
     assert not diagnose_ledger(HealthTracker(cluster.hosts[0].node).get_ledger_status())
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_minority_of_wrong_clocks_does_not_move_the_ledger_while_others_are_down(create_cluster, restarts):
+    cluster = start_idle_cluster(create_cluster, validator_count=7)
+    set_skew(cluster.hosts[:3], 6 * HOUR_MS)
+    cluster.scheduler.run_for(1000)
+    for host in cluster.hosts[5:]:
+        host.crash(restart_delay_ms=FOREVER_MS)
+    # After a restart, these have never heard the two that are down.
+    for host in cluster.hosts[3:5] if restarts else ():
+        host.crash(restart_delay_ms=100)
+    cluster.scheduler.run_for(10_000)
+    height = cluster.ledger.height
+    cluster.start_next_interval()
+    wait_until(cluster, "a block", 10_000, lambda: cluster.ledger.height > height)
+    assert abs(get_lead_ms(cluster)) <= MAX_CLOCK_SKEW_MS

@@ -22,11 +22,13 @@ import msgspec
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.network import Clock, SystemClock
-from gridquorum.protocol.units import MAX_CLOCK_STEP_MS
+from gridquorum.protocol.units import DAY_MS, MAX_CLOCK_STEP_MS
 
 HOLD_DIVISOR: Final = 12
 # Two clocks that differ by no more than this agree. Half of the skew at which a validator refuses to vote.
 CLOCK_TOLERANCE_MS: Final = 1000
+# A clock that is earlier than the district's start by more than this has never been set.
+MAX_FOUNDING_LEAD_MS: Final = 365 * DAY_MS
 CLOCK_FILE_NAME: Final = "clock.json"
 
 _BOOT_ID_PATH: Final = Path("/proc/sys/kernel/random/boot_id")
@@ -48,9 +50,11 @@ class _SavedState(msgspec.Struct, frozen=True):
 
 
 class GuardedClock:
-    def __init__(self, source: Clock, path: Path, min_time_ms: int) -> None:
-        """`min_time_ms` is a time that is known to have passed, such as the latest block's."""
-        self._source, self._path, self._min_time_ms = source, path, min_time_ms
+    def __init__(self, source: Clock, path: Path, start_ms: int) -> None:
+        """`start_ms` is the start of the district's first interval, which may be in the future."""
+        self._source, self._path = source, path
+        # A time that is known to have passed.
+        self._min_time_ms = start_ms - MAX_FOUNDING_LEAD_MS
         self._boot_id = _BOOT_ID_PATH.read_text().strip()
         # The sum of the steps that are not followed, and the monotonic time of the latest.
         self._held_step_ms, self._hold_start_ms = 0, source.get_monotonic_ms()

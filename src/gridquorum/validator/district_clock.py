@@ -1,6 +1,7 @@
 """The time by which a validator proposes and votes.
 
 It is the median of the validators' clocks, so a minority's clocks can neither move nor halt the ledger.
+A peer that is down keeps the clock that it last reported; otherwise a minority could become the majority.
 Block times never decrease. If the ledger is ahead of that median, time continues from the latest blocks at
 CATCH_UP_RATE until the clocks have caught up.
 """
@@ -31,10 +32,12 @@ class _Sample(NamedTuple):
 class _Median:
     """The median of this validator's time and its peers', which are offsets from the monotonic clock."""
 
-    def __init__(self, offsets_ms: list[float]) -> None:
+    def __init__(self, offsets_ms: list[float], validator_count: int = 0) -> None:
         bounds_ms = [float("-inf"), *sorted(offsets_ms), float("inf")]
         index = len(offsets_ms) // 2
-        self._lower_ms, self._upper_ms = bounds_ms[index : index + 2]
+        # A step ahead cannot be undone, so it needs half of all validators, including those never heard.
+        lower_index = min(index, len(offsets_ms) + 1 - (validator_count + 1) // 2)
+        self._lower_ms, self._upper_ms = bounds_ms[max(lower_index, 0)], bounds_ms[index + 1]
 
     def get_time_ms(self, own_time_ms: int, now_ms: float) -> int:
         return round(min(max(own_time_ms, now_ms + self._lower_ms), now_ms + self._upper_ms))
@@ -44,7 +47,10 @@ class DistrictClock:
     def __init__(self, local: Clock, committee: Committee) -> None:
         self.local = local
         self._min_sample_count = committee.quorum - 1
+        self._validator_count = committee.size
+        # By peer: those that have not expired, and the latest of any age.
         self._samples: dict[int, _Sample] = {}
+        self._latest_samples: dict[int, _Sample] = {}
         self._clock_median = self._ledger_median = _Median([])
         self._expiry_ms = float("inf")
         # The least ledger time is this plus CATCH_UP_RATE times the monotonic time.
@@ -85,7 +91,7 @@ class DistrictClock:
         round_trip_ms = float("inf") if status.echo_us is None else now_ms - status.echo_us / 1000
         if abs(round_trip_ms) <= MAX_SAMPLE_ROUND_TRIP_MS:
             sent_ms = now_ms - round_trip_ms / 2
-            self._samples[peer] = _Sample(
+            self._samples[peer] = self._latest_samples[peer] = _Sample(
                 now_ms + MAX_SAMPLE_AGE_MS, status.time_ms - sent_ms, status.ledger_time_ms - sent_ms
             )
             self._expiry_ms = now_ms
@@ -97,7 +103,8 @@ class DistrictClock:
                 peer: sample for peer, sample in self._samples.items() if now_ms < sample.expiry_ms
             }
             self._expiry_ms = min((item.expiry_ms for item in self._samples.values()), default=float("inf"))
-            samples = list(self._samples.values()) if len(self._samples) >= self._min_sample_count else []
-            self._clock_median = _Median([sample.clock_offset_ms for sample in samples])
-            self._ledger_median = _Median([sample.ledger_offset_ms for sample in samples])
+            has_quorum, size = len(self._samples) >= self._min_sample_count, self._validator_count
+            samples = list(self._latest_samples.values()) if has_quorum else []
+            self._clock_median = _Median([sample.clock_offset_ms for sample in samples], size)
+            self._ledger_median = _Median([sample.ledger_offset_ms for sample in samples], size)
         return now_ms
