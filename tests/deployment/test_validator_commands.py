@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from gridquorum.health import clock
 from gridquorum.network import SystemClock
 from gridquorum.protocol.errors import SafetyError, ServiceError
 from gridquorum.storage import disk
@@ -163,3 +164,13 @@ def test_validator_that_saw_a_fork_stays_stopped(config, monkeypatch):
     assert "safety-stop" in run_command("validator", "status", config, exit_code=1)
     for unit in (Path(__file__).parents[2] / "deploy/systemd").glob("*.service"):
         assert "RestartPreventExitStatus=2 3\n" in unit.read_text()
+
+
+def test_failed_write_of_the_clock_file_is_one_message(config, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    run_command("validator", "init", config)
+    monkeypatch.setattr(clock, "replace_file", fail_write)
+    with pytest.raises(ServiceError, match=r"cannot write clock\.json: No space left on device; free space"):
+        asyncio.run(service.run_validator(load_validator_setup(config)))

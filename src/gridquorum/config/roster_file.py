@@ -18,17 +18,24 @@ class _StoredRoster(msgspec.Struct, frozen=True):
     changes: tuple[AppliedChange, ...]
 
 
+def encode_roster(members: Members) -> bytes:
+    return encode_versioned_file(_KIND, _StoredRoster(members.changes))
+
+
+def read_roster(path: Path, genesis: Genesis) -> Members:
+    return Members(genesis, read_versioned_file(path, _KIND).decode_content(_StoredRoster).changes)
+
+
 def write_roster_file(directory: Path, members: Members) -> None:
     if members.changes:
-        data = encode_versioned_file(_KIND, _StoredRoster(members.changes))
-        replace_file(_get_path(directory, members.genesis), data, PRIVATE_MODE)
+        replace_file(_get_path(directory, members.genesis), encode_roster(members), PRIVATE_MODE)
 
 
 def read_roster_file(directory: Path, genesis: Genesis) -> Members:
     """Without a file, return the founders."""
     if not (path := _get_path(directory, genesis)).exists():
         return Members(genesis)
-    return Members(genesis, read_versioned_file(path, _KIND).decode_content(_StoredRoster).changes)
+    return read_roster(path, genesis)
 
 
 def _get_path(directory: Path, genesis: Genesis) -> Path:

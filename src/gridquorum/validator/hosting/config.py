@@ -6,7 +6,7 @@ from pathlib import Path
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.key_files import KeyRole, read_key_file
-from gridquorum.config.roster_file import read_roster_file
+from gridquorum.config.roster_file import read_roster, read_roster_file
 from gridquorum.config.toml_files import read_toml
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, ValidatorCard
@@ -42,8 +42,24 @@ class ValidatorSetup:
         return self.members.validators[self.index]
 
     @property
+    def marker_path(self) -> Path:
+        return _get_marker_path(resolve_path(self.config_path, self.config.key), self.genesis)
+
+    @property
     def data_directory(self) -> Path:
         return resolve_path(self.config_path, self.config.data_directory)
+
+
+def _get_marker_path(key_path: Path, genesis: Genesis) -> Path:
+    return key_path.with_name(f"{key_path.name}.{genesis.fingerprint[:8].hex()}.initialized")
+
+
+def _read_stored_members(key_path: Path, genesis: Genesis) -> Members:
+    """A successor's marker holds the roster with its card. Before release 0.3.0, a separate file did."""
+    marker_path = _get_marker_path(key_path, genesis)
+    if marker_path.exists() and marker_path.stat().st_size:
+        return read_roster(marker_path, genesis)
+    return read_roster_file(key_path.parent, genesis)
 
 
 def load_validator_setup(path: Path, members: Members | None = None) -> ValidatorSetup:
@@ -51,13 +67,14 @@ def load_validator_setup(path: Path, members: Members | None = None) -> Validato
     config = read_toml(path, ValidatorConfig)
     genesis, signing_key = config.load_credentials(path, KeyRole.SIGNING)
     tls_key = read_key_file(resolve_path(path, config.tls_key), KeyRole.TLS)
-    members = members or read_roster_file(resolve_path(path, config.key).parent, genesis)
+    members = members or _read_stored_members(resolve_path(path, config.key), genesis)
     index_by_key = {card.signing_key: index for index, card in enumerate(members.validators)}
     if (index := index_by_key.get(signing_key.public_key)) is None:
         raise InputError(
             f"{path}, `key`: no validator of district {format_fingerprint(genesis.fingerprint)} has this "
             "signing key; use the keys from which your card was made, and the genesis that has the card. "
-            "A successor first runs `validator init --owner-key`, once its proposal has been applied"
+            "A successor first runs `validator init --owner-key`, once its proposal has been applied, "
+            "and repeats that if its backup lacks the seat"
         )
     if members.validators[index].tls_key != tls_key.public_key:
         raise InputError(

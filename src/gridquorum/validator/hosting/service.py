@@ -12,9 +12,9 @@ from typing import Final
 
 from gridquorum.config.assembly import check_genesis
 from gridquorum.config.client_config import resolve_path
-from gridquorum.config.durable_files import PRIVATE_MODE, create_file
+from gridquorum.config.durable_files import PRIVATE_MODE, create_file, replace_file
 from gridquorum.config.genesis_file import format_fingerprint
-from gridquorum.config.roster_file import write_roster_file
+from gridquorum.config.roster_file import encode_roster
 from gridquorum.health.clock import CLOCK_FILE_NAME, BootClock, GuardedClock
 from gridquorum.health.problems import Problem, ProblemLog
 from gridquorum.health.status_socket import query_status, serve_status
@@ -62,20 +62,25 @@ def explain_storage_errors(data_directory: Path) -> Iterator[None]:
         raise ServiceError(f"{location}{error}" + (f"; {remedy}" if remedy else "")) from error
 
 
-def initialize_validator(setup: ValidatorSetup) -> None:
-    """A marker beside the key refuses a second initialization, after which lost votes would go unnoticed."""
+def initialize_validator(setup: ValidatorSetup, has_read_seat: bool = False) -> bool:
+    """A marker beside the key refuses a second initialization, after which lost votes would go unnoticed.
+
+    With `has_read_seat`, a second call only stores the members of `setup` in the marker, and returns False.
+    """
     check_genesis(resolve_path(setup.config_path, setup.config.genesis), setup.genesis)
-    key_path = resolve_path(setup.config_path, setup.config.key)
-    marker_path = key_path.with_name(f"{key_path.name}.{setup.genesis.fingerprint[:8].hex()}.initialized")
+    marker_path, roster = setup.marker_path, encode_roster(setup.members) if setup.members.changes else b""
+    if marker_path.exists() and has_read_seat:
+        replace_file(marker_path, roster, PRIVATE_MODE)
+        return False
     if marker_path.exists():
         raise InputError(
             f"{marker_path}: this validator was initialized before, and may have voted; "
             "use `gridquorum validator run`, which rejoins safely even with an empty data directory"
         )
-    write_roster_file(key_path.parent, setup.members)
     with explain_storage_errors(setup.data_directory):
         initialize_data_directory(setup.genesis, setup.data_directory)
-    create_file(marker_path, b"", PRIVATE_MODE)
+    create_file(marker_path, roster, PRIVATE_MODE)
+    return True
 
 
 class _ServiceProcess(ValidatorProcess):
@@ -88,6 +93,12 @@ class _ServiceProcess(ValidatorProcess):
         host, earlier = setup.config.listen_host, open_earlier_release(directory, setup.genesis)
         super().__init__(setup.genesis, setup.index, *keys, directory, self.clock, host, members, earlier)
         self.upgrades = UpgradeWatcher(self.node, self.port_probe, directory)
+
+    def save_clock(self) -> None:
+        try:
+            self.clock.save_state()
+        except OSError as error:
+            raise StorageError(f"cannot write {CLOCK_FILE_NAME}: {error.strerror}") from error
 
     def list_problems(self) -> list[Problem]:
         clock_problems = self.clock.find_problems(self.health.get_clock_skew_ms())
@@ -136,14 +147,14 @@ class ValidatorService:
     async def _monitor_health(self) -> None:
         process, log = self.process, ProblemLog(_logger)
         await process.is_listening.wait()
-        process.clock.save_state()
+        process.save_clock()
         notify_ready()
         previous: Health | None = None
         while True:
             await asyncio.sleep(HEALTH_POLL_S)
             node = process.node
             process.clock.confirm_wall_clock(node.clock.list_peer_clocks_ms(), node.committee.max_faulty + 1)
-            process.clock.save_state()
+            process.save_clock()
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
             log.log_changes(problems, height=health.height)
