@@ -1,21 +1,24 @@
 """Catching up from peers that lie, stall or hide certificates."""
 
 from contextlib import suppress
+from random import Random
 
 import msgspec
 import pytest
 import zstandard
 from msgspec.structs import replace
 
-from gridquorum.protocol.errors import DecodeError, VerificationError
+from gridquorum.protocol.errors import DecodeError, SafetyError, VerificationError
 from gridquorum.protocol.votes import VoteKind
+from gridquorum.storage.offload import move_segments
+from gridquorum.storage.store import StoreLimits
 from gridquorum.validator.messages import BlockProposal, HistoryResponse, SyncRequest, SyncResponse
 from tests.simulator.adversaries.certificate_hider import CertificateHider
 from tests.simulator.adversaries.lying_peer import LyingPeer
 from tests.simulator.adversaries.mutator import mutate_value
 from tests.simulator.adversaries.silent import Silent
 from tests.simulator.adversaries.trickling_peer import TricklingPeer
-from tests.simulator.checkers.progress import check_progress, wait_until
+from tests.simulator.checkers.progress import SOLVE_TIMEOUT_MS, check_progress, wait_until
 from tests.simulator.scripting import (
     FOREVER_MS,
     drop_messages,
@@ -24,6 +27,7 @@ from tests.simulator.scripting import (
     run_to_height,
     wait_for_votes,
 )
+from tests.storage.simulated_disk import SimulatedDisk
 
 
 @pytest.mark.parametrize("checkpoint_block_count", [8, 256], ids=["snapshot", "blocks"])
@@ -163,3 +167,44 @@ def test_old_snapshot_between_blocks_of_a_later_epoch_does_not_roll_back_the_tip
         )
 
     assert laggard.node.chain.height == height
+
+
+@pytest.mark.parametrize("has_link", [True, False], ids=["before the jump", "in the backfill"])
+def test_fork_below_a_snapshot_stops_the_validator(create_cluster, monkeypatch, has_link):
+    cluster = create_cluster(checkpoint_block_count=8)
+    laggard = cluster.hosts[3]
+    run_to_height(cluster, 5)
+    laggard.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 40)
+    laggard.boot()
+    store, height = laggard.node.store, laggard.node.chain.height
+    # Its store has another block at its last height.
+    other, read_header = replace(store.read_header(height), state_root=bytes(32)), store.read_header
+    monkeypatch.setattr(store, "read_header", lambda item: other if item == height else read_header(item))
+    if not has_link:
+        receive = laggard.node.catch_up.receive
+        laggard.node.catch_up.receive = lambda peer, response: receive(peer, replace(response, link=None))
+    with pytest.raises(SafetyError, match=f"heights {height} and {height + 1} are on two sides of a fork"):
+        cluster.network.connect_all()
+        cluster.scheduler.run_for(30_000)
+    assert (laggard.node.chain.height == height) == has_link
+
+
+def test_validator_that_takes_a_snapshot_below_its_own_log_completes_a_quorum(create_cluster):
+    cluster = create_cluster(checkpoint_block_count=8, store_limits=StoreLimits(1 << 15, 8))
+    run_to_height(cluster, 30)
+    wait_until(cluster, "the solve's end", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
+    cluster.scheduler.run_for(2000)
+    store, disk = cluster.hosts[0].node.store, cluster.hosts[0].disk.device
+    assert store.read_snapshot()[0] < store.height
+    assert move_segments(disk, SimulatedDisk(Random(0)), cluster.genesis.fingerprint, 10)
+    for host in cluster.hosts:
+        host.crash(loses_power=False, restart_delay_ms=FOREVER_MS)
+    for name in [name for name in disk.files if "snapshot-" in name]:
+        disk.flip_bit(name)
+    for host in cluster.hosts[:3]:
+        host.boot()
+    cluster.network.connect_all()
+    height = cluster.ledger.height
+    cluster.start_next_interval()
+    wait_until(cluster, "a block", 10_000, lambda: cluster.ledger.height > height)

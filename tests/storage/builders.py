@@ -30,7 +30,8 @@ def make_finalized(height):
     The first four have rules version 1, so the archive has segments of both formats.
     """
     rng = random.Random(height)
-    context = Context(0, height, height, height - 1, b"p" * 32, height, False)
+    parent_digest = make_finalized(height - 1).block.header.digest if height > 1 else b"p" * 32
+    context = Context(0, height, height, height - 1, parent_digest, height, False)
     outcome = Outcome(
         bytes(8 * MARKET_COUNT * HORIZON), None, None, None, (), (), rules_version=1 + (height > 4)
     )

@@ -35,7 +35,7 @@ class SimulatedDisk:
         self.files = {}
         # Writes, syncs, renames and removals so far.
         self.operation_count = 0
-        # While set, every write fails with ENOSPC, or every sync with EIO.
+        # While set, every write of data fails with ENOSPC, or every sync with EIO.
         self.is_full = False
         self.is_sync_failing = False
         self._crash_operation = None
@@ -95,6 +95,9 @@ class SimulatedDisk:
     def list_files(self, directory=""):
         return sorted(name for name in self.files if name.rpartition("/")[0] == directory)
 
+    def has_file(self, name):
+        return name in self.files
+
     def get_size(self, name):
         return len(self.files[name].content) if name in self.files else 0
 
@@ -102,7 +105,7 @@ class SimulatedDisk:
         return bytes(self.files[name].content[offset : offset + size]) if name in self.files else b""
 
     def write(self, name, offset, data):
-        self._begin_operation(errno.ENOSPC if self.is_full else None)
+        self._begin_operation(errno.ENOSPC if self.is_full and data else None)
         if name not in self.files:
             self.files[name] = _File()
             self._unsynced_changes.append({name: self.files[name]})

@@ -1,9 +1,14 @@
 """Damaged and missing files never yield wrong data, and lost votes never go unnoticed."""
 
+from random import Random
+
 import pytest
 
+from gridquorum.storage.archive import list_archive_segments
 from gridquorum.storage.frames import FRAME_OVERHEAD_BYTES, FrameKind, list_segments, scan_frames
 from gridquorum.storage.inspection import LedgerReader, MissingBlock
+from gridquorum.storage.snapshots import list_snapshot_heights
+from gridquorum.storage.store import Store, StoreLimits
 from tests.storage.builders import (
     DISTRICT,
     assert_complete,
@@ -16,6 +21,7 @@ from tests.storage.builders import (
     run_maintenance,
     run_rounds,
 )
+from tests.storage.simulated_disk import SimulatedDisk
 
 HEIGHT = 18
 
@@ -115,3 +121,38 @@ def test_damage_in_a_running_store_is_not_sealed():
 def test_the_spare_snapshot_replaces_a_damaged_one(disk):
     disk.flip_bit("snapshot-000000000018")
     assert open_store(disk).read_snapshot() == (15, make_state(15))
+
+
+def test_lost_archive_file_is_a_gap_before_any_read(disk):
+    disk.remove("archive/000000000005-000000000008.blocks")
+    assert open_store(disk).get_gap() == range(5, 9)
+
+
+def test_gap_within_a_sealed_segment_outlasts_a_lost_manifest():
+    disk, store = create_store()
+    run_rounds(store, 2)
+    store.install_snapshot([make_finalized(5)], make_state(5))
+    run_rounds(store, 60)
+    disk.remove("manifest")
+    assert open_store(disk).get_gap() == range(3, 5)
+
+
+def test_restart_without_the_log_has_a_recent_snapshot_at_any_height():
+    limits = StoreLimits(log_segment_bytes=12_000, archive_block_count=16)
+    disk = SimulatedDisk(Random(0))
+    store = Store.create(disk, DISTRICT, limits)
+    for height in range(20, 70):
+        run_rounds(store, height)
+        copy = disk.copy()
+        for segment in list_segments(copy):
+            copy.remove(segment.name)
+        last_sealed_height = list_archive_segments(copy)[-1][-1]
+        assert Store.open(copy, DISTRICT, limits).read_snapshot()[0] > last_sealed_height - 3
+        assert len(list_snapshot_heights(disk)) <= 4
+
+
+def test_previous_snapshot_is_used_if_the_block_of_the_latest_is_damaged():
+    disk, store = create_store()
+    run_rounds(store, 17)
+    disk.flip_bit("archive/000000000013-000000000016.blocks", 10)
+    assert open_store(disk).read_snapshot() == (12, make_state(12))

@@ -217,7 +217,7 @@ def test_a_damaged_segment_is_not_moved():
     name = disk.flip_bit(disk.list_files("archive")[0], 10)
     with pytest.raises(StorageError, match="cannot copy heights 1 to 4"):
         move_segments(disk, SimulatedDisk(random.Random(0)), DISTRICT, 100)
-    assert disk.list_files("archive")[:2] == [name, "archive/000000000005-000000000008.blocks"]
+    assert disk.list_files("archive")[:2] == [name, "archive/000000000005-000000000008.blocks.moved"]
 
 
 def test_a_segment_of_several_chunks_with_one_damaged(monkeypatch):

@@ -10,6 +10,7 @@ from gridquorum.cli import validator_disk
 from gridquorum.cli.district import load_credentials, read_members
 from gridquorum.cli.services import ConfigPath, LogFormat, LogFormatOption, run_service
 from gridquorum.cli.status import JsonOption, WaitOption, describe_health, report_status
+from gridquorum.health.problems import ProblemCode
 
 if TYPE_CHECKING:
     from gridquorum.validator.hosting.health import Health
@@ -35,9 +36,12 @@ def run_init(
     if owner_key_path is not None:
         members = read_members(config_path, load_credentials(config_path, None, owner_key_path))
     setup = load_validator_setup(config_path, members)
-    initialize_validator(setup)
+    is_new = initialize_validator(setup, has_read_seat=members is not None)
     name, district = setup.card.name, format_fingerprint(setup.genesis.fingerprint)
-    typer.echo(f"Initialized {setup.data_directory} for {name} of district {district}")
+    if is_new:
+        typer.echo(f"Initialized {setup.data_directory} for {name} of district {district}")
+    else:
+        typer.echo(f"Stored the seat of {name} in {setup.marker_path}; back that up, and use `validator run`")
 
 
 @app.command("run")
@@ -95,5 +99,10 @@ def _describe_status(health: "Health") -> Iterator[str]:
         f"leader {health.leader}, schedule of solve {health.schedule_solve or 'none'}"
     )
     yield f"Unreachable validators: {', '.join(health.unreachable_validators) or 'none'}"
+    if health.missing_block_count and ProblemCode.CATCHING_UP not in health.problems:
+        yield (
+            f"Lacks {health.missing_block_count:,} old blocks that no reachable validator serves; "
+            "`validator restore-segments` brings them back from other storage"
+        )
     if health.duplicated_validators:
         yield f"Validators that run twice: {', '.join(health.duplicated_validators)}"

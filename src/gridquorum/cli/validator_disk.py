@@ -1,6 +1,5 @@
 """`gridquorum validator disk`, `move-segments` and `restore-segments`."""
 
-import shutil
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -10,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from gridquorum.cli.services import ConfigPath
+from gridquorum.protocol.errors import InputError
 
 if TYPE_CHECKING:
     from gridquorum.protocol.genesis import Genesis
@@ -23,14 +23,18 @@ def run_disk(config_path: ConfigPath) -> None:
     """Show the disk usage, and when the disk will be full at the ledger's mean rate of growth."""
     from gridquorum.protocol.units import DAY_MS, INTERVAL_MS
     from gridquorum.storage.disk import FileDisk
-    from gridquorum.storage.inspection import measure_disk_usage
+    from gridquorum.storage.inspection import estimate_history_bytes, measure_disk_usage
     from gridquorum.validator.hosting.config import load_validator_setup
     from gridquorum.validator.hosting.service import explain_storage_errors
 
     setup = load_validator_setup(config_path)
     with explain_storage_errors(setup.data_directory):
-        usage = measure_disk_usage(FileDisk(setup.data_directory, is_owner=False))
-    free_bytes = shutil.disk_usage(setup.data_directory).free
+        disk = FileDisk(setup.data_directory, is_owner=False)
+        usage, history_bytes = (
+            measure_disk_usage(disk),
+            estimate_history_bytes(disk, setup.genesis.fingerprint),
+        )
+    free_bytes = disk.measure_free_bytes()
     present_count = usage.archive_segment_count - usage.moved_segment_count
     typer.echo(
         f"Archive: {_format_size(usage.archive_bytes)} in {present_count:,} segments; "
@@ -38,10 +42,10 @@ def run_disk(config_path: ConfigPath) -> None:
         f"Log and snapshots: {_format_size(usage.working_bytes)}\nFree: {_format_size(free_bytes)}"
     )
     age_days = (time.time() * 1000 - (setup.genesis.first_interval - 1) * INTERVAL_MS) / DAY_MS
-    if present_count <= 0 or age_days <= 0:
+    if history_bytes <= 0 or age_days <= 0:
         typer.echo("Forecast: none while the archive has no segment")
         return
-    bytes_per_day = usage.archive_bytes / present_count * usage.archive_segment_count / age_days
+    bytes_per_day = history_bytes / age_days
     typer.echo(
         f"Forecast: {_format_size(bytes_per_day)} a day, full in {free_bytes / bytes_per_day:,.0f} days"
     )
@@ -58,22 +62,30 @@ def run_move_segments(
     from gridquorum.storage.offload import move_segments
 
     with _open_data_directory(config_path) as (disk, genesis), closing(FileDisk(destination)) as other_disk:
-        _print_segments("Moved", move_segments(disk, other_disk, genesis.fingerprint, below_height))
+        moved = move_segments(disk, other_disk, genesis.fingerprint, below_height, _print_incomplete_segment)
+        _print_segments("Moved", moved)
 
 
 @app.command("restore-segments")
 def run_restore_segments(
     config_path: ConfigPath, source: Annotated[Path, typer.Argument(help="Where they were moved to.")]
 ) -> None:
-    """Copy moved segments back. The validator may keep running."""
+    """Copy back the segments that were moved or lost. The validator may keep running."""
+    from gridquorum.storage.archive import list_archive_segments
     from gridquorum.storage.disk import FileDisk
     from gridquorum.storage.offload import restore_segments
+    from gridquorum.validator.hosting.health import MIN_HEALTHY_FREE_BYTES
 
     with (
         _open_data_directory(config_path) as (disk, genesis),
         closing(FileDisk(source, is_owner=False)) as other_disk,
     ):
-        _print_segments("Restored", restore_segments(disk, other_disk, genesis.fingerprint))
+        if not list_archive_segments(other_disk):
+            raise InputError(f"{source} holds no moved segments; pass the destination of `move-segments`")
+        restored = restore_segments(
+            disk, other_disk, genesis.fingerprint, lambda: disk.measure_free_bytes() - MIN_HEALTHY_FREE_BYTES
+        )
+        _print_segments("Restored", restored)
 
 
 @contextmanager
@@ -94,6 +106,10 @@ def _open_data_directory(config_path: Path) -> Iterator[tuple["FileDisk", "Genes
 def _print_segments(verb: str, segments: list[range]) -> None:
     heights = f", heights {segments[0][0]:,} to {segments[-1][-1]:,}" if segments else ""
     typer.echo(f"{verb} {len(segments):,} segments{heights}")
+
+
+def _print_incomplete_segment(heights: range) -> None:
+    typer.echo(f"Kept heights {heights[0]:,} to {heights[-1]:,}, since this validator lacks some of them")
 
 
 def _format_size(byte_count: float) -> str:

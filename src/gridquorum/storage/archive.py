@@ -28,6 +28,7 @@ from gridquorum.storage.columns import Bases, UnpackedBases
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import unwrap_payload, wrap_payload
 from gridquorum.storage.errors import DamageError
+from gridquorum.storage.height_set import HeightSet
 
 T = TypeVar("T")
 _Batches = tuple[Batch, ...]
@@ -36,6 +37,8 @@ _Batches = tuple[Batch, ...]
 MOVED_SUFFIX: Final = ".moved"
 _TRAILER_SIZE: Final = 4
 _SEGMENT_NAME: Final = re.compile(rf"{ARCHIVE_DIRECTORY}/(\d+)-(\d+)\.blocks(\.moved)?")
+# Such a file in the data directory tells a running validator that the operator has restored a segment.
+_NOTICE_NAME: Final = re.compile(r"restored-(\d+)-(\d+)")
 
 
 class _Stream(NamedTuple):
@@ -64,7 +67,19 @@ def get_segment_name(heights: range) -> str:
 
 def list_archive_segments(disk: Disk) -> list[range]:
     """The heights of each segment in ascending order, whether it is present or moved."""
-    matches = filter(None, map(_SEGMENT_NAME.fullmatch, disk.list_files(ARCHIVE_DIRECTORY)))
+    return _parse_names(_SEGMENT_NAME, disk.list_files(ARCHIVE_DIRECTORY))
+
+
+def get_notice_name(heights: range) -> str:
+    return f"restored-{heights[0]:012}-{heights[-1]:012}"
+
+
+def list_restored_segments(disk: Disk) -> list[range]:
+    return _parse_names(_NOTICE_NAME, disk.list_files())
+
+
+def _parse_names(pattern: re.Pattern[str], names: list[str]) -> list[range]:
+    matches = filter(None, map(pattern.fullmatch, names))
     return list(dict.fromkeys(range(int(match[1]), int(match[2]) + 1) for match in matches))
 
 
@@ -119,7 +134,10 @@ class ArchiveReader:
         self._cache: dict[str, tuple[tuple[str, _Stream], Any]] = {}
 
     def is_moved(self, height: int) -> bool:
-        return self._disk.get_size(self._get_name(height) + MOVED_SUFFIX) > 0
+        return self._disk.has_file(self._get_name(height) + MOVED_SUFFIX)
+
+    def has_segment(self, height: int) -> bool:
+        return self._disk.has_file(self._get_name(height))
 
     def read_header(self, height: int) -> CertifiedHeader:
         return self._read_item(height, self._read_header)
@@ -148,12 +166,15 @@ class ArchiveReader:
 
         return self._read_item(height, prove)
 
-    def read_last_height(self, heights: range) -> int:
-        """A segment can be sealed before it is finished. Of an unreadable one, only the start is certain."""
+    def read_heights(self, heights: range) -> list[int]:
+        """Return those that the segment holds. It can be sealed before it is finished, or with gaps."""
+        return [height for chunk in self._read_index(get_segment_name(heights)) for height in chunk.heights]
+
+    def read_height_set(self, heights: range) -> HeightSet:
+        """Like `read_heights`, but an unreadable segment holds none."""
         with suppress(DamageError):
-            chunks = self._read_index(get_segment_name(heights))
-            return max((chunk.heights[-1] for chunk in chunks), default=heights.start)
-        return heights.start
+            return HeightSet.from_heights(self.read_heights(heights))
+        return HeightSet()
 
     def check_segment(self, heights: range) -> None:
         """Raises DamageError unless the file is intact and holds every height."""

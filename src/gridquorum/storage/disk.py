@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import shutil
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -11,7 +12,7 @@ from typing import Final, Protocol
 
 from gridquorum.storage.errors import StorageError
 
-# The only subdirectory. It keeps the listing at each boot independent of the length of the history.
+# The only subdirectory. It keeps the frequent listings independent of the length of the history.
 ARCHIVE_DIRECTORY: Final = "archive"
 
 _SYNC_FILE_RANGE_WRITE: Final = 2
@@ -34,6 +35,8 @@ class Disk(Protocol):
 
     def list_files(self, directory: str = "") -> list[str]:
         """The sorted names of the files in a directory, each with the directory as its prefix."""
+
+    def has_file(self, name: str) -> bool: ...
 
     def get_size(self, name: str) -> int:
         """0 if the file is absent."""
@@ -77,10 +80,18 @@ class FileDisk:
         for name in list(self._descriptors):
             self._close_file(name)
 
+    def measure_free_bytes(self) -> int:
+        """The archive may be on another file system, and then the fuller one counts."""
+        paths = (self._directory, self._directory / ARCHIVE_DIRECTORY)
+        return min(shutil.disk_usage(path).free for path in paths if path.exists())
+
     def list_files(self, directory: str = "") -> list[str]:
         with suppress(FileNotFoundError), os.scandir(self._directory / directory) as entries:
             return sorted(os.path.join(directory, entry.name) for entry in entries if entry.is_file())
         return []
+
+    def has_file(self, name: str) -> bool:
+        return (self._directory / name).is_file()
 
     def get_size(self, name: str) -> int:
         with suppress(FileNotFoundError):

@@ -22,6 +22,9 @@ class FailStopDisk:
     def list_files(self, directory: str = "") -> list[str]:
         return self._call("list", self._disk.list_files, directory)
 
+    def has_file(self, name: str) -> bool:
+        return self._call("inspect", self._disk.has_file, name)
+
     def get_size(self, name: str) -> int:
         return self._call("inspect", self._disk.get_size, name)
 

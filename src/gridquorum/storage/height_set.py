@@ -9,6 +9,13 @@ class HeightSet:
         # Ascending; each pair is the start and the exclusive stop of a run.
         self.boundaries = list(boundaries)
 
+    @classmethod
+    def from_heights(cls, heights: Iterable[int]) -> "HeightSet":
+        result = cls()
+        for height in heights:
+            result.add(height, height + 1)
+        return result
+
     def __contains__(self, height: int) -> bool:
         return bisect_right(self.boundaries, height) % 2 == 1
 
@@ -24,6 +31,15 @@ class HeightSet:
 
     def get_highest_run(self) -> range | None:
         return range(*self.boundaries[-2:]) if self.boundaries else None
+
+    def list_runs(self) -> list[range]:
+        return list(map(range, self.boundaries[::2], self.boundaries[1::2]))
+
+    def subtract(self, other: "HeightSet") -> "HeightSet":
+        result = HeightSet(self.boundaries)
+        for run in other.list_runs():
+            result.discard(run.start, run.stop)
+        return result
 
     def _assign(self, start: int, stop: int, outside_parity: int) -> None:
         if start < stop:

@@ -6,7 +6,7 @@ from typing import NamedTuple, TypeVar
 from gridquorum.protocol.blocks import Batch, Block, FinalizedBlock, Header
 from gridquorum.protocol.encoding import Digest, decode
 from gridquorum.protocol.proofs import MAX_PROOF_HEADER_COUNT, Proof
-from gridquorum.storage.archive import ArchiveReader
+from gridquorum.storage.archive import ArchiveReader, get_segment_heights, list_archive_segments
 from gridquorum.storage.chunks import CertifiedHeader, Documents, Inclusions
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.errors import DamageError
@@ -56,6 +56,32 @@ class History:
     def mark_missing(self, height: int) -> None:
         if self.logged.pop(height, None) or not self.archive.is_moved(height):
             self.gaps.add(height, height + 1)
+
+    def mark_absent_segments(self) -> None:
+        """Add the heights whose segment file has disappeared to the gaps, before a read needs them."""
+        listed = HeightSet()
+        for heights in list_archive_segments(self._disk):
+            listed.add(heights.start, heights.stop)
+        sealed = HeightSet((1, self.height + 1)).subtract(HeightSet(self.list_unsealed_boundaries()))
+        for run in sealed.subtract(listed).list_runs():
+            # A listing can miss a segment that is being moved or restored.
+            if not (self.archive.has_segment(run.start) or self.archive.is_moved(run.start)):
+                self.gaps.add(run.start, run.stop)
+
+    def is_sealed(self, height: int) -> bool:
+        return height <= self.height and height not in self.logged and height not in self.gaps
+
+    def find_stored_height(self, heights: range) -> int | None:
+        """Return the highest of `heights` whose block is neither missing nor moved."""
+        height = min(heights.stop - 1, self.height)
+        while height >= heights.start:
+            if gap := self.gaps.get_run(height):
+                height = gap.start - 1
+            elif height in self.logged or self.archive.has_segment(height):
+                return height
+            else:
+                height = get_segment_heights(height, self.archive.block_count).start - 1
+        return None
 
     def list_unsealed_boundaries(self) -> tuple[int, ...]:
         unsealed = HeightSet(self.gaps.boundaries)

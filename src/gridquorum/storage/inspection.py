@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
-from gridquorum.storage.archive import MOVED_SUFFIX, list_archive_segments
+from gridquorum.storage.archive import MOVED_SUFFIX, ArchiveReader, list_archive_segments
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.errors import DamageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
@@ -79,3 +79,13 @@ def measure_disk_usage(disk: Disk) -> DiskUsage:
         archive_segment_count=len(list_archive_segments(disk)),
         moved_segment_count=sum(name.endswith(MOVED_SUFFIX) for name in archive_names),
     )
+
+
+def estimate_history_bytes(disk: Disk, fingerprint: Digest) -> float:
+    """Return the archive's size if it held every sealed height, also those that are moved or missing."""
+    runs = [
+        run
+        for heights in list_archive_segments(disk)
+        for run in ArchiveReader(disk, fingerprint, len(heights)).read_height_set(heights).list_runs()
+    ]
+    return measure_disk_usage(disk).archive_bytes / sum(map(len, runs)) * runs[-1][-1] if runs else 0.0

@@ -25,6 +25,7 @@ class Replay:
         # Damage that has not yet reset the voting floor.
         self.damage: list[str] = []
         manifest = read_manifest(disk, fingerprint)
+        self._is_manifest_rebuilt = manifest is None
         self.manifest = manifest = manifest or self._rebuild_manifest(default_archive_block_count)
         self.segments = [segment for segment in list_segments(disk) if segment.start >= manifest.log_start]
         self.voting = VotingRecords(manifest.tip_view, manifest.carried_votes)
@@ -52,11 +53,14 @@ class Replay:
         sealed = list_archive_segments(self._disk)
         if not sealed:
             return Manifest(default_archive_block_count, log_start=log_start)
-        unsealed = HeightSet((1, sealed[-1].stop))
+        archive, held = ArchiveReader(self._disk, self._fingerprint, len(sealed[0])), HeightSet()
         for heights in sealed:
-            unsealed.discard(heights.start, heights.stop)
-        boundaries = tuple(unsealed.boundaries)
-        height = ArchiveReader(self._disk, self._fingerprint, len(sealed[0])).read_last_height(sealed[-1])
+            is_moved = archive.is_moved(heights.start)
+            for run in [heights] if is_moved else archive.read_height_set(heights).list_runs():
+                held.add(run.start, run.stop)
+        # Of an unreadable segment, only the start is certain.
+        height = max(sealed[-1].start, *(boundary - 1 for boundary in held.boundaries), 0)
+        boundaries = tuple(HeightSet((1, height + 1)).subtract(held).boundaries)
         return Manifest(len(sealed[0]), log_start=log_start, height=height, unsealed_heights=boundaries)
 
     def _replay_segment(self, segment: Segment, successor: Segment | None) -> None:
@@ -100,6 +104,8 @@ class Replay:
 
     def _apply_commit(self, location: Location, commit: CommitRecord) -> None:
         is_sealed = location.position < self.manifest.log_end and commit.height not in self._unsealed
+        # These would be sealed again, as a part of their segment.
+        is_sealed |= self._is_manifest_rebuilt and self.history.archive.is_moved(commit.height)
         self.history.advance_height(commit.height)
         self.voting.advance_tip(commit.view)
         parts = filter(None, (commit.batches, commit.block, commit.documents))

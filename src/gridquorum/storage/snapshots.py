@@ -5,7 +5,7 @@ The data directory has those for a restart. Its archive directory keeps older on
 
 import posixpath
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Final
 
@@ -13,6 +13,7 @@ import zstandard
 
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.errors import DecodeError
+from gridquorum.storage.archive import get_segment_heights
 from gridquorum.storage.disk import Disk
 from gridquorum.storage.envelope import read_file, replace_file, unwrap_payload, wrap_payload
 from gridquorum.storage.errors import DamageError
@@ -69,12 +70,25 @@ def decompress_state(data: bytes, max_size: int = MAX_STATE_BYTES) -> bytes:
         raise DecodeError(f"the snapshot cannot be decompressed: {error}") from error
 
 
-def prune_snapshots(disk: Disk, committed_height: int) -> None:
-    """Remove the old snapshots, and any that is ahead of the log."""
-    heights = list_snapshot_heights(disk)
-    kept_heights = [height for height in heights if height <= committed_height][:KEPT_SNAPSHOT_COUNT]
-    for height in heights:
-        if height not in kept_heights:
+def prune_snapshots(
+    disk: Disk, committed_height: int, archive_block_count: int, is_sealed: Callable[[int], bool]
+) -> None:
+    """Remove the old snapshots, and any that is ahead of the log.
+
+    A restart without the log needs a snapshot whose block is sealed. The last one of each archive segment
+    therefore stays until a later one's block is sealed.
+    """
+    kept_heights: list[int] = []
+    for height in list_snapshot_heights(disk):
+        if height <= committed_height and (
+            len(kept_heights) < KEPT_SNAPSHOT_COUNT
+            or (
+                not any(map(is_sealed, kept_heights))
+                and kept_heights[-1] not in get_segment_heights(height, archive_block_count)
+            )
+        ):
+            kept_heights.append(height)
+        else:
             disk.remove(_get_name(height))
 
 

@@ -18,13 +18,14 @@ from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage import snapshots
-from gridquorum.storage.archive import list_archive_segments
+from gridquorum.storage.archive import get_notice_name, list_archive_segments, list_restored_segments
 from gridquorum.storage.chunks import Documents, Inclusions
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import TEMPORARY_SUFFIX
 from gridquorum.storage.errors import DamageError, StorageError
 from gridquorum.storage.fail_stop_disk import FailStopDisk
 from gridquorum.storage.frames import FrameKind, Location, list_segments
+from gridquorum.storage.height_set import HeightSet
 from gridquorum.storage.log import Log
 from gridquorum.storage.log_records import BlockRecord, CommitRecord
 from gridquorum.storage.maintenance import Job, Sealing, select_heights_to_seal
@@ -35,6 +36,8 @@ __all__ = ["Job", "StorageError", "Store", "StoreLimits", "compute_store_limits"
 
 # A half-filled range is sealed once it keeps this many log segments from being dropped.
 MAX_PINNED_SEGMENT_COUNT: Final = 4
+# The tip's segment, the one that is being sealed, and the one that is being fetched meanwhile.
+MAX_UNSEALED_SEGMENT_COUNT: Final = 3
 # So that an archive segment's blocks fill about that many log segments, which the spares then replace.
 LOG_SEGMENT_BYTES_PER_SITE: Final = 6 << 10
 
@@ -76,6 +79,7 @@ class Store:
         self._limits = limits
         replay = Replay(self._disk, fingerprint, limits.archive_block_count)
         self._manifest, self._history, self._voting = replay.manifest, replay.history, replay.voting
+        self._history.mark_absent_segments()
         self._make_replay_durable(replay)
         self._log = Log(self._disk, fingerprint, replay.segments, replay.log_end, limits.log_segment_bytes)
         self._staged: tuple[tuple[Batch, ...], Location] | None = None
@@ -85,7 +89,7 @@ class Store:
         for name in self._disk.list_files():
             if name.startswith("snapshot-") and name.endswith(TEMPORARY_SUFFIX):
                 self._disk.remove(name)
-        snapshots.prune_snapshots(self._disk, self.height)
+        self._prune_snapshots()
 
     # Voting.
 
@@ -149,6 +153,14 @@ class Store:
     def prove_entries(self, height: int, keys: Collection[bytes]) -> Inclusions:
         return self._history.prove_entries(height, keys)
 
+    def find_stored_height(self, heights: range) -> int | None:
+        return self._history.find_stored_height(heights)
+
+    @property
+    def gaps(self) -> HeightSet:
+        """The heights that are missing or damaged. Moved ones are not."""
+        return self._history.gaps
+
     def get_gap(self, height: int | None = None) -> range | None:
         """The run of missing or damaged heights that has `height`; by default the highest run."""
         return self._history.gaps.get_highest_run() if height is None else self._history.gaps.get_run(height)
@@ -175,19 +187,20 @@ class Store:
         """Durable on return, and so are the blocks up to `height`."""
         self.sync()
         snapshots.write_snapshot(self._disk, self._fingerprint, height, parts)
-        snapshots.prune_snapshots(self._disk, self.height)
+        self._prune_snapshots()
 
     def read_snapshot(self) -> tuple[int, bytes] | None:
-        """The latest intact snapshot whose block is not in a gap."""
+        """The latest intact snapshot whose block is readable."""
         snapshot = self.read_compressed_snapshot()
         return snapshot and (snapshot[0], snapshots.decompress_state(snapshot[1]))
 
     def read_compressed_snapshot(self) -> tuple[int, bytes] | None:
-        for height in snapshots.list_snapshot_heights(self._disk):
-            if height > self.height or height in self._history.gaps:
-                continue
-            if data := snapshots.read_compressed_state(self._disk, self._fingerprint, height):
-                return height, data
+        for directory in ("", ARCHIVE_DIRECTORY):
+            for height in snapshots.list_snapshot_heights(self._disk, directory):
+                if height in self.gaps or self.read_block(height) is None:
+                    continue
+                if data := snapshots.read_compressed_state(self._disk, self._fingerprint, height, directory):
+                    return height, data
         return None
 
     def install_snapshot(self, blocks: Sequence[FinalizedBlock], state_bytes: bytes) -> None:
@@ -199,18 +212,22 @@ class Store:
         for finalized in blocks:
             self._append_commit(finalized)
         self.sync()
-        snapshots.prune_snapshots(self._disk, self.height)
+        self._prune_snapshots()
 
     # Maintenance.
 
     @property
-    def is_sealing(self) -> bool:
-        return self._job is not None and self._job.sealing is not None
+    def is_log_full(self) -> bool:
+        """Whether further fetched blocks should wait for the segment that is being sealed."""
+        is_sealing = self._job is not None and self._job.sealing is not None
+        max_block_count = MAX_UNSEALED_SEGMENT_COUNT * self._manifest.archive_block_count
+        return is_sealing and len(self._history.logged) >= max_block_count
 
     def take_maintenance_job(self) -> Job | None:
         """None if there is nothing to do, or if the previous job has not been finished."""
         if self._job is not None:
             return None
+        self._adopt_restored_segments()
         max_pinned_bytes = MAX_PINNED_SEGMENT_COUNT * self._limits.log_segment_bytes
         heights = select_heights_to_seal(self._history, self._log.position, max_pinned_bytes)
         if heights is None and self._pending_snapshot is None:
@@ -228,11 +245,26 @@ class Store:
         if job is not self._job or not job.is_complete:
             raise SafetyError("the maintenance job is not the current one, or has not run")
         self._job = None
-        if job.snapshot:
-            snapshots.prune_snapshots(self._disk, self.height)
         if job.sealing:
             job.sealing.publish(self._history)
+            self._history.mark_absent_segments()
             self._compact_log()
+        self._prune_snapshots()
+
+    def _adopt_restored_segments(self) -> None:
+        if restored := [
+            heights for heights in list_restored_segments(self._disk) if heights[-1] <= self.height
+        ]:
+            for heights in restored:
+                for run in self._history.archive.read_height_set(heights).list_runs():
+                    self.gaps.discard(run.start, run.stop)
+            self._compact_log()
+            for heights in restored:
+                self._disk.remove(get_notice_name(heights))
+
+    def _prune_snapshots(self) -> None:
+        block_count = self._manifest.archive_block_count
+        snapshots.prune_snapshots(self._disk, self.height, block_count, self._history.is_sealed)
 
     def _make_replay_durable(self, replay: Replay) -> None:
         # A killed process leaves unsynced writes readable, and the caller is about to resend those votes.

@@ -25,6 +25,8 @@ from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 
 # Blocks that failed to be notarized in their view are kept for peers that may yet ask for them.
 MAX_ABANDONED_BLOCK_COUNT: Final = 16
+# A long replay saves its progress this often, since the service manager may end the start.
+REPLAY_SNAPSHOT_BLOCK_COUNT: Final = 1024
 
 
 def _borders_upgrade(header: Header) -> bool:
@@ -200,6 +202,7 @@ class Chain:
     def _replay_store(self) -> None:
         self._replay_earlier_blocks()
         self._prune()
+        saved_height = self.height
         while self.height < self._store.height and (stored := self._store.read_block(self.height + 1)):
             if (executed := self._reexecute(self.tip, stored.block)) is None:
                 return
@@ -208,6 +211,8 @@ class Chain:
             # A crash has kept this snapshot from being written.
             if _borders_upgrade(executed.header):
                 self._save_snapshot(executed)
+            elif executed.snapshot is not None and self.height >= saved_height + REPLAY_SNAPSHOT_BLOCK_COUNT:
+                self._store.write_snapshot(saved_height := self.height, *executed.snapshot)
 
     def _save_snapshot(self, executed: ExecutedBlock) -> None:
         """Without the snapshots at an upgrade, a restart would need the other release, which may be gone."""

@@ -16,6 +16,7 @@ from gridquorum.protocol.blocks import (
 )
 from gridquorum.protocol.encoding import Counter, Digest, Record, encode
 from gridquorum.protocol.epochs import Handovers
+from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import MAX_VALIDATOR_COUNT, Certificate, Vote
 
 MAX_SYNC_BLOCK_COUNT: Final = 1024
@@ -136,6 +137,8 @@ class SyncResponse(Record, frozen=True, tag=18):
     blocks: Annotated[tuple[Block, ...], Meta(max_length=MAX_SYNC_DIGEST_COUNT)]
     # With a snapshot: those above the request's height.
     handovers: Handovers = ()
+    # With a snapshot: the proof of the height after the request's, which shows a fork before the jump.
+    link: Proof | None = None
 
 
 class HistoryRequest(Record, frozen=True, tag=19):
@@ -145,9 +148,11 @@ class HistoryRequest(Record, frozen=True, tag=19):
 
 
 class HistoryResponse(Record, frozen=True, tag=20):
-    """The highest blocks of the requested range, in ascending order."""
+    """The highest consecutive blocks that the sender holds of the requested range, in ascending order."""
 
     finalized_blocks: FinalizedBlocks
+    # So that a late response is not taken for that to a later request.
+    request: HistoryRequest | None = None
 
 
 class CheckReport(Record, frozen=True, tag=30):

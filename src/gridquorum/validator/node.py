@@ -119,8 +119,8 @@ class Node:
         self._deferral = StepDeferral(simplex, dissemination, self.voter)
         self._speculator = Speculator(simplex, chain, executor, dissemination)
         self._peer_service = PeerService(simplex, chain, store, dissemination, limits, outbox)
-        self.catch_up = CatchUp(nonce, simplex, chain, peers, pacemaker, limits, outbox, self._commit)
-        self._backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
+        self.catch_up = CatchUp(nonce, simplex, chain, store, peers, pacemaker, limits, outbox, self._commit)
+        self.backfill = Backfill(nonce, committee, chain, store, peers, limits, outbox)
         self._key = key
         self._clock = clock
         self._absence_cutoff_ms = float("-inf")
@@ -179,13 +179,13 @@ class Node:
             case messages.SyncResponse():
                 skipped_count = self.chain.height - self._intake.block_count
                 self.catch_up.receive(peer, message)
-                self._backfill.record_sync_response(peer, message, now_ms)
+                self.backfill.record_sync_response(peer, message, now_ms)
                 if self.chain.height - self._intake.block_count > skipped_count:
                     self.relay.record_snapshot()
                 self._follow_roster()
                 self.recovery.check_votes()
             case messages.HistoryResponse():
-                self._backfill.receive(peer, message)
+                self.backfill.receive(peer, message)
             case _:
                 is_served = self._peer_service.serve(peer, message, self._intake.get_tick(now_ms))
                 if is_served and isinstance(message, messages.SyncRequest):
@@ -276,7 +276,7 @@ class Node:
         if not (self.executor.is_busy or self.vote_log.is_syncing):
             self.catch_up.step(self.voter.is_lacking_ancestry, self.voter.has_proposal, timer)
         if self.dissemination.collection is None:
-            self._backfill.step(self.catch_up.awaited_peer, timer)
+            self.backfill.step(self.catch_up.awaited_peer, timer)
         self.clients.step(self.peers.find_failing_relays(self._absence_cutoff_ms), timer)
 
     def _follow_certificates(self) -> None:

@@ -6,10 +6,14 @@ from typing import Final
 
 from gridquorum.consensus.pacemaker import Pacemaker
 from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate
 from gridquorum.storage.snapshots import decompress_state
+from gridquorum.storage.store import Store
 from gridquorum.validator.catch_up import verification
 from gridquorum.validator.catch_up.peer_rotation import PeerRotation
 from gridquorum.validator.chain import Chain
@@ -36,6 +40,7 @@ class CatchUp:
         nonce: Digest,
         simplex: Simplex,
         chain: Chain,
+        store: Store,
         peers: Peers,
         pacemaker: Pacemaker,
         limits: Limits,
@@ -44,6 +49,7 @@ class CatchUp:
     ) -> None:
         self._simplex = simplex
         self._chain = chain
+        self._store = store
         self._peers = peers
         self._pacemaker = pacemaker
         self._outbox = outbox
@@ -181,17 +187,29 @@ class CatchUp:
         if is_jump and snapshot is not None:
             if not all(finalized.matches_header() for finalized in blocks):
                 raise VerificationError(f"a document from height {first_height} on is invalid")
+            self._check_link(response.link, epochs)
             self._chain.install_snapshot(blocks, decompress_state(snapshot, self.get_max_response_bytes()))
+            # The own log may have taken the tip past these blocks, and restarted peers send no finalization.
+            if self._chain.height > first_height and (proof := self._store.read_proof(self._chain.height)):
+                self._finalize(proof.headers[-1], proof.certificate)
         for finalized in blocks:
             self._chain.add_block(finalized.block)
-            context = finalized.block.header.context
-            # A snapshot of a later epoch is installed before Simplex enters that epoch.
-            is_current = (
-                context.height >= self._chain.height and context.epoch == self._simplex.committee.epoch
-            )
-            if finalized.certificate and is_current:
-                self._simplex.add_verified_certificate(finalized.certificate)
-                self._commit(finalized.certificate)
+            if finalized.certificate:
+                self._finalize(finalized.block.header, finalized.certificate)
+
+    def _finalize(self, header: Header, certificate: Certificate) -> None:
+        # A snapshot of a later epoch is installed before Simplex enters that epoch.
+        if (
+            header.context.height >= self._chain.height
+            and header.context.epoch == self._simplex.committee.epoch
+        ):
+            self._simplex.add_verified_certificate(certificate)
+            self._commit(certificate)
+
+    def _check_link(self, link: Proof | None, epochs: Epochs) -> None:
+        """Without `link`, the backfill finds a fork when it reaches the blocks below the jump."""
+        if link and (parent := self._store.read_header(link.header.context.height - 1)):
+            verification.check_parent(epochs.verify_proof(link), parent)
 
     def _record_response(self, is_useful: bool) -> None:
         self._response_deadline_ms = None

@@ -56,6 +56,7 @@ def answer_sync_request(
         tuple(certificates[:MAX_SYNC_CERTIFICATE_COUNT]),
         tuple(filter(None, map(chain.get_unfinalized_block, dict.fromkeys(request.block_digests)))),
         handovers if handovers and snapshot else (),
+        store.read_proof(request.height + 1) if snapshot and request.height else None,
     )
 
 
@@ -63,8 +64,11 @@ def answer_history_request(request: HistoryRequest, store: Store) -> HistoryResp
     if (last_height := request.last_height) is None:
         proof = store.read_proof(request.first_height)
         last_height = proof.headers[-1].context.height if proof else 0
-    heights = range(last_height, max(request.first_height, 1) - 1, -1)
-    return HistoryResponse(tuple(_read_run(store, heights, TARGET_RESPONSE_BYTES)[::-1]))
+    first_height, blocks = max(request.first_height, 1), list[FinalizedBlock]()
+    while not blocks and (top_height := store.find_stored_height(range(first_height, last_height + 1))):
+        blocks = _read_run(store, range(top_height, first_height - 1, -1), TARGET_RESPONSE_BYTES)
+        last_height = top_height - 1
+    return HistoryResponse(tuple(blocks[::-1]), request)
 
 
 def _read_blocks(store: Store, heights: range, target_bytes: int) -> list[FinalizedBlock]:

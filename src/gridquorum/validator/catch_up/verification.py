@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 
-from gridquorum.protocol.blocks import FinalizedBlock
+from gridquorum.protocol.blocks import FinalizedBlock, Header
 from gridquorum.protocol.epochs import Epochs
-from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.proofs import is_finalization_of
 from gridquorum.validator.catch_up.sync_server import TARGET_RESPONSE_BYTES, estimate_size
 
@@ -28,3 +28,12 @@ def verify_blocks(blocks: Sequence[FinalizedBlock], epochs: Epochs) -> None:
 
 def is_full_page(blocks: Sequence[FinalizedBlock]) -> bool:
     return estimate_size(finalized.block for finalized in blocks) >= TARGET_RESPONSE_BYTES
+
+
+def check_parent(header: Header, parent: Header | None) -> None:
+    """Both are final, and of consecutive heights. Raises SafetyError if they are on two sides of a fork."""
+    if parent is not None and header.context.parent_digest != parent.digest:
+        height = header.context.height
+        raise SafetyError(
+            f"the finalized blocks at heights {height - 1} and {height} are on two sides of a fork"
+        )

@@ -41,12 +41,16 @@ class Health(msgspec.Struct, frozen=True):
     duplicated_validators: list[str]
     # By a code that stays the same while the problem lasts.
     problems: dict[str, str]
+    # Blocks that it has neither stored nor moved. If that is no problem, no reachable validator serves them.
+    missing_block_count: int = 0
 
 
 class HealthTracker:
     def __init__(self, node: Node) -> None:
         # Whether another process with this validator's keys answers at its card's address.
         self.is_displaced = False
+        # Whether a handover has replaced this validator, even if its chain has not reached that block.
+        self.is_replaced = False
         self._node = node
         # The height at which a block is overdue, and the monotonic time since which it is.
         self._stall: tuple[int, float] | None = None
@@ -89,15 +93,15 @@ class HealthTracker:
         return None if median_ms is None else self._node.clock.local.get_time_ms() - median_ms
 
     def list_problems(self, free_bytes: int) -> list[Problem]:
+        if self.is_replaced:
+            # Its peers refuse it, so it cannot judge the ledger.
+            return [Problem(ProblemCode.NO_SEAT, "this validator has been replaced")]
         problems = self._diagnose_connections() + self._diagnose_voting()
         if (lag := self._get_lag()) > MAX_HEALTHY_LAG_BLOCK_COUNT:
             cause = f"this validator is fetching the {lag:,} blocks that it lacks"
             problems.append(Problem(ProblemCode.CATCHING_UP, cause))
         else:
-            problems += diagnose_ledger(self.get_ledger_status())
-        if (height := self._node.chain.find_lacking_height()) and lag <= MAX_HEALTHY_LAG_BLOCK_COUNT:
-            cause = f"this validator cannot serve clients until it has fetched the block at height {height:,}"
-            problems.append(Problem(ProblemCode.CATCHING_UP, cause))
+            problems += diagnose_ledger(self.get_ledger_status()) + self._diagnose_history()
         if free_bytes < MIN_HEALTHY_FREE_BYTES:
             cause = f"the disk has {free_bytes >> 20} MiB free"
             problems.append(Problem(ProblemCode.DISK_SPACE, cause))
@@ -122,6 +126,7 @@ class HealthTracker:
             ],
             duplicated_validators=[cards[index].name for index, peer in peers if peer.is_duplicated(now_ms)],
             problems=format_problems(problems),
+            missing_block_count=self._count_missing_blocks(),
         )
 
     def _get_reports(self, includes_disconnected: bool = False) -> dict[int, Status]:
@@ -160,6 +165,21 @@ class HealthTracker:
             cause = f"{count} validators cannot connect to {card.host}:{card.port}, and so neither can sites"
             problems.append(Problem(ProblemCode.PORT_UNREACHABLE, cause))
         return problems
+
+    def _diagnose_history(self) -> list[Problem]:
+        if height := self._node.chain.find_lacking_height():
+            cause = f"this validator cannot serve clients until it has fetched the block at height {height:,}"
+        elif self._node.backfill.is_pending:
+            count = self._count_missing_blocks()
+            cause = (
+                f"this validator is fetching {count:,} older blocks, which must stay on the other validators"
+            )
+        else:
+            return []
+        return [Problem(ProblemCode.CATCHING_UP, cause)]
+
+    def _count_missing_blocks(self) -> int:
+        return sum(map(len, self._node.store.gaps.list_runs()))
 
     def _diagnose_voting(self) -> list[Problem]:
         node = self._node

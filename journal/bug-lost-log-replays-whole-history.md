@@ -1,0 +1,15 @@
+# With a lost log, the start executed the whole history
+
+**Found by** the storage tester, a model.
+
+**How it showed.** The start took 0.6 s at 528 blocks and 11 to 14 s at 5,230, before any socket was open. The same tester suspected that a damaged block under the latest snapshot has the same effect, which was so.
+
+**Cause.** A snapshot is usable only with its block. The blocks of both snapshots were in the log, and only the latest snapshot was tried.
+
+**Fix.** The last snapshot of each segment is kept until a later one's block is sealed. The start takes the latest snapshot whose block is readable, or else an archived one. If it must still replay a long history, it saves a snapshot every 1,024 blocks, so that a start that times out has made progress.
+
+**Options that were dropped.** Skipping the replay and waiting for a peer's snapshot fails when all validators have lost their logs.
+
+**Cost.** Up to two more snapshots on the disk.
+
+**Test.** `tests/storage/test_damage.py`, `test_restart_without_the_log_has_a_recent_snapshot_at_any_height` and `test_previous_snapshot_is_used_if_the_block_of_the_latest_is_damaged`.
