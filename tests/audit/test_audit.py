@@ -254,6 +254,8 @@ def test_audit_continues_above_moved_segments(ledger, write_archived_copy, tmp_p
     assert "moved to other storage" in find_fault(ledger, directory).cause
     result = run_audit(ledger, directory, "--from-height", height + 20)
     assert result.exit_code == 0 and f"from height {height + 1} up to" in result.output
+    result = run_audit(ledger, directory, "--from-height", 2)
+    assert result.exit_code == 2 and f"pass --from-height {height + 1}" in result.output
 
 
 def test_audit_from_a_snapshot_does_not_trust_its_header(ledger, write_archived_copy):
@@ -297,7 +299,8 @@ def test_earlier_ledger_is_truncated_against_each_kind_of_reference(ledger, inta
     for options in (("--min-height", 10), ("--compare", intact_directory), ("--compare", tmp_path / "proof")):
         result = run_audit(ledger, directory, *options)
         assert result.exit_code == 1 and "TRUNCATED: first bad height 10:" in result.output
-    assert "Later blocks may exist" in run_audit(ledger, directory).output
+    output = run_audit(ledger, directory).output
+    assert "Later blocks may exist" in output and output.splitlines()[-1].startswith("OK")
     result = run_audit(ledger, directory, "--min-height", 9)
     assert result.exit_code == 0 and "Later blocks" not in result.output
 

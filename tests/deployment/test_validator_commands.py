@@ -34,6 +34,13 @@ def test_second_init_is_refused_after_a_lost_disk(config):
     assert "may have voted" in run_command("validator", "init", config, exit_code=2)
 
 
+def test_init_that_was_killed_before_its_marker_can_be_repeated(config):
+    run_command("validator", "init", config)
+    (marker_path := load_validator_setup(config).marker_path).unlink()
+    run_command("validator", "init", config)
+    assert marker_path.exists()
+
+
 def test_wrong_keys_are_named(root, config):
     run_command("card", "validator", root / "stranger", "--name", "x", "--host", "127.0.0.1")
     for name, expected in (

@@ -3,6 +3,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.client_messages import Query, Read, ReadResult
 from gridquorum.storage.archive import get_segment_name
@@ -166,3 +167,18 @@ def test_long_replay_saves_its_progress(create_cluster, monkeypatch):
         host.disk.device.remove(name)
     host.boot()
     assert host.node.store.read_snapshot()[0] > host.node.store.height - 40
+
+
+def test_peer_that_answers_with_useless_blocks_cannot_keep_a_validator_unhealthy(create_cluster):
+    cluster = create_long_history(create_cluster)
+    move_old_segments(cluster, cluster.hosts)
+    liar, host = cluster.hosts[0], cluster.hosts[3]
+    send, useless = liar.send, liar.node.store.read_block(liar.node.store.height)
+
+    def send_useless_block(peer, message):
+        is_empty = type(message) is HistoryResponse and not message.finalized_blocks
+        send(peer, replace(message, finalized_blocks=(useless,)) if is_empty else message)
+
+    liar.send = send_useless_block
+    wipe_disk(cluster, host)
+    wait_until(cluster, "health", 60_000, lambda: is_healthy(host))

@@ -156,3 +156,18 @@ def test_previous_snapshot_is_used_if_the_block_of_the_latest_is_damaged():
     run_rounds(store, 17)
     disk.flip_bit("archive/000000000013-000000000016.blocks", 10)
     assert open_store(disk).read_snapshot() == (12, make_state(12))
+
+
+def test_read_that_a_live_validator_overtakes_is_not_damage(disk, monkeypatch):
+    name, read = list_segments(disk)[-1].name, disk.read
+
+    def read_torn(file_name, offset, size):
+        """The start of the file is read before it is written, and the rest afterwards."""
+        data = read(file_name, offset, size)
+        if file_name != name:
+            return data
+        monkeypatch.undo()
+        return bytes(100) + data[100:]
+
+    monkeypatch.setattr(disk, "read", read_torn)
+    assert LedgerReader(disk, DISTRICT).damage == []

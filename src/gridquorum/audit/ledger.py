@@ -19,6 +19,7 @@ from gridquorum.audit.tasks import Monitor, Task, run_tasks
 from gridquorum.config.installation import Installation
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import Genesis, is_card_signed
 from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.validator.execution import execute_genesis
@@ -75,6 +76,8 @@ def audit_ledger(
     snapshots = (item for item in copy.list_snapshots() if item.height < copy.height)
     intact = {item.height: item for item in snapshots if copy.read_state(item) is not None}
     base_height = max((height for height in intact if height < from_height), default=0)
+    if from_height > 1:
+        _check_start(copy, base_height, sorted(intact))
     # The replays come first, since they are the longest tasks.
     tasks: list[Task] = []
     unexecuted_heights, installations = {}, {item.rules_version: item for item in earlier}
@@ -119,6 +122,18 @@ def audit_ledger(
     is_readable = copy.height > 0 and not findings.faults
     tip = copy.read_block(copy.height).block.header if is_readable else None
     return AuditResult(genesis, findings, tip, heights.start, unexecuted_heights)
+
+
+def _check_start(copy: LedgerCopy, base_height: int, snapshot_heights: Sequence[int]) -> None:
+    """Raises InputError if the audit would begin in a segment that the operator has moved."""
+    is_moved = copy.reader.history.archive.is_moved
+    if is_moved(max(base_height, 1)):
+        later = [height for height in snapshot_heights if height > base_height and not is_moved(height)]
+        remedy = f", or pass --from-height {later[0] + 1}" if later else ""
+        raise InputError(
+            f"{copy}: the last snapshot below --from-height needs blocks that were moved to other storage; "
+            f"run `validator restore-segments`{remedy}"
+        )
 
 
 def _split_heights(heights: range, job_count: int) -> list[range]:

@@ -82,11 +82,11 @@ def run_audit(
         position = "" if fault.height is None else f" first bad height {fault.height}:"
         typer.echo(f"{fault.kind.upper()}:{position} {fault.source}: {fault.cause}")
         raise typer.Exit(FAILURE_EXIT_CODE)
-    _print_summary(result, time.monotonic() - start_s)
     if genesis_path is not None and not references:
         typer.echo(
             "Later blocks may exist: only --compare or --min-height can show that the copy is current."
         )
+    _print_summary(result, time.monotonic() - start_s)
 
 
 def _print_evidence(result: "AuditResult") -> None:

@@ -60,12 +60,15 @@ class LedgerReader:
             self._replay = self._replay_log()
 
     def _replay_log(self) -> Replay:
-        # A live validator may recycle a segment while it is being read, which looks like damage.
+        # A live validator may recycle or overwrite a segment while it is being read, which looks like damage.
+        previous_damage: list[str] = []
         while True:
             names = self._disk.list_files()
             replay = Replay(self._disk, self._fingerprint, DEFAULT_LIMITS.archive_block_count)
-            if not replay.damage or (names == self._disk.list_files() and not self._is_compacted(replay)):
+            is_repeated = replay.damage[:1] == previous_damage[:1] and names == self._disk.list_files()
+            if not replay.damage or (is_repeated and not self._is_compacted(replay)):
                 return replay
+            previous_damage = replay.damage
 
     def _is_compacted(self, replay: Replay) -> bool:
         return not {segment.name for segment in replay.segments}.issubset(self._disk.list_files())

@@ -103,13 +103,16 @@ class Backfill:
             self._fill_gap(blocks, gap)
             self._sources.record_blocks(peer, top_height := blocks[-1].block.header.context.height)
             lacking_height = top_height + 1
-        elif response.request == request:
-            lacking_height = max(min(heights, default=0), request.first_height)
         else:
+            lacking_height = max(min(heights, default=0), request.first_height)
+        if is_current := response.request == request:
+            self._sources.record_lack(
+                peer, range(lacking_height, (request.last_height or request.first_height) + 1)
+            )
+        # Useless blocks are no answer, or a peer could deny one height at a time and never count as silent.
+        if not blocks and (heights or not is_current):
             return
-        if response.request == request:
-            lacking_heights = range(lacking_height, (request.last_height or request.first_height) + 1)
-            self._sources.record_lack(peer, lacking_heights)
+        self._sources.record_answer(peer)
         size = estimate_size(finalized.block for finalized in blocks)
         self._refill_times_ms[peer] = request_ms + compute_refill_time_ms(size, self._limits)
         # A peer that trickles blocks must not stay the only one that is asked.

@@ -52,14 +52,14 @@ class HistorySources:
     def record_request(self, peer: int) -> None:
         self._sources[peer].unanswered_count += 1
 
+    def record_answer(self, peer: int) -> None:
+        self._sources[peer].unanswered_count = 0
+
     def record_blocks(self, peer: int, top_height: int) -> None:
-        source = self._sources[peer]
-        source.unanswered_count = 0
-        if top_height in source.lacking:
+        if top_height in self._sources[peer].lacking:
             self._sources[peer] = _Source()
 
     def record_lack(self, peer: int, heights: range) -> None:
         source = self._sources[peer]
-        source.unanswered_count = 0
         source.lacking.add(heights.start, heights.stop)
         source.recently_lacking.add(heights.start, heights.stop)

@@ -21,7 +21,10 @@ from gridquorum.health.status_socket import query_status, serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.protocol.errors import InputError, SafetyError, ServiceError
 from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.errors import StorageError
+from gridquorum.storage.fail_stop_disk import FailStopDisk
+from gridquorum.storage.manifest import read_manifest
 from gridquorum.validator.hosting.config import ValidatorSetup
 from gridquorum.validator.hosting.health import Health
 from gridquorum.validator.hosting.process import ValidatorProcess, initialize_data_directory
@@ -78,9 +81,19 @@ def initialize_validator(setup: ValidatorSetup, has_read_seat: bool = False) -> 
             "use `gridquorum validator run`, which rejoins safely even with an empty data directory"
         )
     with explain_storage_errors(setup.data_directory):
-        initialize_data_directory(setup.genesis, setup.data_directory)
+        if not _is_initialized(setup):
+            initialize_data_directory(setup.genesis, setup.data_directory)
     create_file(marker_path, roster, PRIVATE_MODE)
     return True
+
+
+def _is_initialized(setup: ValidatorSetup) -> bool:
+    """True after an `init` that was killed before it wrote the marker. `run` alone sets no voting floor."""
+    if not setup.data_directory.is_dir():
+        return False
+    disk = FailStopDisk(FileDisk(setup.data_directory, is_owner=False))
+    manifest = read_manifest(disk, setup.genesis.fingerprint)
+    return manifest is not None and manifest.voting_floor is not None
 
 
 class _ServiceProcess(ValidatorProcess):
