@@ -27,7 +27,8 @@ from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.forecasts import ForecastStore
 from gridquorum.site.live.http_gateway import create_application
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
-from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
+from gridquorum.site.live.optimizer import OptimizerPlanner
+from gridquorum.site.live.optimizer_process import load_optimizer
 from gridquorum.site.live.site import LiveSite
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import Remainder
@@ -347,7 +348,7 @@ def test_http_refuses_a_large_input_and_reports_a_full_disk(setup, monkeypatch):
             response = await client.post("/forecast", data=io.BytesIO(bytes(MAX_INPUT_BYTES + 1)))
             assert (response.status, await response.json()) == (413, {"error": "the input exceeds 4 MiB"})
             assert (await client.post("/forecast", data=create_forecast(START, 0.25))).status == 500
-        assert [error.errno for error in errors] == [errno.ENOSPC]
+        assert {error.errno for error in errors} == {errno.ENOSPC}
 
     run_with_site(setup, check)
 
@@ -394,8 +395,8 @@ def test_own_optimizer_answers_in_kw_within_the_limits(root, setup, monkeypatch)
     (setup.config_path.parent / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
     setup = load_site_setup(setup.config_path)
     with pytest.raises(InputError, match="has no method `start_solve`"):
-        load_optimizer(setup, "builtins:object")
-    optimizer = load_optimizer(setup, "flat_optimizer:Flat")
+        load_optimizer(setup.config_path, "builtins:object")
+    optimizer = load_optimizer(setup.config_path, "flat_optimizer:Flat")
     planner = OptimizerPlanner(setup.specification, ForecastStore(setup, START).forecast, START, optimizer)
     problem, electricity = planner.create_problem(START + 1), np.array([[1] * 96, [0] * 96])
     plan = problem.solve_step(50_000 * electricity, 8000 * electricity, PRICE_SCALE // 4 * electricity)

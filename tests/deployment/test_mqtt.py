@@ -4,6 +4,7 @@ import datetime
 import ipaddress
 import json
 import os
+import signal
 import subprocess
 import time
 from contextlib import ExitStack, closing
@@ -81,6 +82,7 @@ def write_certificate(directory, address):
         serialization.Encoding.PEM,
     )
     (directory / "broker.crt").write_bytes(certificate.public_bytes(pem))
+    (directory / "broker.key").touch(0o600)
     (directory / "broker.key").write_bytes(
         key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
     )
@@ -153,3 +155,50 @@ def test_retained_forecast_starts_a_site_but_never_replaces_a_newer_one(broker, 
         assert "repeated a retained forecast" in equipment.results.get(timeout=TIMEOUT_S)["error"]
     stored = json.loads((agent.config.parent / "state" / "forecast.json").read_text())
     assert stored["content"]["columns"]["base"][5] == 0.25
+
+
+@pytest.mark.parametrize("protocol", ["5", "3.1.1"])
+def test_override_that_a_crashed_broker_delivers_again_is_ignored(root, broker, agent, protocol):
+    agent.config.write_text(f'{agent.config.read_text()}protocol = "{protocol}"\n')
+    user = "" if os.geteuid() else "user root"
+    broker.config.write_text(
+        f"{user}\npersistence true\npersistence_location {root}/\n{broker.config.read_text()}"
+    )
+    until = founders.format_time(time.time() + 600)
+    override = json.dumps({"device": "freezer", "controls_kw": {"power_kw": 0}, "until": until})
+    broker.start()
+    agent.start()
+    with closing(Equipment(broker.port)) as equipment:
+        wait_until(lambda: equipment.get_status("site"))
+        assert equipment.send_input("forecast", create_forecast(int(time.time() // INTERVAL_S), 0.5)) is None
+        assert agent.stop() == 0
+        # More than the broker delivers at once.
+        for kind, message in [("state", "{}")] * 70 + [("override", override)]:
+            equipment.publish_input(kind, message)
+        broker.process.send_signal(signal.SIGUSR1)
+        wait_until((root / "mosquitto.db").exists)
+        agent.start()
+        assert [equipment.results.get(timeout=TIMEOUT_S) for _ in range(71)][-1]["error"] is None
+        assert equipment.send_input("override", '{"device": "freezer", "controls_kw": null}') is None
+    broker.kill()
+    agent.kill()
+    broker.start()
+    with closing(Equipment(broker.port)) as equipment:
+        agent.start()
+        assert "a second time" in [equipment.results.get(timeout=TIMEOUT_S) for _ in range(71)][-1]["error"]
+        assert equipment.outputs["set-points/freezer"][0]["source"] == "local"
+        assert equipment.send_input("override", override) is None
+
+
+def test_removed_device_has_no_retained_set_points(broker, agent):
+    broker.start()
+    agent.start()
+    with closing(Equipment(broker.port)) as equipment:
+        wait_until(lambda: equipment.get_status("site"))
+        assert equipment.send_input("forecast", create_forecast(int(time.time() // INTERVAL_S), 0.5)) is None
+        wait_until(lambda: equipment.outputs.get("set-points/freezer"))
+        assert agent.stop() == 0
+        (agent.config.parent / "devices.toml").write_text(founders.STORE_DEVICES.replace("freezer", "cooler"))
+        agent.start()
+        wait_until(lambda: equipment.outputs.get("set-points/cooler"))
+        assert equipment.outputs["set-points/freezer"] == []

@@ -23,12 +23,12 @@ from tests.site.builders import create_controller, create_planner
 from tests.site.test_agent import SITE, FixedClock
 
 HANGING_MODULE = """
-import pathlib
+import ctypes, pathlib
 
 def hang(*_):
     pathlib.Path(__file__).with_name("hanging").touch()
     while True:
-        pass
+        ctypes.PyDLL(None).sleep(1000)  # It keeps the GIL.
 
 class Plant:
     start_solve = compute_fallback = adopt_schedule = hang
@@ -110,5 +110,21 @@ def test_agent_with_a_hung_optimizer_answers_http_and_stops_on_sigterm(root, nam
         ) as response:
             assert json.load(response)["site"].startswith("cold-store")
         assert agent.stop() == 0
+    finally:
+        agent.kill()
+
+
+@pytest.mark.parametrize("statement", ["sys.exit()", "os._exit(0)"])
+def test_optimizer_that_exits_ends_the_agent_with_a_failure(root, statement):
+    directory = root / "cold-store"
+    (directory / "plant.py").write_text(f"import os, sys\ndef create():\n    {statement}\n")
+    (directory / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
+    agent = processes.Service("site", directory)
+    agent.config.write_text(f'optimizer = "plant:create"\n{founders.SITE_CONFIG}')
+    founders.run_command("site", "init", agent.config)
+    agent.start()
+    try:
+        assert agent.process.wait(processes.TIMEOUT_S) == 1
+        assert "constructor failed" in json.dumps(agent.read_log())
     finally:
         agent.kill()

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
 import gzip
 import logging
+import socket
 import ssl
 import tempfile
 from pathlib import Path
@@ -16,6 +18,7 @@ from gridquorum.local_io.http import create_local_application
 from gridquorum.local_io.messages import decode_message
 from gridquorum.network import http_connections
 from gridquorum.network.http_server import listen_http, load_tls_context
+from gridquorum.protocol.errors import ServiceError
 from tests.deployment.test_mqtt import write_certificate
 from tests.network.support import run_in_loop, wait_until
 
@@ -111,3 +114,22 @@ async def test_invalid_gzip_and_huge_names_get_a_short_refusal(caplog):
             assert response.status == 400
             assert len(await response.read()) < 200
     assert [record for record in caplog.records if record.levelno > logging.INFO] == []
+
+
+@run_in_loop
+async def test_address_that_the_machine_lacks_is_skipped_unless_it_is_the_only_one(monkeypatch):
+    def create_server(address, **options):
+        if address[0] == "::1":
+            raise OSError(errno.EADDRNOTAVAIL, "Cannot assign requested address")
+        return create_real_server(address, **options)
+
+    addresses = [(socket.AF_INET6, 0, 0, "", ("::1", 0)), (socket.AF_INET, 0, 0, "", ("127.0.0.1", 0))]
+    create_real_server = socket.create_server
+    monkeypatch.setattr(socket, "create_server", create_server)
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *_, **__: addresses)
+    async with listen_http(aiohttp.web.Application(), "secret", "localhost", 0, None, "port") as port:
+        assert port > 0
+    addresses.pop()
+    with pytest.raises(ServiceError, match="use a host that is this machine"):
+        async with listen_http(aiohttp.web.Application(), "secret", "localhost", 0, None, "port"):
+            pass

@@ -43,6 +43,7 @@ def run_serve(
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Serve the read API, Prometheus metrics and the dashboard, with what one member's key may read."""
+    from gridquorum.config.key_files import check_private_file
     from gridquorum.config.secret_files import ensure_token
     from gridquorum.gateway.server import TOKEN_FILE_NAME, Binding, run_gateway
     from gridquorum.network.addresses import is_loopback
@@ -52,11 +53,10 @@ def run_serve(
         raise InputError("--certificate and --private-key must be given together")
     if certificate_path is None and not is_loopback(host):
         raise InputError(f"--host {host} is not loopback, so the token needs TLS; give --certificate")
-    context = (
-        load_tls_context(certificate_path, private_key_path)
-        if certificate_path and private_key_path
-        else None
-    )
+    context = None
+    if certificate_path and private_key_path:
+        context = load_tls_context(certificate_path, private_key_path)
+        check_private_file(private_key_path)
     follower = create_follower(district_path, fingerprint, key_path, site_id)
     directory = district_path if district_path.is_dir() else district_path.parent
     token_path = token_path or directory / TOKEN_FILE_NAME

@@ -31,7 +31,7 @@ def run_init(config_path: ConfigPath) -> None:
     members = Members(credentials.genesis)
     if credentials.key.public_key not in members.client_keys:
         members = read_members(config_path, credentials)
-    setup = _load_setup(config_path, members)
+    setup = _load_setup(config_path, members, may_await_increase=False)
     initialize_site(setup)
     typer.echo(
         f"Initialized {setup.state_directory} for site {setup.specification.id}\n"
@@ -95,7 +95,7 @@ def run_savings(
     tariff = Tariff(
         _parse_price("--import-price", import_price), _parse_price("--export-price", export_price)
     )
-    days = list_savings(load_site_setup(config_path), tariff, tariff_path, day_count)
+    days = list_savings(load_site_setup(config_path, may_await_increase=True), tariff, tariff_path, day_count)
     if is_json:
         typer.echo(msgspec.json.encode(days))
         return
@@ -116,7 +116,9 @@ def run_savings(
         )
 
 
-def _load_setup(config_path: Path, members: "Members | None" = None) -> "SiteSetup":
+def _load_setup(
+    config_path: Path, members: "Members | None" = None, may_await_increase: bool = True
+) -> "SiteSetup":
     """Only a connection limit that differs from the stored card needs a validator."""
     from gridquorum.config.roster_file import write_roster_file
     from gridquorum.site.live.config import LimitMismatchError, load_site_setup
@@ -127,8 +129,10 @@ def _load_setup(config_path: Path, members: "Members | None" = None) -> "SiteSet
         try:
             members = read_members(config_path, load_credentials(config_path, None, None))
         except ServiceError as error:
+            if may_await_increase:
+                return load_site_setup(config_path, members, may_await_increase)
             raise InputError(f"{mismatch}. No validator could show an increase: {error}") from error
-    setup = load_site_setup(config_path, members)
+    setup = load_site_setup(config_path, members, may_await_increase)
     if setup.state_directory.exists():
         write_roster_file(setup.state_directory, members)
     return setup

@@ -22,20 +22,8 @@ class DiskThread:
         return await asyncio.shield(asyncio.wrap_future(self.start_operation(operation, *arguments)))
 
     async def wait_until_saved(self) -> None:
-        """Return after the callbacks of all earlier operations."""
+        """Return after all earlier operations."""
         await self.run_operation(lambda: None)
-
-    def call_when_saved(self, callback: Callable[[], None]) -> None:
-        """Call `callback` on the loop after all earlier operations. An error goes to the loop's handler."""
-
-        def finish(future: Future[None]) -> None:
-            future.result()
-            callback()
-
-        loop = asyncio.get_running_loop()
-        self.start_operation(lambda: None).add_done_callback(
-            lambda done: loop.call_soon_threadsafe(finish, done)
-        )
 
     def close(self) -> None:
         """Block until all operations have ended."""

@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from gridquorum.config.client_config import resolve_path
+from gridquorum.config.key_files import check_private_file
 from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.config import HttpConfig
 from gridquorum.local_io.messages import InputHandler
@@ -72,9 +73,9 @@ async def serve_application(
 ) -> None:
     context = None
     if config.certificate is not None and config.private_key is not None:
-        context = load_tls_context(
-            resolve_path(config_path, config.certificate), resolve_path(config_path, config.private_key)
-        )
+        key_path = resolve_path(config_path, config.private_key)
+        context = load_tls_context(resolve_path(config_path, config.certificate), key_path)
+        check_private_file(key_path)
     async with listen_http(application, token, config.host, config.port, context, "`http.port`"):
         notify_ready()
         await asyncio.Future()

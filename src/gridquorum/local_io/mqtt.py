@@ -4,12 +4,13 @@ import asyncio
 import logging
 import ssl
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from enum import Enum, auto
 from pathlib import Path
 from typing import Final, NamedTuple, TypeVar
 
 import msgspec
-from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.client import Client, ConnectFlags, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion, MQTTProtocolVersion
 from paho.mqtt.packettypes import PacketTypes
 from paho.mqtt.properties import Properties
@@ -19,13 +20,14 @@ from paho.mqtt.subscribeoptions import SubscribeOptions
 from gridquorum.config.client_config import resolve_path
 from gridquorum.config.secret_files import read_secret
 from gridquorum.local_io.config import MqttConfig
+from gridquorum.local_io.delivery_log import DeliveryLog
 from gridquorum.local_io.messages import InputHandler
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 
 RECONNECT_DELAY_S: Final = 1
-MAX_UNACKNOWLEDGED_COUNT: Final = 20
-# Only QoS 0 can reach it, since a broker limits its unacknowledged messages.
+MAX_UNACKNOWLEDGED_COUNT: Final = 64
+# It applies only to QoS 0, since a broker limits its unacknowledged messages.
 MAX_QUEUED_MESSAGE_COUNT: Final = 4096
 AT_LEAST_ONCE: Final = 1
 _UNLIMITED_SESSION_EXPIRY: Final = 0xFFFF_FFFF
@@ -42,6 +44,15 @@ class MqttInput(NamedTuple):
     accepts_repetition: Callable[[], bool] = lambda: False
     # Whether a message that is published with the retain flag is used when it is new.
     accepts_retained: bool = True
+    # Without a time of its own, an input that is delivered twice could undo a later one.
+    has_time: bool = True
+
+
+class _Event(Enum):
+    NEW_SESSION = auto()
+    RESUMED_SESSION = auto()
+    # The broker has answered a request, so all that it had sent by then has arrived.
+    ROUND_TRIP = auto()
 
 
 class MqttSession:
@@ -58,14 +69,20 @@ class MqttSession:
         public_key: PublicKey,
         inputs: Mapping[str, MqttInput],
         is_persistent: bool,
+        deliveries: DeliveryLog | None = None,
     ) -> None:
+        """A persistent session needs `deliveries` if an input has no time."""
+        self._deliveries = deliveries
         self._config, self._inputs, self._is_persistent = config, inputs, is_persistent
         self._name_by_topic = {f"{config.topic_prefix}/in/{name}": name for name in inputs}
-        self._messages: asyncio.Queue[MQTTMessage] = asyncio.Queue(MAX_QUEUED_MESSAGE_COUNT)
+        self._messages: asyncio.Queue[MQTTMessage | _Event] = asyncio.Queue()
+        self._has_message_since_round_trip = False
         self._outputs: Mapping[str, object] = {}
         # By name, what this connection has published; None until it has subscribed.
         self._published: dict[str, object] | None = None
         self._reported_errors: set[str] = set()
+        # Why inputs cannot arrive: the first error since the latest subscription.
+        self._error: str | None = None
         self._client = client = _create_client(config, config_path, public_key, is_persistent)
         client.will_set(self._get_output_topic("status"), _ABSENT_STATUS, AT_LEAST_ONCE, retain=True)
         loop = asyncio.get_running_loop()
@@ -73,7 +90,8 @@ class MqttSession:
         def call_soon(callback: Callable[[T], None], argument: T) -> None:
             loop.call_soon_threadsafe(callback, argument)
 
-        client.on_connect = lambda *arguments: call_soon(self._handle_connack, arguments[3])
+        client.on_connect = lambda *arguments: call_soon(self._handle_connack, arguments[2:4])
+        client.on_unsubscribe = lambda *_: call_soon(self._messages.put_nowait, _Event.ROUND_TRIP)
         client.on_subscribe = lambda *arguments: call_soon(self._handle_suback, arguments[3])
         client.on_message = lambda *arguments: call_soon(self._queue_message, arguments[2])
         client.on_disconnect = lambda *_: call_soon(self._handle_error, "the connection was closed")
@@ -110,11 +128,14 @@ class MqttSession:
                 self._published[name] = value
                 self._publish(name, value, is_retained=True)
 
-    def _handle_connack(self, reason: ReasonCode) -> None:
+    def _handle_connack(self, connack: tuple[ConnectFlags, ReasonCode]) -> None:
+        flags, reason = connack
         if reason.is_failure:
             hint = '; set `mqtt.protocol` = "3.1.1"' if reason == "Unsupported protocol version" else ""
             self._handle_error(f"it refused the connection: {reason}{hint}")
-        elif self._config.protocol == "5":
+            return
+        self._messages.put_nowait(_Event.RESUMED_SESSION if flags.session_present else _Event.NEW_SESSION)
+        if self._config.protocol == "5":
             # Without `retainAsPublished`, only a repetition has the retain flag.
             self._client.subscribe(
                 [
@@ -132,46 +153,81 @@ class MqttSession:
 
     def _handle_suback(self, reasons: list[ReasonCode]) -> None:
         _logger.info("connected to MQTT broker %s", self._config.host)
+        self._messages.put_nowait(_Event.ROUND_TRIP)
+        self._error = None
         for topic, reason in zip(self._name_by_topic, reasons, strict=False):
             if reason.is_failure:
+                self._error = f"it refused the subscription to {topic}"
                 _logger.warning("the broker refused the subscription to %s; check its access control", topic)
         # By now the client has resent its unacknowledged outputs, so none can replace a newer one.
         self._published, self._reported_errors = {}, set()
         self.set_outputs(self._outputs)
 
     def _handle_error(self, cause: str) -> None:
-        self._published = None
+        self._published, self._error = None, self._error or cause
         if cause not in self._reported_errors:
             self._reported_errors.add(cause)
             _logger.warning("MQTT broker %s: %s; retrying", self._config.host, cause)
 
     def _queue_message(self, message: MQTTMessage) -> None:
-        try:
+        if message.qos or self._messages.qsize() < MAX_QUEUED_MESSAGE_COUNT:
             self._messages.put_nowait(message)
-        except asyncio.QueueFull:
+        else:
             _logger.warning("dropped a message on %s, since inputs arrive too fast; use QoS 1", message.topic)
 
     async def _accept_inputs(self) -> None:
-        while message := await self._messages.get():
-            if name := self._name_by_topic.get(message.topic):
-                error = await self._accept_message(name, message)
-                self._publish("result", {"input": name, "error": error}, False)
-            self._client.ack(message.mid, message.qos)
-            # `get` does not yield while messages are queued, and a solve's rounds must go on.
-            await asyncio.sleep(0)
+        """All messages that have arrived are applied before any is awaited, so that they can share a sync."""
+        while item := await self._messages.get():
+            results: list[tuple[MQTTMessage, Awaitable[None] | str | None]] = []
+            while isinstance(item, MQTTMessage):
+                self._has_message_since_round_trip = True
+                results.append((item, self._apply_message(item)))
+                # A solve's rounds must go on.
+                await asyncio.sleep(0)
+                if self._messages.empty() or len(results) == MAX_UNACKNOWLEDGED_COUNT:
+                    break
+                item = self._messages.get_nowait()
+            await self._confirm_messages(results)
+            if isinstance(item, _Event) and self._deliveries is not None:
+                self._handle_event(item, self._deliveries)
 
-    async def _accept_message(self, name: str, message: MQTTMessage) -> str | None:
-        """Return the cause if the input is refused."""
-        if message.retain and not self._inputs[name].accepts_retained:
+    def _apply_message(self, message: MQTTMessage) -> Awaitable[None] | str | None:
+        """Return the cause if the input is refused, or else what its handler returns."""
+        if (name := self._name_by_topic.get(message.topic)) is None:
+            return None
+        mqtt_input = self._inputs[name]
+        if message.retain and not mqtt_input.accepts_retained:
             return f"a retained {name} is ignored; publish it without the retain flag"
-        if message.retain and not self._inputs[name].accepts_repetition():
+        if message.retain and not mqtt_input.accepts_repetition():
             return f"the broker repeated a retained {name}, which is ignored since it may be out of date"
+        may_be_repeated = message.qos and not message.retain and not mqtt_input.has_time
+        if may_be_repeated and self._deliveries is not None and not self._deliveries.try_add(message):
+            return f"the broker delivered this {name} a second time, and only the first delivery counts"
         try:
-            if saving := self._inputs[name].handle(f"topic {message.topic}", bytes(message.payload)):
-                await saving
+            return mqtt_input.handle(f"topic {message.topic}", bytes(message.payload))
         except InputError as error:
             return str(error)
-        return None
+
+    async def _confirm_messages(
+        self, results: list[tuple[MQTTMessage, Awaitable[None] | str | None]]
+    ) -> None:
+        errors = [await _get_error(result) for _, result in results]
+        if self._deliveries is not None:
+            await self._deliveries.save_digests()
+        for (message, _), error in zip(results, errors, strict=True):
+            if name := self._name_by_topic.get(message.topic):
+                self._publish("result", {"input": name, "error": error}, False)
+            self._client.ack(message.mid, message.qos)
+
+    def _handle_event(self, event: _Event, deliveries: DeliveryLog) -> None:
+        if event is not _Event.ROUND_TRIP:
+            deliveries.record_connection(has_session=event is _Event.RESUMED_SESSION)
+        elif deliveries.expects_repetitions and self._has_message_since_round_trip:
+            # The acknowledgements may release more of the broker's queue. This request changes nothing.
+            self._client.unsubscribe(self._get_output_topic("result"))
+        else:
+            deliveries.expects_repetitions = False
+        self._has_message_since_round_trip = False
 
     def _publish(self, name: str, value: object, is_retained: bool) -> None:
         self._client.publish(
@@ -180,6 +236,17 @@ class MqttSession:
 
     def _get_output_topic(self, name: str) -> str:
         return f"{self._config.topic_prefix}/out/{name}"
+
+
+async def _get_error(result: Awaitable[None] | str | None) -> str | None:
+    """Wait until an input is durable. Return the cause if it is refused."""
+    if result is None or isinstance(result, str):
+        return result
+    try:
+        await result
+    except InputError as error:
+        return str(error)
+    return None
 
 
 def _create_client(

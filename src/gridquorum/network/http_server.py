@@ -1,11 +1,12 @@
 """What the HTTP services share: bearer tokens, JSON answers and listening. A validator never imports this."""
 
 import asyncio
+import errno
 import hmac
 import logging
 import socket
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from typing import Final, cast
@@ -22,6 +23,7 @@ SHUTDOWN_TIMEOUT_S: Final = 1.0
 # A browser behind a proxy sends about 25, of at most 8 KB each.
 MAX_HEADER_COUNT: Final = 48
 BACKLOG_COUNT: Final = 1024
+_ABSENT_ADDRESS_ERRORS: Final = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
 _CLIENT_ERRORS: Final = (HttpProcessingError, web.RequestPayloadError, ConnectionError)
 
 _logger: Final = logging.getLogger(__name__)
@@ -51,6 +53,19 @@ def load_tls_context(certificate_path: Path, private_key_path: Path) -> ssl.SSLC
             f"cannot load the certificate and key, {certificate_path} and {private_key_path}: {error}"
         ) from error
     return context
+
+
+def _create_listeners(host: str, port: int) -> Iterator[socket.socket]:
+    """Skip the addresses that this machine lacks, such as ::1 where IPv6 is disabled, unless that is all."""
+    addresses = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+    absent_count = 0
+    for family, _, _, _, address in (unique_addresses := dict.fromkeys(addresses)):
+        try:
+            yield socket.create_server(address, family=family, backlog=BACKLOG_COUNT)
+        except OSError as error:
+            absent_count += 1
+            if error.errno not in _ABSENT_ADDRESS_ERRORS or absent_count == len(unique_addresses):
+                raise
 
 
 @asynccontextmanager
@@ -95,17 +110,11 @@ async def listen_http(
         connections = HttpConnections(cast(web.Server, runner.server), context)
         stack.callback(connections.close)
         try:
-            addresses = socket.getaddrinfo(
-                host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE
-            )
-            listeners = [
-                stack.enter_context(socket.create_server(address, family=family, backlog=BACKLOG_COUNT))
-                for family, _, _, _, address in dict.fromkeys(addresses)
-            ]
+            listeners = [stack.enter_context(listener) for listener in _create_listeners(host, port)]
         except OSError as error:
-            raise ServiceError(
-                f"cannot listen on {host} port {port} ({error.strerror}); change {port_setting}"
-            ) from error
+            is_host_wrong = isinstance(error, socket.gaierror) or error.errno in _ABSENT_ADDRESS_ERRORS
+            remedy = "use a host that is this machine" if is_host_wrong else f"change {port_setting}"
+            raise ServiceError(f"cannot listen on {host} port {port} ({error.strerror}); {remedy}") from error
         tasks = [asyncio.create_task(connections.accept_forever(listener)) for listener in listeners]
         try:
             yield listeners[0].getsockname()[1]

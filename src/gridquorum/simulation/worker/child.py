@@ -1,6 +1,5 @@
 """A forked process that cannot outlive its worker."""
 
-import ctypes
 import logging
 import multiprocessing
 import os
@@ -10,8 +9,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
+from gridquorum.common.runtime import set_parent_death_signal
+
 REPORTED_LOG_LINE_COUNT: Final = 30
-_PR_SET_PDEATHSIG: Final = 1
 
 
 class Child:
@@ -45,8 +45,7 @@ class Child:
 
 def end_with_parent(parent_pid: int) -> None:
     """Call in a new process. A stopped one cannot notice a closed connection, so the kernel has to end it."""
-    if ctypes.CDLL(None, use_errno=True).prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL), 0, 0, 0):
-        raise OSError(ctypes.get_errno(), "prctl(PR_SET_PDEATHSIG) failed")
+    set_parent_death_signal()
     if os.getppid() != parent_pid:
         os._exit(0)
 

@@ -1,8 +1,12 @@
 """A live site's config file."""
 
+import logging
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Final
 from zoneinfo import ZoneInfo
+
+from msgspec.structs import replace
 
 from gridquorum.config.cards import read_meter_card
 from gridquorum.config.client_config import ClientConfig, PathText, resolve_path
@@ -24,7 +28,9 @@ from gridquorum.site.inputs.device_file import (
     read_device_file,
 )
 from gridquorum.site.inputs.profile_format import ProfileFormat
-from gridquorum.site.specification import SiteSpecification
+from gridquorum.site.specification import ConnectionLimits, SiteSpecification
+
+_logger: Final = logging.getLogger(__name__)
 
 
 class FilesConfig(Table, frozen=True, kw_only=True):
@@ -62,6 +68,7 @@ class SiteSetup:
     device_names: list[str]
     timezone: ZoneInfo
     meter_keys: frozenset[PublicKey]
+    warnings: tuple[str, ...] = ()
 
     @property
     def genesis(self) -> Genesis:
@@ -75,8 +82,13 @@ class SiteSetup:
         return resolve_path(self.config_path, value)
 
 
-def load_site_setup(path: Path, members: Members | None = None) -> SiteSetup:
-    """By default the members are those that `site init` stored, so the agent starts without a validator."""
+def load_site_setup(
+    path: Path, members: Members | None = None, may_await_increase: bool = False
+) -> SiteSetup:
+    """By default the members are those that `site init` stored, so the agent starts without a validator.
+
+    With `may_await_increase`, a connection limit above the card's is lowered to that, with a warning.
+    """
     config = read_toml(path, SiteConfig)
     genesis, key = config.load_credentials(path, KeyRole.BIDDING)
     members = members or read_roster_file(resolve_path(path, config.state_directory), genesis)
@@ -89,14 +101,45 @@ def load_site_setup(path: Path, members: Members | None = None) -> SiteSetup:
     devices_path = resolve_path(path, config.devices)
     specification = read_device_file(devices_path)
     check_private_file(devices_path)
-    _check_against_card(devices_path, specification, members.sites[index])
+    card, warnings = members.sites[index], []
+    if may_await_increase and (approved := _apply_card_limits(specification, card)) != specification:
+        specification = approved
+        warnings.append(
+            f"{devices_path}: a connection limit is above that of the site's card, so the card's applies; "
+            "restart the agent once `member propose raise-limit` is approved and a validator is reachable"
+        )
+        _logger.warning("%s", warnings[-1])
+    _check_against_card(devices_path, specification, card)
     if config.optimizer is not None and specification.devices:
         raise InputError(f"{devices_path}: remove the devices, since `optimizer` plans the whole site")
-    meter_keys = {members.sites[index].meter.key}
+    meter_keys = {card.meter.key}
     if config.meter_card is not None:
         meter_keys.add(read_meter_card(resolve_path(path, config.meter_card)).key)
     names, timezone = list_device_names(devices_path, specification), load_timezone(path, config.timezone)
-    return SiteSetup(path, config, members, index, key, specification, names, timezone, frozenset(meter_keys))
+    return SiteSetup(
+        path,
+        config,
+        members,
+        index,
+        key,
+        specification,
+        names,
+        timezone,
+        frozenset(meter_keys),
+        tuple(warnings),
+    )
+
+
+def _apply_card_limits(site: SiteSpecification, card: SiteCard) -> SiteSpecification:
+    """Lower each connection limit that exceeds the card's."""
+    electricity, heat = (
+        ConnectionLimits(
+            limits.max_draw_kw if limits.upper_w <= bounds.max_draw_w else bounds.max_draw_w / 1000,
+            limits.max_supply_kw if -limits.lower_w <= bounds.max_supply_w else bounds.max_supply_w / 1000,
+        )
+        for limits, bounds in zip(site.limits, card.bounds, strict=True)
+    )
+    return replace(site, electricity=electricity, heat=heat)
 
 
 def _check_against_card(path: Path, site: SiteSpecification, card: SiteCard) -> None:

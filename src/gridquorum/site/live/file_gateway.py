@@ -1,14 +1,14 @@
 """Exchanges inputs and outputs as files in one directory."""
 
 import asyncio
-import contextlib
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
-from gridquorum.config.durable_files import replace_file
+from gridquorum.config.durable_files import replace_file, sync_directory
 from gridquorum.protocol.errors import InputError
+from gridquorum.site.live.inbox import Inbox, InboxFile
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind
 from gridquorum.site.live.site import LiveSite
 
@@ -16,16 +16,15 @@ POLL_S: Final = 1.0
 # Set-points reveal the devices, so only the agent's group may read them.
 OUTPUT_MODE: Final = 0o640
 DIRECTORY_MODE: Final = 0o770
-_UNFINISHED_SUFFIXES: Final = (".tmp", ".part", "~")
 
 
 class FileGateway:
     def __init__(self, site: LiveSite, directory: Path) -> None:
         self._site, self._directory = site, directory
-        self._inbox, self._refused = directory / "inbox", directory / "refused"
-        for path in (directory, self._inbox, self._refused):
+        self._inbox_directory, self._refused = directory / "inbox", directory / "refused"
+        for path in (directory, self._inbox_directory, self._refused):
             path.mkdir(DIRECTORY_MODE, parents=True, exist_ok=True)
-        self._versions: dict[Path, tuple[int, int]] = {}
+        self._inbox = Inbox(self._inbox_directory)
 
     async def poll_inbox(self) -> None:
         while True:
@@ -45,39 +44,45 @@ class FileGateway:
                     await asyncio.to_thread(replace_file, path, data, OUTPUT_MODE)
 
     async def scan_inbox(self) -> None:
-        """Take the files that have not changed since the previous scan, oldest first."""
-        previous, self._versions = self._versions, {}
-        for path in self._inbox.glob("[!.]*"):
-            with contextlib.suppress(FileNotFoundError):
-                if path.is_file() and not path.name.endswith(_UNFINISHED_SUFFIXES):
-                    self._versions[path] = (path.stat().st_mtime_ns, path.stat().st_size)
-        for version, path in sorted((version, path) for path, version in self._versions.items()):
-            if previous.get(path) == version:
-                with contextlib.suppress(FileNotFoundError):
-                    await self._take_file(path, version[0])
+        """Apply the finished files in the order of their arrival, and remove them once all are saved."""
+        results = []
+        for file in self._inbox.scan_files():
+            try:
+                if not self._apply_file(file):
+                    break
+                results.append((file, ""))
+            except InputError as error:
+                results.append((file, str(error)))
+            # A solve's rounds must go on.
+            await asyncio.sleep(0)
+        if results:
+            await self._site.wait_until_saved()
+            await asyncio.to_thread(self._remove_files, results)
 
-    async def _take_file(self, path: Path, modified_ns: int) -> None:
-        kind = next((kind for kind in InputKind if path.name.lower().startswith(kind)), None)
+    def _apply_file(self, file: InboxFile) -> bool:
+        """Return False if the file has changed since the scan."""
+        if (kind := _get_kind(file)) is None:
+            raise InputError(f"{file.source}: the name must begin with one of {', '.join(InputKind)}")
         try:
-            if kind is None:
-                raise InputError(f"{path}: the name must begin with one of {', '.join(InputKind)}")
-            await self._site.save_input(kind, str(path), _read_input(path))
+            data = file.read_data(MAX_INPUT_BYTES + 1)
         except InputError as error:
+            self._site.record_refusal(kind, error)
+            raise
+        if data is not None:
+            self._site.accept_input(kind, file.source, data)
+        return data is not None
+
+    def _remove_files(self, results: list[tuple[InboxFile, str]]) -> None:
+        """Each file comes with its error, which is empty if it was accepted."""
+        for file, error in results:
             # One name per kind, so that a faulty sender cannot fill the disk.
-            path.replace(self._refused / (kind or "unknown"))
-            replace_file(
-                self._refused / f"{kind or 'unknown'}.error",
-                f"{error}\n".encode(errors="replace"),
-                OUTPUT_MODE,
-            )
-        else:
-            if path.stat().st_mtime_ns == modified_ns:  # Else the sender has replaced it meanwhile.
-                path.unlink()
+            name = _get_kind(file) or "unknown"
+            if error:
+                replace_file(self._refused / f"{name}.error", f"{error}\n".encode(), OUTPUT_MODE)
+            file.remove(self._refused / name if error else None)
+        # A file that a power cut brought back could undo a later input.
+        sync_directory(self._inbox_directory)
 
 
-def _read_input(path: Path) -> bytes:
-    try:
-        with path.open("rb") as file:
-            return file.read(MAX_INPUT_BYTES + 1)
-    except PermissionError as error:
-        raise InputError(f"{path}: the agent's user may not read the file") from error
+def _get_kind(file: InboxFile) -> InputKind | None:
+    return next((kind for kind in InputKind if file.path.name.lower().startswith(kind)), None)

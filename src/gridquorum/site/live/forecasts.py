@@ -1,7 +1,10 @@
 """Keeps the last good forecast, on disk as well."""
 
 import logging
+import operator
 import tempfile
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -13,12 +16,13 @@ from gridquorum.config.versioned_files import encode_versioned_file, read_versio
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, FloatArray
 from gridquorum.site.control.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
+from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
 from gridquorum.site.inputs.profiles import Column, Profiles, read_profiles
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner
-from gridquorum.site.specification import Grid, SiteSpecification, ThermalZone
+from gridquorum.site.specification import Device, Grid, SiteSpecification, ThermalZone
 
 MAX_STORED_INTERVAL_COUNT: Final = 14 * HORIZON
 # A smaller change in the next interval, per a column's largest magnitude, waits for the next roll.
@@ -51,23 +55,47 @@ class RepeatingForecast(Forecast):
 
 
 class ForecastStore:
-    def __init__(self, setup: SiteSetup, interval: int) -> None:
-        self._setup = setup
+    def __init__(
+        self,
+        setup: SiteSetup,
+        interval: int,
+        start_write: Callable[[Callable[[], None]], object] = operator.call,
+    ) -> None:
+        """`start_write` runs a write, and may do so on another thread."""
+        self._setup, self._start_write = setup, start_write
         self._path = setup.state_directory / "forecast.json"
         self._column_names = list_column_names([setup.specification])
         grids = [device for device in setup.specification.devices if isinstance(device, Grid)]
         # Any change of a limit within the plan is material.
         self._limit_names = {name for grid in grids for name in (grid.max_import_kw, grid.max_export_kw)}
-        # None until there is one with every column that the devices use.
+        # None before the first. After an edit of the devices it can lack columns.
         self.forecast: Forecast | None = None
         self.end_interval: int | None = None
         if not self._column_names:
             self.forecast = Forecast(interval, {}, setup.timezone)
             self._check_devices(Profiles({}, {}, []), self.forecast)
         elif self._path.exists():
-            stored = read_versioned_file(self._path, _KIND).decode_content(_StoredForecast)
-            if self._column_names <= stored.columns.keys():
-                self._use(stored)
+            self._use(read_versioned_file(self._path, _KIND).decode_content(_StoredForecast))
+
+    @property
+    def missing_names(self) -> set[str]:
+        """The columns that the device file uses and the forecast lacks."""
+        return self._column_names.difference(self.forecast.columns if self.forecast else ())
+
+    def select_devices(self, record: SiteRecord) -> tuple[SiteSpecification, list[str]]:
+        """Return the devices that can be planned, and their names.
+
+        If the forecast lacks a device's column, its definition in `record` applies, or it is left out.
+        """
+        site, known_names = self._setup.specification, set(self.forecast.columns if self.forecast else ())
+        devices: dict[str, Device] = {}
+        for name, device in zip(self._setup.device_names, site.devices, strict=True):
+            for item in filter(
+                None, (device, record.devices[name].definition if name in record.devices else None)
+            ):
+                if list_column_names([msgspec.structs.replace(site, devices=(item,))]) <= known_names:
+                    devices.setdefault(name, item)
+        return msgspec.structs.replace(site, devices=tuple(devices.values())), list(devices)
 
     def accept(self, source: str, data: bytes, interval: int) -> bool:
         """Replace what `data` covers after `interval`, and its limits. Return whether that calls for a solve.
@@ -88,9 +116,9 @@ class ForecastStore:
             SitePlanner(self._setup.specification, new, interval + 1).compute_fallback(interval + 1)
         except ArithmeticError as error:
             raise InputError(f"{source}: no plan can be computed from these values ({error})") from error
-        old = self.forecast
-        columns, is_material = {}, old is None
+        columns, is_material = {}, bool(missing_names := self.missing_names)
         for name, values in new.columns.items():
+            old = None if name in missing_names else self.forecast
             current, upcoming = values[[0, 0]] if old is None else old.get_series(name, interval, 2)
             is_material |= bool(abs(values[0] - upcoming) > MATERIAL_CHANGE_FRACTION * np.abs(values).max())
             if old is not None and name in self._limit_names:
@@ -103,7 +131,9 @@ class ForecastStore:
                 is_material, current = is_material or bool(limit_kw < current), limit_kw
             columns[name] = [float(current), *values.tolist()]
         stored = _StoredForecast(interval, end_interval, columns)
-        replace_file(self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
+        self._start_write(
+            partial(replace_file, self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
+        )
         self._use(stored)
         return is_material
 
@@ -112,7 +142,9 @@ class ForecastStore:
 
         The last result has the file's values of the interval before `first_interval`, or NaN.
         """
-        setup, known_end = self._setup, max(self.end_interval or 0, first_interval)
+        setup, missing_names = self._setup, self.missing_names
+        stored_end = max(self.end_interval or 0, first_interval)
+        known_end = first_interval if missing_names else stored_end
         # A congestion request may concern only the interval in progress.
         may_end_now = known_end > first_interval and not self._limit_names.isdisjoint(self._column_names)
         profiles = read_profiles(
@@ -123,7 +155,10 @@ class ForecastStore:
             # Tomorrow's prices alone continue those of today.
             range(known_end, first_interval + (not may_end_now)),
         )
-        ends = [max(column.end_interval, known_end) for column in profiles.columns.values()]
+        ends = [
+            max(column.end_interval, first_interval if name in missing_names else stored_end)
+            for name, column in profiles.columns.items()
+        ]
         count = min(max([first_interval + HORIZON, *ends]) - first_interval, MAX_STORED_INTERVAL_COUNT)
         columns = {
             name: self._complete_column(name, column, count) for name, column in profiles.columns.items()
@@ -139,7 +174,7 @@ class ForecastStore:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
         values = np.full(HORIZON + count, np.nan)
         values[: len(column.values)] = column.values[: len(values)]
-        if self.forecast is not None and self.end_interval is not None:
+        if self.forecast is not None and self.end_interval is not None and name in self.forecast.columns:
             known = values[: max(self.end_interval - column.first_interval, HORIZON)]
             np.copyto(
                 known,

@@ -2,11 +2,15 @@
 
 import asyncio
 from functools import partial
+from typing import Final
 
 from gridquorum.local_io.config import MqttConfig
+from gridquorum.local_io.delivery_log import DeliveryLog
 from gridquorum.local_io.mqtt import MqttInput, MqttSession
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.site import LiveSite
+
+DELIVERY_FILE_NAME: Final = "mqtt-deliveries"
 
 
 class MqttGateway:
@@ -17,11 +21,13 @@ class MqttGateway:
                 partial(site.save_input, kind),
                 partial(site.accepts_old_input, kind),
                 kind is not InputKind.OVERRIDE,
+                has_time=kind in (InputKind.READING, InputKind.STATE),
             )
             for kind in InputKind
         }
+        deliveries = DeliveryLog(setup.state_directory / DELIVERY_FILE_NAME)
         self._session = MqttSession(
-            config, setup.config_path, setup.key.public_key, inputs, is_persistent=True
+            config, setup.config_path, setup.key.public_key, inputs, is_persistent=True, deliveries=deliveries
         )
 
     async def run(self) -> None:
@@ -33,5 +39,7 @@ class MqttGateway:
 
     def _collect_outputs(self) -> dict[str, object]:
         set_points = self._site.saved_set_points
-        outputs: dict[str, object] = {f"set-points/{name}": item for name, item in set_points.devices.items()}
+        # The broker would otherwise retain the set-points of a removed device.
+        outputs: dict[str, object] = {f"set-points/{name}": [] for name in self._site.removed_device_names}
+        outputs |= {f"set-points/{name}": item for name, item in set_points.devices.items()}
         return outputs | {"schedule": set_points.schedule, "status": self._site.get_status()}

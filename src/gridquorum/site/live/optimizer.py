@@ -4,8 +4,6 @@ Every array has the shape (2, 96): electricity and heat, for the 96 intervals fr
 interval's number is its Unix time divided by 900 s. Positive power is draw from the district.
 """
 
-import pkgutil
-import sys
 from collections.abc import Callable
 from functools import partial
 from typing import Protocol
@@ -13,11 +11,10 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.protocol.errors import ServiceError
 from gridquorum.protocol.units import HORIZON, MARKETS, PRICE_SCALE, VECTOR_SHAPE, FloatArray, Int64Array
 from gridquorum.site.devices.model import PlanContext
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import LocalPlan, LocalProblem, SitePlanner
 from gridquorum.site.problem import W_PER_KW, Remainder
 from gridquorum.site.solver.program import create_durations
@@ -51,23 +48,6 @@ class Optimizer(Protocol):
 
     def adopt_schedule(self, first_interval: int, power_kw: FloatArray) -> None:
         """Receive the site's verified row. The same row can arrive again after a restart."""
-
-
-def load_optimizer(setup: SiteSetup, name: str) -> Optimizer:
-    """`name` is "module:name" of a class or a function. The module may be beside the config file."""
-    sys.path.append(str(setup.config_path.parent.resolve()))
-    try:
-        create_optimizer = pkgutil.resolve_name(name)
-    except (ImportError, AttributeError, ValueError) as error:
-        raise InputError(f"{setup.config_path}, `optimizer`: cannot load {name!r}: {error}") from error
-    if not callable(create_optimizer):
-        raise InputError(f"{setup.config_path}, `optimizer`: {name!r} is not of the form module:name")
-    optimizer: Optimizer = create_optimizer()
-    # Otherwise the agent would stop only when it first needs the method, which may be during a solve.
-    for method in ("start_solve", "compute_fallback", "adopt_schedule"):
-        if not callable(getattr(optimizer, method, None)):
-            raise InputError(f"{setup.config_path}, `optimizer`: {name!r} has no method `{method}`")
-    return optimizer
 
 
 class OptimizerPlanner(SitePlanner):

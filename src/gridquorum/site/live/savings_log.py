@@ -1,5 +1,7 @@
 """Keeps one plan per day in a live site's state directory, and compares their costs on request."""
 
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -42,19 +44,27 @@ class DaySavings(msgspec.Struct, frozen=True):
     standalone_peak_kw: float
 
 
-def store_day_plan(setup: SiteSetup, planner: SitePlanner, verified: VerifiedRow) -> None:
+def prepare_day_write(
+    setup: SiteSetup, planner: SitePlanner, verified: VerifiedRow
+) -> Callable[[], None] | None:
+    """Return a function that stores the plan of `verified`, if that is a day's first."""
     paths = _list_paths(setup)
-    if plan := create_day_plan(setup.genesis, planner, verified, int(paths[-1].stem) if paths else None):
-        forecast, path = planner.forecast, _get_directory(setup) / f"{plan.first_interval:010}.json"
-        columns = {
-            key: forecast.get_series(key, plan.first_interval, HORIZON).tolist() for key in forecast.columns
-        }
-        path.parent.mkdir(exist_ok=True)
-        replace_file(
-            path, encode_versioned_file(_KIND, _StoredDay(plan, setup.specification, columns)), PRIVATE_MODE
-        )
-        for old_path in paths[:-MAX_STORED_DAY_COUNT]:
-            old_path.unlink()
+    plan = create_day_plan(setup.genesis, planner, verified, int(paths[-1].stem) if paths else None)
+    if plan is None:
+        return None
+    forecast, path = planner.forecast, _get_directory(setup) / f"{plan.first_interval:010}.json"
+    columns = {
+        key: forecast.get_series(key, plan.first_interval, HORIZON).tolist() for key in forecast.columns
+    }
+    data = encode_versioned_file(_KIND, _StoredDay(plan, planner.specification, columns))
+    return partial(_write_day, path, data, paths[:-MAX_STORED_DAY_COUNT])
+
+
+def _write_day(path: Path, data: bytes, old_paths: list[Path]) -> None:
+    path.parent.mkdir(exist_ok=True)
+    replace_file(path, data, PRIVATE_MODE)
+    for old_path in old_paths:
+        old_path.unlink(missing_ok=True)
 
 
 def list_savings(

@@ -69,6 +69,7 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
         serve_status(site.setup.state_directory, site.get_status),
         site.keep_time(),
         site.submit_readings(),
+        site.read_ledger(),
         site.deviations.run(monitor.verifier, monitor),
     ]
     if files:

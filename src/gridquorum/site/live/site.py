@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+from collections.abc import Callable, Coroutine
 from functools import partial
-from typing import Final
+from typing import Any, Final
 
 from gridquorum.client import DistrictMonitor, VerifiedRow, Verifier
 from gridquorum.config.times import format_time
-from gridquorum.health.problems import format_problems
+from gridquorum.health.problems import Problem, ProblemLog, format_problems
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.reading_queue import ReadingQueue
@@ -19,15 +20,19 @@ from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
-from gridquorum.site.control.records import prepare_record_write, read_site_record
+from gridquorum.site.control.records import SiteRecord, read_site_record
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.deviation_monitor import DeviationMonitor
 from gridquorum.site.live.forecasts import ForecastStore
+from gridquorum.site.live.ledger_reads import LedgerReads
 from gridquorum.site.live.messages import MAX_INPUT_BYTES, InputKind, Status
-from gridquorum.site.live.optimizer import OptimizerPlanner, load_optimizer
+from gridquorum.site.live.optimizer import OptimizerPlanner
+from gridquorum.site.live.optimizer_process import OptimizerProcess
 from gridquorum.site.live.optimizer_thread import OptimizerThread
-from gridquorum.site.live.savings_log import store_day_plan
+from gridquorum.site.live.savings_log import prepare_day_write
 from gridquorum.site.live.signed_readings import parse_readings
+from gridquorum.site.live.state_saver import StateSaver
 from gridquorum.site.planner import SitePlanner
 
 TICK_S: Final = 0.5
@@ -43,31 +48,53 @@ class LiveSite:
     ) -> None:
         self.setup = setup
         self._monitor = monitor
-        # Gateways serve only the saved ones, which a restart cannot change.
-        self.set_points = self.saved_set_points = SetPoints(setup.specification.id, {}, [])
         self._disk = DiskThread()
+        self._saver = StateSaver(
+            setup.state_directory, self._disk, self._capture_state, self._publish_set_points
+        )
         self._solve_store, self._clock = solve_store, clock
-        self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS)
+        self._record = read_site_record(setup.state_directory)
+        self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS, self._disk.start_operation)
+        self._join_height = setup.members.join_heights.get(setup.index, 0)
+        self._ledger_reads = LedgerReads(setup.members, self._join_height)
+        # A gateway adds the function that lists its problems.
+        self.problem_sources: list[Callable[[], list[Problem]]] = []
         self.deviations = DeviationMonitor(setup)
         self._shedding_warnings: list[str] = []
         self._readings = ReadingQueue(setup.state_directory, self._disk)
         self._optimizer: OptimizerThread | None = None
+        self._optimizer_process: OptimizerProcess | None = None
         if name := setup.config.optimizer:
-            self._optimizer = OptimizerThread(partial(load_optimizer, setup, name), self._resume_planning)
+            self._optimizer_process = process = OptimizerProcess()
+            load_optimizer = partial(process.load_optimizer, setup.config_path, name)
+            self._optimizer = OptimizerThread(load_optimizer, self._resume_planning)
         self._controller: Controller | None = None
         self._agent: SiteAgent | None = None
         self._has_agent = asyncio.Event()
         self._input_errors: dict[InputKind, str] = {}
+        # None after a change, until they are next needed.
+        self._set_points: SetPoints | None = None
         # The times for which the set-points are valid.
         self._valid_times_ms = range(0)
         self._logged_local_interval = 0
         self._listeners: list[asyncio.Event] = []
         self._status: Status | None = None
         self._start_planning()
+        # Gateways serve only those that a restart cannot change. The stored record gives the first ones.
+        self.saved_set_points = self.set_points
+
+    @property
+    def set_points(self) -> SetPoints:
+        """They reflect every input so far, whether or not it is saved."""
         if self._controller is None:
-            has_gateway = setup.config.files or setup.config.http or setup.config.mqtt
-            hint = "" if has_gateway else "; to receive it, add [files], [http] or [mqtt] to the config"
-            _logger.warning("waiting for the first forecast%s", hint)
+            return SetPoints(self.setup.specification.id, {}, [])
+        if self._set_points is None:
+            self._set_points = self._compute_set_points(self._controller)
+        return self._set_points
+
+    @property
+    def removed_device_names(self) -> list[str]:
+        return self._record.removed_names
 
     def subscribe(self) -> asyncio.Event:
         """Return an event that is set now, and whenever the set-points or the status change."""
@@ -75,10 +102,14 @@ class LiveSite:
         event.set()
         return event
 
-    async def save_input(self, kind: InputKind, source: str, data: bytes) -> None:
-        """Return once the input is durable and in force."""
+    def save_input(self, kind: InputKind, source: str, data: bytes) -> Coroutine[Any, Any, None]:
+        """Apply the input at once. Await the result to know that it is durable and in force."""
         self.accept_input(kind, source, data)
-        await self._disk.wait_until_saved()
+        return self.wait_until_saved()
+
+    async def wait_until_saved(self) -> None:
+        """Return once every accepted input is durable and in force."""
+        await self._saver.wait_until_saved()
 
     def accept_input(self, kind: InputKind, source: str, data: bytes) -> None:
         """Apply the input, and start saving it. After an InputError nothing has changed."""
@@ -87,11 +118,14 @@ class LiveSite:
                 raise InputError(f"{source}: the input exceeds {MAX_INPUT_BYTES >> 20} MiB")
             self._apply_input(kind, source, data, self._advance_time())
         except InputError as error:
-            _logger.warning("refused a %s: %s", kind, error, extra={"input": kind})
-            self._input_errors[kind] = str(error)
+            self.record_refusal(kind, error)
             raise
         self._input_errors.pop(kind, None)
         self._advance_time()
+
+    def record_refusal(self, kind: InputKind, error: InputError) -> None:
+        _logger.warning("refused a %s: %s", kind, error, extra={"input": kind})
+        self._input_errors[kind] = str(error)
 
     def accepts_old_input(self, kind: InputKind) -> bool:
         """Whether an input of unknown age cannot undo a newer one. Readings and states have their time."""
@@ -114,13 +148,22 @@ class LiveSite:
             forecast_expires=None if forecast_end is None else format_time(forecast_end * INTERVAL_MS),
             queued_reading_count=len(self._readings),
             input_errors=dict(self._input_errors),
-            warnings=plan_warnings + self._shedding_warnings + self.deviations.warnings,
-            problems=format_problems(self._monitor.list_problems() if self._monitor else ()),
+            warnings=[
+                *self.setup.warnings,
+                *plan_warnings,
+                *self._shedding_warnings,
+                *self.deviations.warnings,
+            ],
+            problems=format_problems(
+                [*(self._monitor.list_problems() if self._monitor else ()), *self._list_problems()]
+            ),
         )
 
     async def keep_time(self) -> None:
+        problem_log = ProblemLog(_logger)
         while True:
             time_ms = self._advance_time()
+            problem_log.log_changes(self._list_problems())
             if (status := self.get_status()) != self._status:
                 if status.is_connected != (self._status is not None and self._status.is_connected):
                     _logger.info(
@@ -136,10 +179,25 @@ class LiveSite:
         if self._agent is not None:
             await self._readings.submit_forever(self._agent.client)
 
+    async def read_ledger(self) -> None:
+        await self._has_agent.wait()
+        if self._agent is not None:
+            await self._ledger_reads.run(self._agent, self.subscribe())
+
     def close(self) -> None:
         if self._agent is not None:
             self._agent.close()
+        if self._optimizer_process is not None:
+            self._optimizer_process.close()
+        self._saver.close()
         self._disk.close()
+
+    def _list_problems(self) -> list[Problem]:
+        """Return those of this site. The monitor has those of the district and the clock."""
+        return [
+            *self._ledger_reads.problems,
+            *(item for source in self.problem_sources for item in source()),
+        ]
 
     def _apply_input(self, kind: InputKind, source: str, data: bytes, time_ms: int) -> None:
         if kind is InputKind.READING:
@@ -147,11 +205,14 @@ class LiveSite:
             self._readings.check_capacity(source, len(readings))
             self._readings.add_readings(readings)
         elif kind is InputKind.FORECAST:
+            had_all_columns = not self._forecasts.missing_names
             is_material = self._forecasts.accept(source, data, time_ms // INTERVAL_MS)
             if self._controller is None:
                 self._start_planning()
             elif self._forecasts.forecast is not None:
                 self._controller.set_forecast(self._forecasts.forecast, is_material)
+                if not had_all_columns:
+                    self._controller.set_devices(self.setup.specification, self.setup.device_names)
         elif self._controller is None:
             raise InputError(f"{source}: the site has no plan before its first forecast; send that first")
         elif kind is InputKind.STATE:
@@ -160,28 +221,38 @@ class LiveSite:
             self._controller.apply_override(source, decode_message(source, data, Override), time_ms)
 
     def _start_planning(self) -> None:
-        if (forecast := self._forecasts.forecast) is None:
+        setup, record, interval = self.setup, self._record, self._clock.get_time_ms() // INTERVAL_MS
+        if self._forecasts.forecast is None and record.interval is None:
             return
-        setup, interval = self.setup, self._clock.get_time_ms() // INTERVAL_MS
-        planner = SitePlanner(setup.specification, forecast, interval)
+        forecast = self._forecasts.forecast or Forecast(interval, {}, setup.timezone)
+        specification, device_names = self._forecasts.select_devices(record)
+        planner = SitePlanner(specification, forecast, interval)
         if self._optimizer is not None:
-            planner = OptimizerPlanner(setup.specification, forecast, interval, self._optimizer)
+            planner = OptimizerPlanner(specification, forecast, interval, self._optimizer)
         planner.account_unit_value = setup.genesis.parameters.account_unit.value
-        record = read_site_record(setup.state_directory)
-        self._controller = controller = Controller(planner, setup.device_names, record, interval)
-        controller.on_change = partial(self._save_change, controller)
-        join_height = setup.members.join_heights.get(setup.index, 0)
+        self._controller = controller = Controller(planner, device_names, record, interval)
+        controller.on_change = self._save_change
         core = AgentCore(
-            setup.genesis, setup.index, setup.key, controller, self._solve_store, self._clock, join_height
+            setup.genesis,
+            setup.index,
+            setup.key,
+            controller,
+            self._solve_store,
+            self._clock,
+            self._join_height,
         )
+        core.record_site_count(len(setup.members.sites))
         verifier = self._monitor.verifier if self._monitor else Verifier(setup.genesis)
-        self._agent = SiteAgent(core, verifier, on_adoption=partial(self._record_adoption, planner))
+        on_adoption = partial(self._record_adoption, planner)
+        self._agent = SiteAgent(core, verifier, on_adoption=on_adoption, may_have_signed=True)
         self._has_agent.set()
-        self._save_change(controller)
+        self._save_change()
 
     def _record_adoption(self, planner: SitePlanner, verified: VerifiedRow) -> None:
-        self._disk.call_when_saved(partial(_log_adoption, verified))
-        store_day_plan(self.setup, planner, verified)
+        self._saver.call_when_saved(partial(_log_adoption, verified))
+        if write_day := prepare_day_write(self.setup, planner, verified):
+            self._disk.start_operation(write_day)
+            self._save_change()  # A failure of that write then ends the agent.
 
     def _resume_planning(self) -> None:
         if self._agent is not None:
@@ -191,24 +262,28 @@ class LiveSite:
         if self._agent is not None:
             self._agent.poll()
         time_ms = self._clock.get_time_ms()
-        if self._controller is not None and time_ms not in self._valid_times_ms:
-            self._save_change(self._controller)
+        if self._set_points is not None and time_ms not in self._valid_times_ms:
+            self._save_change()
         return time_ms
 
-    def _save_change(self, controller: Controller) -> None:
+    def _save_change(self) -> None:
+        self._set_points = None
+        self._saver.request_save()
+
+    def _capture_state(self) -> tuple[SiteRecord, SetPoints]:
         # Local control plans when its set-points are needed, and the record must have that plan.
-        self._refresh_set_points(controller)
-        write_record = prepare_record_write(self.setup.state_directory, controller.update_record())
-        self._disk.start_operation(write_record)
-        self._disk.call_when_saved(partial(self._publish_set_points, self.set_points))
+        set_points = self.set_points
+        return self._controller.update_record() if self._controller else self._record, set_points
 
     def _publish_set_points(self, set_points: SetPoints) -> None:
         self.saved_set_points = set_points
         self._notify_listeners()
 
-    def _refresh_set_points(self, controller: Controller) -> None:
+    def _compute_set_points(self, controller: Controller) -> SetPoints:
         time_ms, interval = self._clock.get_time_ms(), controller.interval
-        self.set_points = controller.compute_set_points(time_ms)
+        # If the clock has left the controller's interval since the latest poll, the next one sees that.
+        time_ms = min(max(time_ms, interval * INTERVAL_MS), (interval + 1) * INTERVAL_MS - 1)
+        set_points = controller.compute_set_points(time_ms)
         previous_warnings, self._shedding_warnings = self._shedding_warnings, controller.describe_shedding()
         for warning in self._shedding_warnings:
             if warning not in previous_warnings:
@@ -219,6 +294,7 @@ class LiveSite:
             _logger.warning(
                 "no schedule covers %s; local control applies", format_time(interval * INTERVAL_MS)
             )
+        return set_points
 
     def _notify_listeners(self) -> None:
         for event in self._listeners:

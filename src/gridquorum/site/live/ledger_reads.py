@@ -1,0 +1,75 @@
+"""Reads what the relays do not push to a site: the schedules that it has missed, and the number of sites."""
+
+import asyncio
+from contextlib import closing
+from typing import Final
+
+from gridquorum.client import Reader, ReadError
+from gridquorum.health.problems import Problem, ProblemCode
+from gridquorum.protocol.members import Members
+from gridquorum.site.agent import SiteAgent
+from gridquorum.site.agent_core import create_commitment
+from gridquorum.site.control.controller import Controller
+from gridquorum.site.cost_mask import MIN_MASKING_SITE_COUNT
+
+RETRY_DELAY_S: Final = 2.0
+
+
+async def fetch_missed_schedules(reader: Reader, controller: Controller, join_height: int) -> None:
+    """Go back from the latest schedule that the site has, to the one that binds the current interval."""
+    latest, min_height = (
+        controller.record.commitments[-1],
+        max(controller.record.complete_height, join_height),
+    )
+    missed, height = [], latest.height
+    while height - 1 > min_height:
+        result = await reader.read_own_row(height - 1)
+        schedule = result.proof.header.outcome.schedule
+        if result.value is None or schedule is None or schedule.height <= min_height:
+            break
+        missed.append(create_commitment(schedule, result.value[1], None))
+        if missed[-1].binding_interval <= controller.interval:
+            break
+        height = schedule.height
+    controller.insert_commitments(missed, latest.height)
+
+
+class LedgerReads:
+    def __init__(self, members: Members, join_height: int) -> None:
+        self._members, self._join_height = members, join_height
+        # While a schedule that the site may have missed cannot be read.
+        self.problems: list[Problem] = []
+
+    async def run(self, agent: SiteAgent, changed: asyncio.Event) -> None:
+        """`changed` must be set when the agent has a new header or row."""
+        while await changed.wait():
+            changed.clear()
+            with closing(Reader(agent.client.verifier, agent.core.key)) as reader:
+                reader.members = self._members
+                try:
+                    await self._read_schedules(reader, agent.core.controller)
+                    await self._read_site_count(reader, agent)
+                except ReadError:
+                    await asyncio.sleep(RETRY_DELAY_S)
+                    changed.set()
+                self._members = reader.members
+
+    async def _read_schedules(self, reader: Reader, controller: Controller) -> None:
+        try:
+            if controller.may_lack_schedule:
+                await fetch_missed_schedules(reader, controller, self._join_height)
+        except ReadError as error:
+            cause = f"a schedule that this site may have missed cannot be read ({error})"
+            self.problems = [Problem(ProblemCode.NO_QUORUM, cause)]
+            raise
+        self.problems = []
+
+    async def _read_site_count(self, reader: Reader, agent: SiteAgent) -> None:
+        core, header = agent.core, agent.client.header
+        if core.controller.record.site_count >= MIN_MASKING_SITE_COUNT:
+            return
+        if header is not None and reader.members.is_outdated(header.outcome.roster):
+            await reader.read_members()
+        if len(reader.members.sites) > core.controller.record.site_count:
+            core.record_site_count(len(reader.members.sites))
+            core.controller.on_change()
