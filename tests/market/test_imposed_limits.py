@@ -108,6 +108,23 @@ def test_demand_charge_is_below_the_infeasible_price():
     assert get_prices(district)[ELECTRICITY].max() == pytest.approx(60, rel=0.05)
 
 
+@pytest.mark.parametrize("own_kw", [400, -400])
+def test_correction_keeps_the_contract_of_a_grid_site_with_devices_of_its_own(own_kw):
+    device = create_load(own_kw) if own_kw > 0 else Pv(profile=1.0, peak_kw=-own_kw)
+    grid = create_grid_site(1000, 2000, device).devices[0]
+    line = CurtailableLoad(market="electricity", profile=1.0, scale_kw=190, min_fraction=0, cost_per_kwh=1.0)
+    sites = (
+        create_site("grid", grid, device, electricity=(2000, 2000)),
+        create_site("works", create_load(750 - own_kw), line, electricity=(2000, 0)),
+    )
+    district = start_district(sites, [create_step(200, 17, 13)])
+    for time_s in range(17 * 60, 18 * 60, 3):
+        district.run_until(time_s / 60)
+    district.run_until(31)
+    import_kw = own_kw - 4 * district.bills[1][1][0].metered_wh[ELECTRICITY] / 1000
+    assert 990 < import_kw <= 1000
+
+
 def test_roll_delay_does_not_delay_drift():
     sites = create_grid_site(2000, 500), create_site("works", create_load(500), electricity=(1500, 0))
     district = start_district(
@@ -161,3 +178,30 @@ def test_price_does_not_overshoot_where_every_site_is_at_a_bound(load_kw, new_lo
         district.run_until(minute)
     assert district.state.schedule.plan.power_w[2, HEAT] == pytest.approx(1000 * new_load_kw)
     assert get_prices(district)[HEAT] == pytest.approx(0.07, abs=0.005)
+
+
+@pytest.mark.parametrize(("delta_kw", "ramp_kw"), [(-150, 100), (-350, 60), (180, 50)])
+def test_planning_resumes_after_a_load_change_beyond_the_only_supplier_s_ramp(delta_kw, ramp_kw):
+    sites = create_heat_sites(create_boiler_site(600, ramp_kw=ramp_kw), 1, "load")
+    district = start_district(sites, columns={"load": [400] * HORIZON}, reading_period_ms=300_000)
+    district.run_until(5)
+    district.agents[1].planner.forecast.columns["load"][1:] += delta_kw
+    works = district.agents[1]
+    works.controller.set_forecast(copy.copy(works.planner.forecast), is_material=True)
+    outputs_kw = [400]
+    for interval in range(1, 10):
+        district.run_until(15 * interval + 1)
+        outputs_kw.append(-district.physics.compute_power_w()[2, HEAT] / 1000)
+    assert np.abs(np.diff(outputs_kw)).max() <= ramp_kw + 0.01
+    assert outputs_kw[-1] == pytest.approx(400 + delta_kw, rel=0.06)
+    assert district.state.schedule.plan.first_interval == district.time_ms // INTERVAL_MS + 1
+
+
+def test_ramp_from_local_control_does_not_block_the_first_schedule():
+    district = start_district(create_heat_sites(create_boiler_site(1000, ramp_kw=500), 800))
+    # As in a live agent, which runs its idle boiler under local control until a schedule binds.
+    boiler = district.agents[2]
+    boiler.planner.record_state(0, boiler.controller.interval, 0.0)
+    district.run_until(16)
+    assert list_final_failures(district) == []
+    assert district.physics.compute_power_w()[2, HEAT] == pytest.approx(-800_000, rel=0.06)

@@ -2,7 +2,8 @@
 
 Together with `AgentCore`, it keeps these rules:
 
-- It answers only the latest finalized request, and only after adopting the row in force.
+- It begins to answer only the latest finalized request, and only after adopting the row in force. A slow
+  optimizer's result is still signed if later rounds have opened meanwhile.
 - It syncs a solve's number before it signs that solve's first bid. After a restart it skips the rest of that
   solve. It also skips a solve in which the ledger has a bid that this run did not sign.
 - It signs no vector that fails the validators' convexity check.
@@ -64,6 +65,8 @@ class SiteAgent:
         self._loop = asyncio.get_running_loop()
         self._latest_row: VerifiedRow | None = None
         self._handled_row: VerifiedRow | None = None
+        # The request that the planner has no result for yet.
+        self._pending_request: VerifiedRequest | None = None
         self._logged_solve = 0
         self._is_recording = self._is_closed = False
         self._loop.call_soon(self._prepare_next_solve)
@@ -125,7 +128,7 @@ class SiteAgent:
         self._answer_request()
 
     def _answer_request(self) -> None:
-        if (request := self.client.request) is None or self._is_recording or self._is_closed:
+        if (request := self._choose_request()) is None or self._is_recording or self._is_closed:
             return
         solve = request.header.outcome.open_solve
         if solve is not None and solve.solve > self._logged_solve:
@@ -143,8 +146,18 @@ class SiteAgent:
         else:
             # Agents that share a process then run all their local steps before the first send wakes a relay.
             self._loop.call_soon(self._sign_answer, request)
-        with contextlib.suppress(PlanPendingError):
+        try:
             self.core.plan_answer(*request)
+        except PlanPendingError:
+            self._pending_request = request
+
+    def _choose_request(self) -> VerifiedRequest | None:
+        if (pending := self._pending_request) is not None and (header := self.client.header) is not None:
+            old, new = pending.header.outcome.open_solve, header.outcome.open_solve
+            if old is not None and new is not None and old.solve == new.solve:
+                return pending
+        self._pending_request = None
+        return self.client.request
 
     def _sign_answer(self, request: VerifiedRequest) -> None:
         with contextlib.suppress(PlanPendingError):
@@ -152,6 +165,10 @@ class SiteAgent:
                 self.submit_bid(entry, request)
             if (tariff := self.core.update_tariff()) is not None:
                 self.submit_entry(tariff)
+            if request is self._pending_request:
+                self._pending_request = None
+                if self.client.request is not request:
+                    self._answer_request()
 
     def _finish_record(self, recording: asyncio.Future[None]) -> None:
         recording.result()  # After an error `_is_recording` stays set, so no further bid is signed.

@@ -221,12 +221,10 @@ class AgentCore:
 
     def update_tariff(self) -> Entry | None:
         """Return a grid connection's tariff if the open solve has a new one. Call after `answer_request`."""
-        if self._history is None or self._history.solve == self._tariff_solve:
+        if self._unsigned_plan is None or self._unsigned_plan[0][0] == self._tariff_solve:
             return None
-        self._tariff_solve = self._history.solve
-        tariff = create_tariff(
-            self.planner, self.site, self._history.problem.first_interval, self.controller.interval
-        )
+        (self._tariff_solve, _), _, plan = self._unsigned_plan
+        tariff = create_tariff(self.planner, self.site, plan, self.controller.interval)
         if tariff is None or tariff == self._tariff:
             return None
         self._tariff = tariff
@@ -279,9 +277,17 @@ class AgentCore:
             if correction.is_single_interval:
                 row_w = np.zeros(VECTOR_SHAPE, np.int64) if scheduled_w is None else scheduled_w
                 remainder = remainder._replace(later_terms=(row_w, request.decode_prices(header.outcome)))
+        self.planner.is_schedule_outdated = self._is_schedule_outdated(solve, header)
         return self.planner.create_problem(
             solve.first_interval, shifted_mask, scheduled_w, limits_w, margins_w, remainder
         )
+
+    def _is_schedule_outdated(self, solve: OpenSolve, header: Header) -> bool:
+        """Whether no solve was published in the interval in which `solve` opened, nor in the one before."""
+        if self.row is None or (schedule := header.outcome.schedule) is None:
+            return True
+        solved_interval = self.row.first_interval - (schedule.corrected_interval != self.row.first_interval)
+        return solved_interval < solve.first_interval - 2
 
     def take_sequence(self) -> int:
         # Starting from the clock keeps the numbers increasing across restarts, without a disk write.

@@ -20,7 +20,7 @@ from gridquorum.site.problem import (
     Remainder,
     Rescheduling,
 )
-from gridquorum.site.specification import Grid, SiteSpecification
+from gridquorum.site.specification import Chp, Generator, Grid, SiteSpecification
 from gridquorum.site.timeline import DeviceTimeline
 
 __all__ = ["LocalPlan", "LocalProblem", "SitePlanner", "rotate_profile"]
@@ -55,6 +55,9 @@ class SitePlanner:
         self.forecast = forecast
         self.demand_cost_factor = 1.0
         self.account_unit_value = 1.0
+        # Set while no schedule has been published for a whole interval. A ramp from the set-points in force
+        # could then fail every solve, so a plan may begin beyond it. The set-points still keep the ramp.
+        self.is_schedule_outdated = False
         # If set, no interval from this one on is discarded, and states are projected at most one day past it.
         self.present_interval = sys.maxsize
         self._trading_limits_w: Int64Array | None = None
@@ -98,9 +101,16 @@ class SitePlanner:
         rescheduling = None
         if self._has_grid and shifted_mask is not None and scheduled_w is not None:
             rescheduling = Rescheduling(shifted_mask, scheduled_w)
-        if rescheduling is None and margins_w is None and remainder is None:
+        has_ramp = any(
+            isinstance(device, Generator | Chp) and device.ramp_kw is not None
+            for device in self.specification.devices
+        )
+        is_ramp_relaxed = self.is_schedule_outdated and has_ramp and remainder is None
+        if rescheduling is None and margins_w is None and remainder is None and not is_ramp_relaxed:
             return self._reuse_problem(first_interval)
-        return self._build_problem(first_interval, rescheduling, trading_limits_w, margins_w, remainder)
+        return self._build_problem(
+            first_interval, rescheduling, trading_limits_w, margins_w, remainder, is_ramp_relaxed
+        )
 
     def prepare_problem(self, first_interval: int) -> None:
         """Build a problem ahead of `create_problem`, which returns it if no input has changed by then."""
@@ -212,8 +222,10 @@ class SitePlanner:
         trading_limits_w: Int64Array | None = None,
         margins_w: Int64Array | None = None,
         remainder: Remainder | None = None,
+        is_ramp_relaxed: bool = False,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
+        context.is_ramp_relaxed = is_ramp_relaxed
         if margins_w is not None:
             context.grid_margins_kw = margins_w / W_PER_KW
         devices = self._list_devices(first_interval, None if remainder is None else remainder.fraction)
@@ -277,7 +289,11 @@ class SitePlanner:
             )
             if state is not None:
                 timeline.record_state(first_interval, state, 1 - fraction)
-            timeline.set_plan(first_interval, controls_kw, is_consistent=frozen == current)
+            is_beyond_ramp = plan.problem.is_ramp_relaxed and not frozen.outage_length
+            planned_kw = (
+                timeline.model.apply_ramp(current.state, controls_kw) if is_beyond_ramp else controls_kw
+            )
+            timeline.set_plan(first_interval, planned_kw, is_consistent=frozen == current)
         self.end_interval = first_interval + HORIZON
         history_start = min(first_interval, self.present_interval) - HISTORY_INTERVAL_COUNT
         if history_start > self.first_interval:

@@ -1,8 +1,10 @@
 """The utility's tariff, which a grid connection declares so that the ledger can return congestion rent.
 
-Uncongested prices equal it already, so it reveals nothing of the site's own costs.
+Uncongested prices equal it already, so it reveals nothing of the site's own costs. Its limits are those
+of the site's meter: the contract, less what the site's other devices are planned to use of it.
 """
 
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -10,22 +12,22 @@ import numpy as np
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.payments import Tariff
-from gridquorum.protocol.units import HORIZON, MAX_POWER_W, FloatArray, Int64Array
-from gridquorum.site.planner import SitePlanner
+from gridquorum.protocol.units import ELECTRICITY, HORIZON, MAX_POWER_W, FloatArray, Int64Array
+from gridquorum.site.planner import LocalPlan, SitePlanner
 from gridquorum.site.specification import Grid
 
 _MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 
 
-def create_tariff(
-    planner: SitePlanner, site: int, first_interval: int, current_interval: int
-) -> Tariff | None:
+def create_tariff(planner: SitePlanner, site: int, plan: LocalPlan, current_interval: int) -> Tariff | None:
     """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices."""
     grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
     if not grids:
         return None
+    first_interval = plan.problem.first_interval
     values = _stack_terms(planner, grids, first_interval, HORIZON)
     prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
+    limits_kw -= _compute_own_use_kw(planner, first_interval, plan.get_controls())
     micros = (
         np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
         * MICROS_PER_CURRENCY
@@ -33,8 +35,10 @@ def create_tariff(
     )
     current_limits_w = None
     if current_interval == first_interval - 1:
-        current_kw = _stack_terms(planner, grids, current_interval, 1)[:, 2:, 0].sum(0)
-        import_w, export_w = _convert_limits(current_kw).tolist()
+        current_kw = _stack_terms(planner, grids, current_interval, 1)[:, 2:].sum(0)
+        controls_kw = planner.list_controls(range(current_interval, first_interval))
+        current_kw -= _compute_own_use_kw(planner, current_interval, controls_kw)
+        import_w, export_w = _convert_limits(current_kw)[:, 0].tolist()
         current_limits_w = import_w, export_w
     return Tariff(
         site,
@@ -54,6 +58,19 @@ def _stack_terms(planner: SitePlanner, grids: list[Grid], first_interval: int, c
     return np.array(
         [[planner.forecast.get_series(item, first_interval, count) for item in items] for items in terms]
     )
+
+
+def _compute_own_use_kw(
+    planner: SitePlanner, first_interval: int, controls_kw: Sequence[FloatArray]
+) -> FloatArray:
+    """Return what the devices beside the grids use of the import and of the export limit, by interval."""
+    draw_kw = np.zeros(controls_kw[0].shape[1])
+    for timeline, device_kw in zip(planner.timelines, controls_kw, strict=True):
+        if not isinstance(timeline.model.device, Grid):
+            draw_kw += timeline.model.compute_draw_kw(planner.forecast, first_interval, device_kw)[
+                ELECTRICITY
+            ]
+    return np.stack((draw_kw, -draw_kw))
 
 
 def _convert_limits(limits_kw: FloatArray) -> Int64Array:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKETS
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKETS, FloatArray
 from gridquorum.site.devices.model import (
     Coupling,
     DeviceModel,
@@ -15,6 +15,9 @@ from gridquorum.site.devices.model import (
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term, Values, create_durations
 from gridquorum.site.specification import Chp, Generator
+
+# In units of account per kWh: above the usual gain from leaving a ramp, and below a scarcity price.
+RAMP_EXCESS_COST = 0.25
 
 
 class GeneratorModel(DeviceModel[Generator | Chp]):
@@ -53,6 +56,10 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
                 Term(output, -1 / np.roll(durations, 1), lag=1),
                 Term(change, -1.0),
             ]
+            if context.is_ramp_relaxed:
+                max_kw = create_first_interval_values(np.inf)
+                cost = RAMP_EXCESS_COST * context.account_unit_value
+                terms += [Term(builder.add_variable(0.0, max_kw, cost), sign) for sign in (-1.0, 1.0)]
             builder.add_row(terms, create_first_interval_values(state or 0.0))
         return [output]
 
@@ -67,6 +74,12 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
         """After an outage, the output cannot jump back to that of an earlier plan."""
         ramp_kw = self.device.ramp_kw
         return controls_kw if ramp_kw is None or state is None else [min(controls_kw[0], state + ramp_kw)]
+
+    def apply_ramp(self, state: State, controls_kw: FloatArray) -> FloatArray:
+        if self.device.ramp_kw is None or state is None:
+            return controls_kw
+        reach_kw = self.device.ramp_kw * np.arange(1.0, HORIZON + 1)
+        return controls_kw.clip(state - reach_kw, state + reach_kw)
 
     def _compute_output_range(self, context: PlanContext, last_output_kw: State) -> tuple[Values, Values]:
         """After an outage, the output returns to its range at the full ramp rate."""

@@ -49,6 +49,8 @@ class PlanContext:
     controls_kw: Sequence[float] = ()
     # What a grid keeps free of its export limit, and of its import limit, by interval.
     grid_margins_kw: FloatArray = field(default_factory=lambda: np.zeros((2, HORIZON)))
+    # Whether a generator's first value may be beyond its ramp.
+    is_ramp_relaxed: bool = False
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.
@@ -112,6 +114,10 @@ class DeviceModel(Generic[DeviceT]):
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
     ) -> list[float]:
         """Return `controls_kw` less what `state` rules out in the last `fraction` of the interval."""
+        return controls_kw
+
+    def apply_ramp(self, state: State, controls_kw: FloatArray) -> FloatArray:
+        """Return the set-points that approach a plan with a relaxed ramp from `state`, at the full rate."""
         return controls_kw
 
     def get_state_tolerance(self) -> float:
