@@ -260,6 +260,9 @@ def test_unreachable_port_and_duplicate_key_are_reported(district, root):
         wait_until(
             lambda: "the other one answers" in standby.get_status()["problems"].get("duplicate_key", "")
         )
+        for _ in range(20):
+            assert not standby.get_status()["is_voting"]
+            time.sleep(0.25)
         wait_until(lambda: first.get_status()["duplicated_validators"] == ["validator-3"])
         wait_until(lambda: ("duplicate_key", "validator-3") in district.list_exported_problems())
 

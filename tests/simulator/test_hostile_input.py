@@ -5,12 +5,14 @@ from contextlib import suppress
 from typing import get_args
 
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT
 from gridquorum.protocol.client_messages import ClientMessage, Query, Read, Submit, Subscribe
 from gridquorum.protocol.encoding import decode_union, encode
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.validator import messages
+from gridquorum.validator.hosting.health import HealthTracker
 from tests.simulator.adversaries.base import Adversary
 from tests.simulator.adversaries.flooder import Flooder
 from tests.simulator.adversaries.mutator import mutate_frame
@@ -98,3 +100,14 @@ def test_mutated_client_messages_raise_only_the_declared_error(create_cluster):
         cluster.scheduler.run_for(1)
     check_progress(cluster)
     assert any(header.outcome.rejections for header in cluster.ledger.headers.values())
+
+
+def test_one_peer_cannot_raise_the_duplicate_key_alarm(create_cluster):
+    cluster = create_cluster()
+    check_progress(cluster)
+    node = cluster.hosts[0].node
+    for witness_count in (1, 2):
+        peer = node.peers.by_index[witness_count]
+        peer.status = replace(peer.status, is_receiver_duplicated=True)
+        codes = [problem.code for problem in HealthTracker(node).list_problems(free_bytes=1 << 40)]
+        assert codes == ["duplicate_key"] * (witness_count > cluster.committee.max_faulty)

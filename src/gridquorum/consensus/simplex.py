@@ -171,8 +171,12 @@ class Simplex:
         return [parent for parent in (*candidates, self.finalized) if parent and self.can_extend(parent)]
 
     def can_vote(self, kind: VoteKind) -> bool:
-        vote = self.own_votes.get(kind)
-        return self.is_voting and (vote is None or vote.statement.view < self.view)
+        return self.is_voting and not self._has_voted(kind)
+
+    def nullify_below_floor(self) -> None:
+        """The caller has shown that no view from this one on can be finalized in this term."""
+        if not self._has_voted(VoteKind.NULLIFY):
+            self._sign_vote(VoteKind.NULLIFY, ZERO_DIGEST)
 
     def notarize(self, block: BlockId, parent: BlockId) -> None:
         """Vote for a valid block, which the caller has appended to the log (rule 2)."""
@@ -205,9 +209,16 @@ class Simplex:
 
     def _vote(self, kind: VoteKind, digest: Digest) -> None:
         if self.can_vote(kind):
-            statement = Statement(kind, self.committee.epoch, self.view, digest)
-            self.own_votes[kind] = self.committee.sign_vote(statement, self._index, self._key)
-            self._output.votes.append(self.own_votes[kind])
+            self._sign_vote(kind, digest)
+
+    def _sign_vote(self, kind: VoteKind, digest: Digest) -> None:
+        statement = Statement(kind, self.committee.epoch, self.view, digest)
+        self.own_votes[kind] = self.committee.sign_vote(statement, self._index, self._key)
+        self._output.votes.append(self.own_votes[kind])
+
+    def _has_voted(self, kind: VoteKind) -> bool:
+        vote = self.own_votes.get(kind)
+        return vote is not None and vote.statement.view >= self.view
 
     def _has_nullified_term(self) -> bool:
         vote = self.own_votes.get(VoteKind.NULLIFY)

@@ -114,7 +114,7 @@ class Heartbeat:
             self._chain.height,
             self._simplex.view,
             min(self._complaint_terms, default=None),
-            self._store.voting_floor or 0,
+            self._store.voting_floor,
             int(now_ms * 1000),
             self._peers.get_echo_us(peer, now_ms),
             self._clock.local.get_time_ms(),

@@ -47,8 +47,8 @@ class Status(Record, frozen=True, tag=11):
     view: Counter
     # The term whose leader the sender wants replaced.
     complaint_term: Counter | None
-    # The view from which the sender votes, if it has lost votes and rejoined.
-    voting_floor: Counter
+    # The view from which the sender votes, if it has lost votes and rejoined; None until it has rejoined.
+    voting_floor: Counter | None
     # The sender's monotonic clock, and the receiver's last such value plus the time that it was held.
     sent_us: Counter
     echo_us: Counter | None

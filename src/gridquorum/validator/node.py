@@ -46,6 +46,7 @@ from gridquorum.validator.timer import Timer
 from gridquorum.validator.upgrades.earlier_release import EarlierRelease
 from gridquorum.validator.vote_log import VoteLog
 from gridquorum.validator.vote_queue import VoteQueue
+from gridquorum.validator.voting.joint_recovery import JointRecovery
 from gridquorum.validator.voting.leader_monitor import LeaderMonitor
 from gridquorum.validator.voting.proposals import Proposer
 from gridquorum.validator.voting.recovery import Recovery, select_records
@@ -91,6 +92,7 @@ class Node:
         self.pacemaker = pacemaker = Pacemaker(committee.max_faulty)
         self.peers = peers = Peers(committee, index)
         self.recovery = Recovery(simplex, index, key, chain, store, nonce)
+        self.joint_recovery = JointRecovery(simplex, chain, peers, self.recovery)
         self.relay = Relay(index, signatures, limits)
         self.roster = chain.tip.state.roster
         self._authenticator = authenticator = BatchAuthenticator(
@@ -387,4 +389,6 @@ class Node:
         self._complaint_terms = self.leader_monitor.find_complaint_terms(
             self.voter.faulty_term, self.store.voting_floor, timer
         )
+        if self.joint_recovery.step():
+            self._complaint_terms = range(self.simplex.term, self.simplex.term + 1)
         self.simplex.set_complaint(self.index, self._complaint_terms)

@@ -97,7 +97,8 @@ class VoteChecker:
         is_recovered = vote in host.node.store.recovered_records
         # A backup can restore a vote that was logged before the wipe, but never sent.
         is_restored = is_recovered and host.disk.was_wiped(vote.signature)
-        if key[1] <= self._forgotten_terms.get(host.index, -1) and not is_restored:
+        is_forgotten = key[1] <= self._forgotten_terms.get(host.index, -1) and not is_restored
+        if is_forgotten and not (statement.kind == VoteKind.NULLIFY and self._may_end_term(host, view)):
             return "in a term whose votes it has lost"
         if not host.disk.is_durable(vote.signature):
             return "before its sync"
@@ -113,6 +114,17 @@ class VoteChecker:
             return None
         header, violation = self._casts.pop(vote.signature)
         return violation if header and host.disk.is_durable(encode(header)) else "without a durable block"
+
+    def _may_end_term(self, host, view):
+        """Whether too few are left to finalize `view` or a later one, or the owner has accepted that risk."""
+        term = self._committee.get_term(view)
+        nullifier_count = sum(
+            self._lowest_nullified_views.get((index, term), view + 1) <= view
+            for index in range(self._committee.size)
+            if index not in self._cluster.byzantine_indexes and self._forgotten_terms.get(index, -1) < term
+        )
+        is_unfinalizable = self._committee.size - nullifier_count < self._quorum
+        return is_unfinalizable or host.node.joint_recovery.is_loss_accepted
 
     def _find_block_violation(self, host, statement, block):
         context = block.header.context

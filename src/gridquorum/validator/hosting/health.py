@@ -129,6 +129,12 @@ class HealthTracker:
             missing_block_count=self._count_missing_blocks(),
         )
 
+    def count_duplicate_reports(self) -> int:
+        """Return how many peers say that this validator's key is in use in two processes."""
+        return sum(
+            item.is_receiver_duplicated for item in self._get_reports(includes_disconnected=True).values()
+        )
+
     def _get_reports(self, includes_disconnected: bool = False) -> dict[int, Status]:
         now_ms = self._node.clock.get_monotonic_ms()
         return {
@@ -147,9 +153,7 @@ class HealthTracker:
     def _diagnose_connections(self) -> list[Problem]:
         node, committee = self._node, self._node.committee
         card, reports = committee.cards[node.index], self._get_reports(includes_disconnected=True).values()
-        # A second process connects only to the validators with a lower index.
-        witness_count = max(min(node.index, committee.max_faulty + 1), 1)
-        if self.is_displaced or sum(report.is_receiver_duplicated for report in reports) >= witness_count:
+        if self.is_displaced or self.count_duplicate_reports() > committee.max_faulty:
             cause = "this validator's signing key is in use in two processes, whose votes can conflict"
             if self.is_displaced:
                 cause += f", and the other one answers at {card.host}:{card.port}"

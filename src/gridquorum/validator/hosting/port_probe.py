@@ -1,5 +1,8 @@
 """Dials the cards' addresses as a site would. Each pair of validators shares one connection, which the higher
-index opens, so nothing else shows whether the last validators' ports lead to them."""
+index opens, so nothing else shows whether the last validators' ports lead to them.
+
+Of two processes with one key, only the one at the card's address may vote.
+"""
 
 import asyncio
 from typing import Final
@@ -16,6 +19,7 @@ PROBE_LIMITS: Final = network.ConnectionLimits(
 )
 PROBE_TIMEOUT_S: Final = 3.0
 PROBE_SPACING_S: Final = 1.0
+SEAT_POLL_S: Final = 0.05
 # An address that has answered is probed again after this long, or after its validator has restarted.
 PROBE_INTERVAL_MS: Final = 60_000
 
@@ -25,7 +29,9 @@ class PortProbe:
 
     def __init__(self, node: Node, key: SigningKey, tracker: HealthTracker) -> None:
         self._node, self._key, self._tracker = node, key, tracker
-        self._has_accepted_own_probe = False
+        self._has_accepted_own_probe = self._is_own_address_confirmed = False
+        # Until the first probe, this process may be a copy of one that runs.
+        node.recovery.set_key_exclusive(False)
         # By validator: its instance at the latest successful probe, and the time of the next probe.
         self._successes: dict[int, tuple[int | None, float]] = {}
 
@@ -37,11 +43,14 @@ class PortProbe:
         """Run until cancelled."""
         node = self._node
         while True:
-            await asyncio.sleep(PROBE_SPACING_S)
             # A handshake would delay a round, and a validator without its seat is refused.
-            if node.dissemination.collection is None and node.recovery.has_seat:
-                peers = [peer for peer in node.peers.list_connected() if peer > node.index]
-                await asyncio.gather(self._probe_own_address(), *map(self._probe_peer, peers))
+            if node.recovery.has_seat:
+                if node.dissemination.collection is None:
+                    peers = [peer for peer in node.peers.list_connected() if peer > node.index]
+                    await asyncio.gather(self._probe_own_address(), *map(self._probe_peer, peers))
+                elif not node.recovery.may_rejoin or self._tracker.count_duplicate_reports():
+                    await self._probe_own_address()
+            await asyncio.sleep(PROBE_SPACING_S if node.recovery.has_seat else SEAT_POLL_S)
 
     async def fetch_rules_version(self, validator: int) -> int | None:
         """Return None unless it differs from this process's. A new key displaces no connection."""
@@ -75,12 +84,20 @@ class PortProbe:
 
     async def _probe_own_address(self) -> None:
         """A failure proves nothing, since many routers do not pass a machine its own public address."""
-        if self._is_due(self._node.index, None):
+        node, tracker, recovery = self._node, self._tracker, self._node.recovery
+        if self._is_due(node.index, None) or tracker.count_duplicate_reports():
             self._has_accepted_own_probe = False
-            is_answered = await self._try_connect(self._node.index)
-            self._tracker.is_displaced = is_answered and not self._has_accepted_own_probe
-            if not self._tracker.is_displaced:
-                self._record_success(self._node.index, None)
+            # The other process may only be paused or restarting, so a failure changes nothing.
+            if await self._try_connect(node.index):
+                self._is_own_address_confirmed = self._has_accepted_own_probe
+                tracker.is_displaced = not self._has_accepted_own_probe
+            if not tracker.is_displaced:
+                self._record_success(node.index, None)
+        is_reported = tracker.count_duplicate_reports() > node.committee.max_faulty
+        is_copy = tracker.is_displaced or (is_reported and not self._is_own_address_confirmed)
+        if is_copy and not recovery.has_lost_votes:
+            recovery.set_voting_floor(None)
+        recovery.set_key_exclusive(not is_copy)
 
     def _is_due(self, validator: int, instance: int | None) -> bool:
         probed_instance, next_ms = self._successes.get(validator, (None, 0.0))

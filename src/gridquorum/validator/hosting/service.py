@@ -37,6 +37,7 @@ from gridquorum.validator.hosting.upgrade_watcher import (
 from gridquorum.validator.upgrades.preparation import open_earlier_release
 
 SAFETY_STOP_NAME: Final = "safety-stop"
+ACCEPT_LOSS_NAME: Final = "accept-loss"
 HEALTH_POLL_S: Final = 1.0
 
 _FULL_DISK_REMEDY: Final = (
@@ -157,6 +158,13 @@ class ValidatorService:
             host, port = self.setup.config.listen_host or "*", self.setup.card.port
             raise ServiceError(f"cannot listen on {host} port {port}: {remedy}") from error
 
+    def _read_consent(self) -> None:
+        """It covers one loss only."""
+        path, node = self.setup.data_directory / ACCEPT_LOSS_NAME, self.process.node
+        if node.simplex.is_voting:
+            path.unlink(missing_ok=True)
+        node.joint_recovery.is_loss_accepted = path.exists()
+
     async def _monitor_health(self) -> None:
         process, log = self.process, ProblemLog(_logger)
         await process.is_listening.wait()
@@ -168,6 +176,7 @@ class ValidatorService:
             node = process.node
             process.clock.confirm_wall_clock(node.clock.list_peer_clocks_ms(), node.committee.max_faulty + 1)
             process.save_clock()
+            self._read_consent()
             problems = process.list_problems()
             health = process.health.describe_health(self.setup.card.name, problems)
             log.log_changes(problems, height=health.height)

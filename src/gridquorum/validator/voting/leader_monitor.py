@@ -21,9 +21,12 @@ from gridquorum.validator.timer import Timer
 from gridquorum.validator.voting.postponement import POSTPONEMENT_CHARGE_SHARE, PostponementMonitor
 from gridquorum.validator.voting.proposals import Proposer
 
-# A rejoined validator votes from the next term, so it may end this one; a liar may not do so at will.
+# A rejoined validator votes from the next term, so it may end this one. A liar may not do so at will during a
+# solve, where that costs time. An honest validator beyond that limit waits for the solve's end.
 REJOIN_INTERVAL_MS: Final = 600_000
-REJOIN_BURST: Final = 8
+REJOIN_BURST: Final = 2
+IDLE_REJOIN_INTERVAL_MS: Final = 10_000
+IDLE_REJOIN_BURST: Final = 4
 # During a solve, a peer is down once its status is overdue by an allowance, and at least by this.
 MIN_SILENCE_MARGIN_MS: Final = 100.0
 # A solve's first and last blocks keep a healthy validator's event loop busy for up to this long.
@@ -63,6 +66,9 @@ class LeaderMonitor:
         self._rejoin_budgets: defaultdict[int, TokenBucket] = defaultdict(
             lambda: TokenBucket(1 / REJOIN_INTERVAL_MS, REJOIN_BURST)
         )
+        self._idle_rejoin_budgets: defaultdict[int, TokenBucket] = defaultdict(
+            lambda: TokenBucket(1 / IDLE_REJOIN_INTERVAL_MS, IDLE_REJOIN_BURST)
+        )
         self._rejoin_term = -1
         self._reputation = Reputation(simplex.committee.size, simplex.committee.max_faulty)
         self._term, self._leader = simplex.term, simplex.leader
@@ -71,14 +77,11 @@ class LeaderMonitor:
         self._disrupted_solve: int | None = None
         self._is_term_skipped = False
 
-    def record_voting_floor(self, peer: int, view: int, now_ms: float) -> None:
+    def record_voting_floor(self, peer: int, view: int | None, now_ms: float) -> None:
         simplex = self._simplex
         is_waiting = view == simplex.committee.get_next_term_start(simplex.view)
-        if (
-            is_waiting
-            and self._rejoin_term < simplex.term
-            and self._rejoin_budgets[peer].try_spend(1, now_ms)
-        ):
+        budgets = self._rejoin_budgets if self._dissemination.collection else self._idle_rejoin_budgets
+        if is_waiting and self._rejoin_term < simplex.term and budgets[peer].try_spend(1, now_ms):
             self._rejoin_term = simplex.term
 
     def record_blocks(self, blocks: Sequence[Block], work_ms: float, now_ms: float) -> None:

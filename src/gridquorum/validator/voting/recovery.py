@@ -2,6 +2,7 @@
 
 A validator that lost votes could contradict them. It follows without voting until a fresh nonce of its own is
 finalized. That block was proposed after the loss, so no lost vote is in a later term than its finalization.
+If no quorum is left to finalize the nonce, `joint_recovery.py` takes over.
 """
 
 import logging
@@ -9,7 +10,7 @@ from typing import Final
 
 from gridquorum.consensus.simplex import Simplex
 from gridquorum.protocol.blocks import Block
-from gridquorum.protocol.encoding import Digest
+from gridquorum.protocol.encoding import Digest, hash_record
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.payloads import Rejoin
@@ -45,15 +46,24 @@ class Recovery:
         self._simplex = simplex
         self._index = index
         self._store = store
-        self._public_key = key.public_key
-        self._rejoin = sign_entry(Rejoin(index, nonce), key, simplex.committee.district)
+        self._key, self._public_key = key, key.public_key
+        self._set_nonce(nonce)
         self._retry_ms = 0.0
         self._greeted_peers: set[int] = set()
+        self._is_key_exclusive = True
         self.check_votes()
 
     @property
+    def voting_floor(self) -> int | None:
+        return self._store.voting_floor
+
+    @property
     def has_lost_votes(self) -> bool:
-        return self._store.voting_floor is None
+        return self.voting_floor is None
+
+    @property
+    def may_rejoin(self) -> bool:
+        return self.has_seat and self._is_key_exclusive
 
     @property
     def has_seat(self) -> bool:
@@ -64,7 +74,17 @@ class Recovery:
     def is_ready(self) -> bool:
         """Whether the disk is known to be current, as far as a quorum can tell, so clients may be served."""
         is_greeted = len(self._greeted_peers) >= self._simplex.committee.quorum - 1
-        return is_greeted and not self.has_lost_votes and self.has_seat
+        return is_greeted and not self.has_lost_votes and self.may_rejoin
+
+    def set_voting_floor(self, view: int | None) -> None:
+        self._store.set_voting_floor(view)
+        self.check_votes()
+
+    def set_key_exclusive(self, is_exclusive: bool) -> None:
+        """Neither vote nor rejoin while another process may be voting with this key."""
+        if is_exclusive != self._is_key_exclusive:
+            self._is_key_exclusive = is_exclusive
+            self.check_votes()
 
     def receive_greeting(self, peer: int, greeting: Greeting) -> None:
         for vote in greeting.votes:
@@ -89,7 +109,7 @@ class Recovery:
         return vote.signer == self._index and self._simplex.committee.is_signed_by(vote, self._public_key)
 
     def take_rejoin_entry(self, timer: Timer) -> Entry | None:
-        if not self.has_lost_votes or not timer.has_passed(self._retry_ms):
+        if not (self.has_lost_votes and self._is_key_exclusive) or not timer.has_passed(self._retry_ms):
             return None
         self._retry_ms = timer.now_ms + REJOIN_RETRY_MS
         return self._rejoin
@@ -98,5 +118,10 @@ class Recovery:
         if self.has_lost_votes and self._rejoin.digest in block.entry_indexes:
             floor = self._simplex.committee.get_next_term_start(finalization.statement.view)
             _logger.info("rejoined at height %d; voting from view %d", block.header.context.height, floor)
-            self._store.set_voting_floor(floor)
-            self.check_votes()
+            self.set_voting_floor(floor)
+            # Another process with this key can make it rejoin again.
+            self._set_nonce(hash_record(b"rejoin", (self._nonce, block.header.digest)))
+
+    def _set_nonce(self, nonce: Digest) -> None:
+        self._nonce = nonce
+        self._rejoin = sign_entry(Rejoin(self._index, nonce), self._key, self._simplex.committee.district)

@@ -1,0 +1,87 @@
+"""Resumes the ledger when so many validators have lost votes that no quorum is left to finalize a nonce.
+
+A validator is *non-voting* if it has lost votes, or if its voting floor is above the current view. Once all n
+validators are connected, no disk holds a block that this one lacks, and the others cannot form a quorum:
+
+1. Each non-voting validator complains, so the voting ones vote nullify.
+2. Once all of those have, at or below its own view, it votes nullify too.
+3. If it has lost votes, it votes otherwise from the second next term on. Steps 1 and 2 end the term between.
+
+Safety. Let the non-voting and the Byzantine validators together be fewer than a quorum. Then every
+certificate has an honest signer with all of its votes. That signer casts no finalize vote after its nullify
+vote, so step 2 covers no finalized view. It was also in the current term at the latest, so no certificate had
+led a lost vote beyond the next term. With a quorum of non-voting validators, a block may have been finalized
+that no disk holds any more, so their owners must accept that loss.
+"""
+
+import logging
+
+from gridquorum.consensus.simplex import Simplex
+from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.chain import Chain
+from gridquorum.validator.peers import Peers
+from gridquorum.validator.voting.recovery import Recovery
+
+_logger = logging.getLogger(__name__)
+
+
+class JointRecovery:
+    def __init__(self, simplex: Simplex, chain: Chain, peers: Peers, recovery: Recovery) -> None:
+        # Set by this validator's owner.
+        self.is_loss_accepted = False
+        self._simplex, self._chain, self._peers, self._recovery = simplex, chain, peers, recovery
+
+    @property
+    def is_needed(self) -> bool:
+        """Whether this validator is non-voting, and the voting ones are fewer than a quorum."""
+        committee = self._simplex.committee
+        return self._is_non_voting(self._recovery.voting_floor) and (
+            len(self._list_voting_peers()) < committee.quorum and self._recovery.may_rejoin
+        )
+
+    @property
+    def needs_consent(self) -> bool:
+        committee = self._simplex.committee
+        non_voting_count = committee.size - len(self._list_voting_peers())
+        return non_voting_count >= committee.quorum and not self.is_loss_accepted
+
+    def list_absent_peers(self) -> list[int]:
+        peers = self._peers.by_index
+        return [index for index, peer in peers.items() if not peer.is_connected or peer.status is None]
+
+    def step(self) -> bool:
+        """Return whether to complain about the current term."""
+        if not self.is_needed or self.needs_consent or self.list_absent_peers() or self._is_behind():
+            return False
+        simplex = self._simplex
+        if all(map(self._has_nullified_term, self._list_voting_peers())):
+            if self._recovery.has_lost_votes:
+                floor = simplex.committee.get_term_start(simplex.term + 2)
+                _logger.warning("too few validators have their votes; all resume from view %d", floor)
+                self._recovery.set_voting_floor(floor)
+            simplex.nullify_below_floor()
+        return True
+
+    def _is_non_voting(self, voting_floor: int | None) -> bool:
+        return voting_floor is None or voting_floor > self._simplex.view
+
+    def _list_voting_peers(self) -> list[int]:
+        """A peer that has not been heard counts as voting."""
+        return [
+            index
+            for index, peer in self._peers.by_index.items()
+            if peer.status is None or not self._is_non_voting(peer.status.voting_floor)
+        ]
+
+    def _is_behind(self) -> bool:
+        statuses = filter(None, (peer.status for peer in self._peers.by_index.values()))
+        is_ahead = any(
+            item.height > self._chain.height or item.view > self._simplex.view for item in statuses
+        )
+        return is_ahead or not self._chain.is_extendable
+
+    def _has_nullified_term(self, peer: int) -> bool:
+        simplex = self._simplex
+        views = range(simplex.committee.get_term_start(simplex.term), simplex.view + 1)
+        statements = (vote.statement for vote in simplex.tally.get_latest_votes(peer))
+        return any(item.kind == VoteKind.NULLIFY and item.view in views for item in statements)

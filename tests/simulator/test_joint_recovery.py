@@ -1,0 +1,100 @@
+"""More than f validators lose their votes at once. The cluster's checkers judge every vote and receipt."""
+
+from random import Random
+
+import pytest
+
+from gridquorum.protocol.votes import VoteKind
+from tests.simulator.checkers.progress import check_progress, wait_until
+from tests.simulator.cluster import Settings, start_cluster
+from tests.simulator.faults import delay_messages
+from tests.simulator.scripting import FOREVER_MS, drop_messages, get_kind, heal_network, run_to_height
+
+
+def lose_disks(cluster, hosts, backups=None):
+    for host in hosts:
+        host.crash(restart_delay_ms=500 * cluster.random.random())
+        host.disk.restore(backups[host]) if backups and host in backups else host.disk.wipe()
+        cluster.votes.record_damage(host, may_go_unnoticed=False)
+
+
+def check_halt(cluster):
+    cluster.scheduler.run_for(2000)
+    height = cluster.ledger.height
+    cluster.start_next_interval()
+    cluster.scheduler.run_for(20_000)
+    assert cluster.ledger.height == height
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_ledger_resumes_with_every_receipt(seed):
+    random = Random(seed)
+    settings = Settings(validator_count=random.choice([2, 4, 7]), term_length=random.choice([3, 16, 4096]))
+    with start_cluster(settings, random) as cluster:
+        committee = cluster.committee
+        hosts = random.sample(cluster.hosts, random.randrange(committee.max_faulty + 1, committee.quorum))
+        run_to_height(cluster, 5)
+        backups = {host: host.disk.device.copy() for host in hosts[1:] if random.random() < 0.3}
+        run_to_height(cluster, random.randint(15, 30))
+        cluster.scheduler.run_for(random.choice([0, 3000]) + 20 * random.random())
+        lose_disks(cluster, hosts, backups)
+        delay_messages(cluster, 2000)
+        cluster.scheduler.run_for(2000 * random.random())
+        random.choice([host for host in cluster.hosts if host.node]).crash()
+        cluster.scheduler.run_for(2000)
+        cluster.network.is_reordering = False
+        cluster.network.reset_damaged_links()
+        check_progress(cluster)
+
+
+def test_block_that_one_absent_validator_holds_is_waited_for(create_cluster):
+    cluster = create_cluster()
+    holder, *wiped, laggard = cluster.hosts
+    run_to_height(cluster, 5)
+    drop_messages(cluster, lambda sender, receiver, _: laggard in (sender, receiver))
+    run_to_height(cluster, 20)
+    holder.crash(restart_delay_ms=FOREVER_MS)
+    lose_disks(cluster, wiped)
+    heal_network(cluster)
+    check_halt(cluster)
+    assert all(host.node.joint_recovery.list_absent_peers() == [holder.index] for host in wiped)
+    holder.boot()
+    check_progress(cluster)
+
+
+def test_block_whose_finalization_only_the_lost_disks_had_is_kept(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 5)
+    wiped = cluster.hosts[2:]
+    drop_messages(
+        cluster, lambda _, receiver, message: receiver not in wiped and get_kind(message) == VoteKind.FINALIZE
+    )
+    wait_until(
+        cluster, "a lead", 5000, lambda: wiped[0].node.chain.height > cluster.hosts[0].node.chain.height
+    )
+    header = wiped[0].node.chain.tip.header
+    lose_disks(cluster, wiped)
+    heal_network(cluster)
+    check_progress(cluster)
+    assert all(host.node.store.read_header(header.context.height) == header for host in cluster.hosts)
+
+
+def test_quorum_of_lost_disks_resumes_only_with_consent(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 20)
+    cluster.scheduler.run_for(1000)
+    lose_disks(cluster, wiped := cluster.hosts[1:])
+    check_halt(cluster)
+    for host in wiped:
+        assert host.node.joint_recovery.needs_consent
+        host.node.joint_recovery.is_loss_accepted = True
+    check_progress(cluster)
+
+
+def test_validator_votes_again_after_each_of_many_lost_disks(create_cluster):
+    cluster = create_cluster()
+    check_progress(cluster)
+    host = cluster.hosts[3]
+    for _ in range(14):
+        lose_disks(cluster, [host])
+        wait_until(cluster, "the rejoin", 30_000, lambda: host.node and host.node.simplex.is_voting)
