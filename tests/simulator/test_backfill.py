@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from gridquorum.protocol.client_messages import Query, Read, ReadResult
 from gridquorum.storage.archive import get_segment_name
+from gridquorum.storage.frames import list_segments
 from gridquorum.storage.offload import move_segments, restore_segments
 from gridquorum.storage.store import StoreLimits
 from gridquorum.validator import chain
@@ -182,3 +183,20 @@ def test_peer_that_answers_with_useless_blocks_cannot_keep_a_validator_unhealthy
     liar.send = send_useless_block
     wipe_disk(cluster, host)
     wait_until(cluster, "health", 60_000, lambda: is_healthy(host))
+
+
+def test_start_without_the_log_executes_no_block_and_catches_up(create_cluster):
+    cluster = create_cluster(checkpoint_block_count=12, store_limits=StoreLimits(1 << 15, 32))
+    run_to_height(cluster, 100)
+    wait_until(cluster, "the solve's end", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
+    cluster.scheduler.run_for(5000)
+    host = cluster.hosts[3]
+    host.crash(restart_delay_ms=FOREVER_MS)
+    for segment in list_segments(host.disk.device):
+        host.disk.device.remove(segment.name)
+    cluster.votes.record_damage(host, may_go_unnoticed=False)
+    host.boot()
+    assert host.node.chain.height == host.node.store.read_snapshot()[0] > 32
+    cluster.network.connect_all()
+    wait_until(cluster, "health", 60_000, lambda: is_healthy(host))
+    assert cluster.ledger.check_history(host)

@@ -208,3 +208,23 @@ def test_validator_that_takes_a_snapshot_below_its_own_log_completes_a_quorum(cr
     height = cluster.ledger.height
     cluster.start_next_interval()
     wait_until(cluster, "a block", 10_000, lambda: cluster.ledger.height > height)
+
+
+@pytest.mark.xfail(strict=True, reason="a snapshot travels in one frame, whose progress the node cannot see")
+def test_snapshot_on_a_slow_link_is_sent_once(create_cluster):
+    cluster = create_cluster(checkpoint_block_count=8)
+    host, senders = cluster.hosts[3], []
+    host.crash(restart_delay_ms=FOREVER_MS)
+    run_to_height(cluster, 40)
+
+    def delay_snapshot(sender, _, message):
+        if type(message) is not SyncResponse or not message.snapshot:
+            return 0.0
+        senders.append(sender)
+        return 30_000.0
+
+    cluster.network.conditions.append(delay_snapshot)
+    host.boot()
+    cluster.network.connect_all()
+    wait_until(cluster, "the snapshot", 120_000, lambda: host.node.chain.height)
+    assert len(senders) == 1

@@ -2,6 +2,7 @@
 
 import random
 from contextlib import closing
+from dataclasses import replace
 
 import pytest
 from msgspec import structs
@@ -170,7 +171,12 @@ def test_restore_leaves_the_validator_its_free_space(cold):
 
 
 def test_moved_segment_is_not_sealed_again_after_a_lost_manifest():
-    disk, store = create_ledger()
+    # The one log segment still holds the sealed blocks.
+    disk = create_disk()
+    run_rounds(
+        store := Store.create(disk, DISTRICT, replace(SMALL_LIMITS, log_segment_bytes=1 << 20)), HEIGHT
+    )
+    store.sync()
     move_segments(disk, create_disk(), DISTRICT, 100)
     disk.remove("manifest")
     run_maintenance(store := open_store(disk))

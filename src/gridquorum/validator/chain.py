@@ -53,7 +53,9 @@ class Chain:
         }
         self._logged_digests = set(self._blocks)
         self._executed: dict[Digest, ExecutedBlock] = {}
-        self._replay_store()
+        # Without the last blocks, as after a lost log, only the peers can take the tip to the ledger's end.
+        if store.get_gap(store.height) is None:
+            self._replay_store()
 
     @property
     def tip_id(self) -> BlockId:
