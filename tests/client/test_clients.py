@@ -9,18 +9,15 @@ from gridquorum.client import links as links_module
 from gridquorum.client import outbox as outbox_module
 from gridquorum.client import relay_monitor as relay_monitor_module
 from gridquorum.client.links import create_validator_order
-from gridquorum.market import Roster
-from gridquorum.market.metering.meter_table import RECENT_READING_COUNT
 from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, MacKey, hash_statement
 from gridquorum.protocol.client_messages import ReadResult, Receipt
 from gridquorum.protocol.encoding import encode, encode_vector32
-from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.entries import MAX_DEFERRAL_MS, sign_entry
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.merkle import Path
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import Bid, Reading, SolveRequest
+from gridquorum.protocol.payloads import Bid, SolveRequest
 from gridquorum.protocol.votes import VoteKind
-from gridquorum.validator.reads import answer_read
 from tests.client.fake_ledger import (
     FakeCluster,
     FakeLedger,
@@ -320,26 +317,39 @@ async def test_entries_are_finalized_in_order_with_their_verified_results():
 
 
 @run_in_loop
-async def test_saved_reading_whose_receipt_was_lost_is_not_reported_as_a_replay():
+async def test_sites_entries_avoid_a_relay_that_has_let_one_time_out(monkeypatch):
+    monkeypatch.setattr(outbox_module, "RECEIPT_TIMEOUTS_S", (0.3,) * 3)
     cluster = await FakeCluster.start()
-    ledger, genesis, key = cluster.ledger, cluster.genesis, create_key("meter", SITE)
-    for validator in cluster.validators:
-        validator.answer_read = lambda read, key: answer_read(read, key, ledger, Roster(genesis))
-    client = Client(Verifier(genesis), key, first_validator=2)
-    readings = (Reading(index, index, (1,) * 4, bytes(32)) for index in range(8))
-    entries = [sign_entry(reading, key, genesis.fingerprint) for reading in readings]
-    results = list(map(client.submit, entries))
-    await finalize_until(cluster, results[0])
-    await wait_until(lambda: len(ledger.pending) == 7)
-    ledger.pending.remove(entries[2])
-    saved_height = ledger.finalize().context.height
-    ledger.rejections = {entry.digest: Reason.DUPLICATE for entry in entries}
-    ledger.rejections |= {entry.digest: Reason.REPLAY for entry in entries[:-RECENT_READING_COUNT]}
-    assert outbox_module.REMEMBERED_READING_COUNT == RECENT_READING_COUNT
-    cluster.validators[2].connections[0].close()
-    results = await finalize_until(cluster, asyncio.gather(*results))
-    assert [result.is_saved for result in results] == [index != 2 for index in range(8)]
-    assert results[3] == SubmitResult(saved_height, 1, None)
+    client, _ = await start_site(cluster)
+    cluster.validators[SITE].mode = "drop"
+    entries = [sign_solve_request(cluster, sequence) for sequence in range(4)]
+    await finalize_until(cluster, asyncio.gather(*map(client.submit, entries)))
+    assert set(cluster.validators[SITE].entries) == {entries[0]}
+    assert client.links.relay == SITE
+
+
+@run_in_loop
+async def test_client_with_a_dead_link_and_an_isolated_relay_tries_a_third_validator(monkeypatch):
+    monkeypatch.setattr(outbox_module, "RECEIPT_TIMEOUTS_S", (0.05,) * 3)
+    monkeypatch.setattr(links_module, "UNREACHABLE_TIMEOUT_MS", 200)
+    cluster = await FakeCluster.start()
+    isolated, dead, *_ = create_validator_order(4, KEY.public_key, None)
+    cluster.validators[isolated].mode = "drop"
+    cluster.validators[dead].listener.close()
+    client = Client(Verifier(cluster.genesis), KEY)
+    assert (await finalize_until(cluster, client.submit(sign_solve_request(cluster, 1)))).is_saved
+
+
+@run_in_loop
+async def test_timeouts_follow_the_site_count_of_verified_headers():
+    cluster = await FakeCluster.start()
+    client, header = Client(Verifier(cluster.genesis), KEY), cluster.ledger.finalize()
+    grown = structs.replace(header, outcome_bytes=encode(structs.replace(header.outcome, site_count=40_000)))
+    client.verifier.verify_header(cluster.ledger.create_proof(grown))
+    client.submit(sign_solve_request(cluster, 1))
+    await wait_until(lambda: cluster.ledger.pending)
+    timeout_s = client.outbox._streams[KEY.public_key].timer.when() - asyncio.get_running_loop().time()
+    assert timeout_s > MAX_DEFERRAL_MS / 1000
 
 
 @pytest.mark.parametrize("mode", ["drop", "down"])

@@ -37,7 +37,7 @@ class MeterOutbox:
         self.scheduler = Scheduler(0)
         self.connections = [RecordingConnection(), RecordingConnection()]
         with mock.patch("asyncio.get_running_loop", lambda: VirtualLoop(self.scheduler)):
-            self.outbox = Outbox(lambda: self.connections, lambda _: None, site_count, None)
+            self.outbox = Outbox(lambda: self.connections, lambda _: None, lambda: site_count)
         readings = (Reading(index, time_ms, (1,) * 4, ZERO_DIGEST) for index, time_ms in enumerate(times_ms))
         self.entries = [sign_entry(reading, KEY, bytes(32)) for reading in readings]
         self.results = list(map(self.outbox.submit, self.entries))
@@ -98,6 +98,14 @@ def test_entry_that_a_large_districts_relay_defers_is_not_resent_meanwhile():
     assert not meter.connections[1].take_entries()
     meter.scheduler.run_for(MAX_DEFERRAL_MS / 2 + 1)
     assert meter.connections[1].take_entries() == meter.entries
+
+
+def test_relay_that_saves_one_reading_per_block_does_not_keep_the_flight():
+    meter = MeterOutbox(range(40))
+    for entry in meter.entries[:5]:
+        meter.finalize([entry])
+        meter.scheduler.run_for(IDLE_BLOCK_INTERVAL_MS)
+    assert meter.connections[1].take_entries()
 
 
 def test_rest_of_a_flight_moves_to_the_next_relay():

@@ -34,7 +34,7 @@ async def test_redials_of_all_sites_take_about_a_third_of_a_core_at_most(site_co
 
     committee, key = Committee.from_genesis(create_genesis(range(1, VALIDATOR_COUNT + 1))), create_key("site")
     order = create_validator_order(VALIDATOR_COUNT, key.public_key, 0)
-    links = Links(committee, key, order, CANDIDATE_COUNT, mock.Mock(), site_count)
+    links = Links(committee, key, order, CANDIDATE_COUNT, mock.Mock(), lambda: site_count)
     fake_asyncio = SimpleNamespace(sleep=record_delay, get_running_loop=asyncio.get_running_loop)
     with mock.patch.multiple(dialer, connect=refuse, asyncio=fake_asyncio):
         links.set_width(CANDIDATE_COUNT)

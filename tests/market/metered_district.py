@@ -6,6 +6,7 @@ from zoneinfo import ZoneInfo
 import numpy as np
 
 from gridquorum.market import BlockInput
+from gridquorum.market.block import Findings
 from gridquorum.market.credit.cases import list_changes
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.schedule import Plan
@@ -17,6 +18,7 @@ from gridquorum.market.settlement.accounts import (
     plan_target,
 )
 from gridquorum.market.settlement.interval_end import settle_due_interval
+from gridquorum.market.verdicts import Histories, record_verdicts, select_fresh_entries
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode
 from gridquorum.protocol.entries import sign_entry
@@ -66,7 +68,8 @@ class MeteredDistrict:
         district = found_district(scenario, addresses, market_parameters, b"test")
         self.scenario, self.genesis, self.keys = scenario, district.genesis, district.keys
         self.physics = PhysicalDistrict(scenario, district, reading_period_ms)
-        self.topology = Roster(self.genesis).topology
+        self.roster, self.histories = Roster(self.genesis), Histories()
+        self.topology = self.roster.topology
         self.accounts = create_accounts(self.topology)
         self.start_ms = scenario.start_interval * INTERVAL_MS
         self.time_ms = self.start_ms - 1
@@ -82,9 +85,14 @@ class MeteredDistrict:
         self.time_ms = time_ms or self.time_ms
         topology, cases = self.topology, self.accounts.cases
         accounts = advance_drift_interval(topology, self.accounts, self.time_ms)
-        accounts, rejections = apply_account_entries(
-            topology, accounts, list(enumerate(entries)), self.time_ms, self.height
+        indexed, findings = list(enumerate(entries)), Findings()
+        fresh = select_fresh_entries(self.roster, self.histories, indexed)
+        accounts = apply_account_entries(topology, accounts, fresh, findings, self.time_ms, self.height)
+        reasons = {rejection.entry_index: rejection.reason for rejection in findings.rejections}
+        self.histories, stale = record_verdicts(
+            self.roster, self.histories, indexed, reasons, self.time_ms, self.height
         )
+        rejections = sorted(findings.rejections + stale, key=lambda rejection: rejection.entry_index)
         block = BlockInput(self.height, 0, self.time_ms, False, EntryTable.from_entries(entries))
         if len((readings := block.entries.read_readings()).indexes):
             accounts, refusals = apply_readings(topology, accounts, block, readings)

@@ -198,7 +198,7 @@ def test_declarations_beyond_the_limits_count_once():
     outcome = district.commit(entries)
     assert get_flags(outcome) == [(1, "out_of_bounds"), (5, "out_of_bounds")]
     outcome = district.commit(entries)
-    assert (get_reasons(outcome), outcome.flags) == ([Reason.REPLAY] * 2, ())
+    assert (get_reasons(outcome), outcome.flags) == ([Reason.OUT_OF_BOUNDS] * 2, ())
 
 
 def test_rejoin_needs_the_validators_key():

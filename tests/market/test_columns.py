@@ -83,7 +83,7 @@ def test_quick_prediction_of_a_change_agrees_with_the_judgement():
             for entry in (entries[-1], generator.choice(entries)):
                 row, columns = table[0].tolist(), EntryTable.from_entries([entry]).read_readings()
                 judge_readings(table, np.zeros(1, np.int64), columns, 100, time_ms, 1)
-                predictions[prediction := predict_change(row, entry, time_ms)] += 1
+                predictions[prediction := predict_change(row, entry)] += 1
                 assert prediction in (None, table[0].tolist() != row)
     assert min(predictions[True], predictions[False]) > 100
 
@@ -101,7 +101,7 @@ def test_snapshot_shares_the_large_arrays_and_has_the_plain_encoding():
     assert any(np.shares_memory(part, state.schedule.plan.power_w) for part in parts)
 
 
-@pytest.mark.parametrize(("is_alternating", "max_size"), [(False, 40), (True, 1000)])
+@pytest.mark.parametrize(("is_alternating", "max_size"), [(False, 46), (True, 1000)])
 def test_flood_of_replayed_bids_hardly_enlarges_the_header(is_alternating, max_size):
     district = District()
     district.open_solve()

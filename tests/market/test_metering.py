@@ -97,7 +97,8 @@ def test_exchange_needs_both_owners(signer_count):
     if signer_count == 2:
         assert (bench.get_billed_wh(), bench.list_estimated()) == (480_000, [])
         assert bench.read(9, CLEAN_WH[-1]) == [Reason.WRONG_KEY]
-        assert bench.service(4, NEW_KEY, bench.owners) == [Reason.REPLAY] * 2
+        assert bench.service(4, NEW_KEY, bench.owners) == [Reason.DUPLICATE] * 2
+        assert bench.service(4, NEW_KEY, [key.owner for key in bench.keys.validators]) == [Reason.REPLAY] * 4
     else:
         assert reasons == [[Reason.WRONG_KEY]] * 5
         assert (bench.get_billed_wh(), bench.list_estimated()) == (440_000, [4, 5, 6, 7])
@@ -115,7 +116,7 @@ def test_resend_is_a_duplicate():
     bench.read(0, CLEAN_WH[0])
     first_entry = bench.entry
     bench.read_all(CLEAN_WH[1:5], 1)
-    assert bench.commit([bench.entry, first_entry]) == [Reason.DUPLICATE, Reason.REPLAY]
+    assert bench.commit([bench.entry, first_entry]) == [Reason.DUPLICATE] * 2
     bench.read_all(CLEAN_WH[5:], 5)
     assert (bench.get_billed_wh(), bench.list_estimated(), bench.list_site_flags()) == (480_000, [], [])
 
@@ -272,13 +273,6 @@ def test_conflicting_readings_suspend_the_meter(sequence):
     conflict = Reading(sequence, bench.time_ms, (CLEAN_WH[1], 0, 0, 0), ZERO_DIGEST)
     assert bench.commit([bench.sign(conflict, bench.keys.sites[0].meter)]) == [Reason.EQUIVOCATION]
     assert [flag.rule for flag in bench.list_site_flags()] == ["meter_equivocation"]
-
-
-def test_future_reading_may_be_sent_again():
-    bench = Bench()
-    entry = bench.meter.sign_reading(bench.start_ms + 60_000, (0, 0, 0, 0))
-    assert bench.commit([entry], bench.start_ms) == [Reason.FUTURE_READING]
-    assert bench.commit([entry], bench.start_ms + 60_000) == []
 
 
 def test_readings_of_one_block_apply_in_their_own_order():

@@ -286,7 +286,7 @@ def test_site_that_tampered_with_the_check_meter_pays_the_penalty_and_no_restitu
     district.run(8)
     district.physics.end_event(event)
     assert vote(district, Ruling(0, 1, Verdict.DISMISSED, 0), [0]) == [Reason.OUT_OF_BOUNDS]
-    assert vote(district, Ruling(0, 1, Verdict.CHECK_METER_FALSE, 0), range(3)) == []
+    assert vote(district, Ruling(1, 1, Verdict.CHECK_METER_FALSE, 0), range(3)) == []
     district.run(4)
     assert list_findings(district) == [("feeder_gap", None)]
     assert district.sum_lines(0, LineKind.RESTITUTION) == 0
@@ -305,7 +305,8 @@ def test_quorum_ruling_takes_restitution_and_a_penalty():
     assert vote(district, Ruling(0, 1, Verdict.DISMISSED), [0]) == [Reason.REPLAY]
     assert district.commit([district.sign(ruling, district.keys.sites[1].owner)]) == [Reason.WRONG_KEY]
     assert list(district.accounts.cases.open_cases) == [1]
-    assert vote(district, ruling, [3, 3]) == [Reason.UNKNOWN_CASE]
+    assert vote(district, ruling, [3, 3]) == [Reason.DUPLICATE]
+    assert vote(district, Ruling(2, 1, Verdict.DISMISSED), [2]) == [Reason.UNKNOWN_CASE]
     district.run(2)
     honest.run(10)
     assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(held_micros, rel=0.02)

@@ -84,7 +84,8 @@ def test_change_waits_for_a_quorum_and_for_the_end_of_the_solve():
     assert (len(district.get_rows()), district.outcome.roster) == (FOUNDER_COUNT, None)
     assert district.commit().roster.height == district.height
     assert district.members.sites[NEW_SITE] == JOIN.card
-    assert district.list_reasons([first, second, third]) == [Reason.INVALID_CHANGE] * 3
+    assert district.list_reasons([first, second, third]) == [Reason.DUPLICATE] * 3
+    assert district.list_reasons(district.sign_approvals(JOIN)) == [Reason.INVALID_CHANGE] * 3
     assert district.state.accounts.proposals == {}
 
 
@@ -158,7 +159,9 @@ def test_approvals_are_limited_and_expire():
     assert district.list_reasons(entries) == [Reason.RATE_LIMITED]
     district.commit(elapsed_ms=2000)
     assert district.state.accounts.proposals == {}
-    assert district.list_reasons(entries[:1]) == [Reason.OUT_OF_BOUNDS]
+    assert district.list_reasons([district.sign_with(entries[0].payload, "holder", 1)]) == [
+        Reason.OUT_OF_BOUNDS
+    ]
 
 
 def test_revoked_bidding_key_loses_its_rights_and_its_declarations():
@@ -169,7 +172,8 @@ def test_revoked_bidding_key_loses_its_rights_and_its_declarations():
     assert district.state.standings[1].bounds == district.genesis.sites[1].bounds
     assert not district.state.roster.is_member(get_key("bid", 1))
     renewed = district.sign_with(BoundsChange(1, 1, zero), "bid", "new")
-    assert district.list_reasons([stolen, renewed]) == [Reason.WRONG_KEY]
+    later = district.sign(BoundsChange(1, (1 << 59) + 1, zero), 1)
+    assert district.list_reasons([stolen, later, renewed]) == [Reason.DUPLICATE, Reason.WRONG_KEY]
     assert district.state.standings[1].bounds == zero
 
 

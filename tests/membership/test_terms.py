@@ -44,7 +44,8 @@ def apply_change(district, change):
     approvals = district.sign_approvals(change)
     assert district.list_reasons(approvals) == []
     assert district.members.changes[-1].change == change
-    assert district.list_reasons(approvals) == [Reason.INVALID_CHANGE] * 3
+    assert district.list_reasons(approvals) == [Reason.DUPLICATE] * 3
+    assert district.list_reasons(district.sign_approvals(change)) == [Reason.INVALID_CHANGE] * 3
 
 
 def sum_lines(bill, kind):
@@ -103,7 +104,7 @@ def test_parameter_applies_from_its_height_on(tmp_path):
     assert sum_lines(district.bills[-1][1], LineKind.DEVIATION_ADDER) == 0
     assert district.outcome.schedule and district.state.roster.parameters.balance_tolerance_w == 5000
     apply_change(district, ParameterChange(1, {ADDER: 30_000}))
-    assert district.list_reasons(replayed) == [Reason.INVALID_CHANGE] * 3
+    assert district.list_reasons(replayed) == [Reason.DUPLICATE] * 3
     district.run_intervals(1)
     assert sum_lines(district.bills[-1][1], LineKind.DEVIATION_ADDER) > 0
     assert_statements_match(district, tmp_path, [1])

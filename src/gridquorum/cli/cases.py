@@ -15,7 +15,7 @@ MAX_PENALTY_MICROS: Final = 10**18
 _CAUSE_BY_REASON: Final = {
     "UNKNOWN_CASE": "no open case has this number",
     "WRONG_KEY": "a dispute needs the flagged party's owner key, and a ruling a validator's owner key",
-    "REPLAY": "the case already has a dispute or a later ruling of this key",
+    "REPLAY": "the case already has another dispute of this key, or another process signs with it",
     "OUT_OF_BOUNDS": "--liable-site is neither the flagged site nor on the flagged feeder",
 }
 
@@ -34,7 +34,9 @@ def run_dispute(
     from gridquorum.protocol.cases import Dispute
 
     credentials = load_credentials(district_path, fingerprint, key_path)
-    header = submit_payload(district_path, credentials, Dispute(case, statement), _CAUSE_BY_REASON)
+    header = submit_payload(
+        district_path, credentials, Dispute(case, statement, get_time_ms()), _CAUSE_BY_REASON
+    ).header
     typer.echo(f"The dispute of case {case} is saved at height {header.context.height}")
 
 
@@ -65,6 +67,6 @@ def run_ruling(
     # The clock orders one owner's votes, so that the latest counts.
     sequence = get_time_ms()
     ruling = Ruling(sequence, case, Verdict[verdict.upper().replace("-", "_")], site, penalty_micros)
-    header = submit_payload(district_path, credentials, ruling, _CAUSE_BY_REASON)
+    header = submit_payload(district_path, credentials, ruling, _CAUSE_BY_REASON).header
     status = "is closed" if case in header.outcome.closed_cases else "awaits a quorum of equal votes"
     typer.echo(f"The vote is saved at height {header.context.height}; case {case} {status}")

@@ -70,6 +70,7 @@ def run_approve(
     from gridquorum.cli.member_text import describe_proposal
     from gridquorum.config.proposal_file import read_proposal_file
     from gridquorum.protocol.change_rules import find_change_error
+    from gridquorum.protocol.payloads import ProposalApproval
 
     credentials = load_credentials(district_path, fingerprint, key_path)
     proposal = read_proposal_file(proposal_path, credentials.genesis.fingerprint)
@@ -82,7 +83,9 @@ def run_approve(
     typer.echo(describe_proposal(members, proposal))
     if not is_confirmed:
         typer.confirm("Approve it? An approval cannot be withdrawn", abort=True)
-    header = submit_payload(district_path, credentials, proposal, _APPROVAL_CAUSES)
+    header = submit_payload(
+        district_path, credentials, ProposalApproval(get_time_ms(), proposal), _APPROVAL_CAUSES
+    ).header
     typer.echo(
         f"The approval is saved at height {header.context.height}; `member list` shows applied changes"
     )
@@ -115,5 +118,5 @@ def run_exchange_meter(
     service_count = members.service_counts.get(numbers[0], 0)
     # The clock orders one owner's records, so that the latest counts.
     service = MeterService(get_time_ms(), numbers[0], service_count, card, time_ms)
-    header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES)
+    header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES).header
     typer.echo(f"The record is saved at height {header.context.height}; `member list` shows applied changes")

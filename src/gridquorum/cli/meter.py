@@ -1,7 +1,7 @@
 """`gridquorum meter`: what a meter's gateway runs."""
 
 from collections.abc import Iterator
-from typing import Annotated
+from typing import Annotated, cast
 
 import typer
 
@@ -64,19 +64,32 @@ def run_sign(
     import asyncio
 
     from gridquorum.client import Verifier
-    from gridquorum.client.meter import sign_reading
+    from gridquorum.client.meter import open_chain, sign_reading
     from gridquorum.client.readings import CAUSE_BY_REASON, format_reading
     from gridquorum.config.key_files import KeyRole
     from gridquorum.config.toml_files import read_toml
     from gridquorum.meter.config import MeterConfig
+    from gridquorum.protocol.entries import Entry
+    from gridquorum.protocol.payloads import Reading
 
     config = read_toml(config_path, MeterConfig)
     credentials = config.load_credentials(config_path, KeyRole.METER)
     registers_wh = [electricity_drawn_wh, electricity_supplied_wh, heat_drawn_wh, heat_supplied_wh]
     time_ms = get_time_ms() if timestamp is None else parse_past_time_ms(timestamp)
-    entry = sign_reading(credentials, config.get_chain_base_path(config_path), time_ms, registers_wh)
+    base_path = config.get_chain_base_path(config_path)
+    entry = sign_reading(credentials, base_path, time_ms, registers_wh)
     typer.echo(format_reading(entry))
+
+    def renumber_entry(next_sequence: int) -> Entry | None:
+        with open_chain(credentials, base_path) as chain:
+            if not chain.is_overtaken(next_sequence):
+                return None
+            typer.echo("The ledger has a reading of another chain, so this one gets a new number", err=True)
+            return chain.renumber_readings([cast(Reading, entry.payload)], next_sequence)[0].entry
+
     if is_submitted:
         verifier = Verifier(credentials.genesis)
-        height = asyncio.run(submit_entry(verifier, credentials.key, entry, CAUSE_BY_REASON, _TIMEOUT_ADVICE))
-        typer.echo(f"Saved at height {height}", err=True)
+        submission = submit_entry(
+            verifier, credentials.key, entry, renumber_entry, CAUSE_BY_REASON, _TIMEOUT_ADVICE
+        )
+        typer.echo(f"Saved at height {asyncio.run(submission)}", err=True)

@@ -28,9 +28,13 @@ if TYPE_CHECKING:
     from gridquorum.protocol.members import Members
     from gridquorum.protocol.payments import Payment
 
+_NUMBER_USED: Final = (
+    "other records have completed the batch with this --number, and their amounts may differ; "
+    "check `gridquorum account` before you transfer a payout"
+)
 _CAUSE_BY_REASON: Final = {
     "WRONG_KEY": "a record of payments needs a validator's owner key",
-    "REPLAY": "the batch with this --number has taken effect already, so it needs no further signature",
+    "REPLAY": _NUMBER_USED,
     "WRONG_BATCH": "the batch before this --number has not taken effect",
     "NOT_PAYABLE": "a --payout exceeds what has been collected for its site; see `gridquorum account`",
     "OUT_OF_BOUNDS": "--complete-until is later than the ledger's time, or a deposit would exceed its limit",
@@ -100,11 +104,15 @@ def run_payment(
     # Sorted, so that signers may list them in any order. The clock orders one signer's records.
     payments.sort(key=lambda payment: (payment.site, payment.amount_micros))
     batch = PaymentBatch(get_time_ms(), number, tuple(payments), until_ms)
-    header = submit_payload(district_path, credentials, batch, _CAUSE_BY_REASON)
-    status = (
-        "has taken effect" if header.outcome.payment_batch_number >= number else "awaits more equal records"
-    )
-    typer.echo(f"The record is saved at height {header.context.height}; batch {number} {status}")
+    header, sequence = submit_payload(district_path, credentials, batch, _CAUSE_BY_REASON)
+    height, outcome = header.context.height, header.outcome
+    if (credentials.key.public_key, number, sequence) in outcome.applied_payment_records:
+        status = "has taken effect"
+    elif outcome.payment_batch_number < number:
+        status = "awaits more equal records"
+    else:
+        raise ServiceError(f"this record is not confirmed at height {height}: {_NUMBER_USED}")
+    typer.echo(f"The record is saved at height {height}; batch {number} {status}")
 
 
 def _parse_payment(members: "Members", option: str, text: str, sign: int) -> "Payment":

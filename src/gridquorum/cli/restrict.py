@@ -13,7 +13,7 @@ from gridquorum.protocol.errors import InputError
 
 _CAUSE_BY_REASON: Final = {
     "WRONG_KEY": "--key is not the owner key of this feeder",
-    "REPLAY": "the feeder has a later restriction; check this machine's clock",
+    "REPLAY": "the feeder has a later restriction; check whether another process signs with this key",
     "OUT_OF_BOUNDS": "the limits are below the feeder's firm limits, or --until is too far ahead",
     "RATE_LIMITED": "the feeder has had too many restrictions; repeat the command in a minute",
 }
@@ -67,6 +67,6 @@ def run_restrict(
         count = min(end_interval - interval, MAX_RESTRICTION_LENGTH)
         # The clock orders one owner's entries, so that the latest counts.
         payload = FeederRestriction(feeder, get_time_ms(), market, interval, (bounds,) * count)
-        header = submit_payload(district_path, credentials, payload, _CAUSE_BY_REASON)
+        header = submit_payload(district_path, credentials, payload, _CAUSE_BY_REASON).header
         period = " to ".join(format_time(item * INTERVAL_MS) for item in (interval, interval + count))
         typer.echo(f"The limits from {period} are saved at height {header.context.height}")

@@ -2,17 +2,13 @@
 
 import asyncio
 import logging
-from contextlib import closing, suppress
 from typing import ClassVar, Final
 
 from gridquorum.client.links import Links, create_validator_order
-from gridquorum.client.outbox import Outbox, SubmitResult, get_result
-from gridquorum.client.reader import Reader
+from gridquorum.client.outbox import Outbox, SubmitResult
 from gridquorum.client.verifier import Verifier
-from gridquorum.client.verifying_reader import ReadError
 from gridquorum.network import Connection
 from gridquorum.protocol.client_messages import Refusal, ServerMessage, Update
-from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
@@ -34,13 +30,12 @@ class Client:
         self.verifier, self._key = verifier, key
         committee = verifier.committee
         order = create_validator_order(committee.size, key.public_key, first_validator)
-        self.links = Links(committee, key, order, committee.max_faulty + 1, self, len(verifier.genesis.sites))
+        self.links = Links(committee, key, order, committee.max_faulty + 1, self, lambda: verifier.site_count)
         self.outbox = Outbox(
-            self.links.get_connections,
-            self._handle_receipt_timeout,
-            len(verifier.genesis.sites),
-            self._find_results,
+            self._list_entry_connections, self._handle_receipt_timeout, lambda: verifier.site_count
         )
+        # The validators that have let a site's entry time out, from the earliest on.
+        self._late_validators: list[int] = []
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
@@ -63,9 +58,6 @@ class Client:
             self._timer.cancel()
         self.outbox.close()
         self.links.set_width(0)
-
-    def may_read_entries(self, signer: PublicKey) -> bool:
-        return signer == self._key.public_key
 
     def handle_connect(self, validator: int) -> None:
         self.outbox.resend_entries()
@@ -96,24 +88,17 @@ class Client:
         if self.outbox.awaits_any(update.receipts):
             self.outbox.handle_receipts(update.receipts, self.verifier.verify_header(update.proof))
 
-    async def _find_results(self, entries: list[Entry], heights: range) -> dict[Digest, SubmitResult]:
-        """Return the first result of each entry that the validators show this key. All have one signer."""
-        results: dict[Digest, SubmitResult] = {}
-        if not self.may_read_entries(entries[0].public_key):
-            return results
-        with closing(Reader(self.verifier, self._key)) as reader, suppress(ReadError):
-            await reader.read_members()
-            for height in heights:
-                own = await reader.read_own_entries(height)
-                for index, entry in own.value.items():
-                    results.setdefault(entry.digest, get_result(own.proof.header, index))
-                if all(entry.digest in results for entry in entries):
-                    break
-        return results
+    def _list_entry_connections(self) -> list[Connection]:
+        links, late = self.links, self._late_validators
+        validators = [validator for validator in links.order if validator not in late] + late
+        return [links.connections[validator] for validator in validators if validator in links.connections]
 
     def _handle_receipt_timeout(self, connections: list[Connection]) -> None:
-        # A site judges its relay by its bids: a stalled ledger times out every site's entries at once.
-        if not self.has_standbys:
+        if self.has_standbys:
+            # A stalled ledger times out every site's entries at once, so the bids stay with their relay.
+            late = [validator for validator, item in self.links.connections.items() if item in connections]
+            self._late_validators = [item for item in self._late_validators if item not in late] + late
+        else:
             is_relay_late = any(item in connections for item in self.links.get_connections()[:1])
             self.links.set_width(self.links.candidate_count)
             if is_relay_late:

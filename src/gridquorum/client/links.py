@@ -3,7 +3,7 @@
 import logging
 import random
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Final, Protocol
 
 from gridquorum.network import Connection, ConnectionLimits, Dialer, SystemClock
@@ -69,9 +69,9 @@ class Links:
         order: list[int],
         candidate_count: int,
         handler: LinkHandler,
-        site_count: int,
+        get_site_count: Callable[[], int],
     ) -> None:
-        self._limits = UPDATE_LIMITS._replace(keepalive_s=1 + site_count // SITES_PER_KEEPALIVE_SECOND)
+        self._get_site_count = get_site_count
         self.order = list(order)
         self.candidate_count = candidate_count
         self.width = 0
@@ -115,19 +115,20 @@ class Links:
         self.order[: self.candidate_count] = sorted(candidates, key=self._initial_order.index)
 
     def replace_unreachable(self) -> None:
-        """Swap out standbys that stay unreachable.
+        """Swap out validators that stay unreachable.
 
         Without any connection it happens sooner, since unseen handovers may have replaced the candidates.
         """
         now_ms = self._clock.get_monotonic_ms()
-        kept, timeout_ms = self.order[:1], UNREACHABLE_TIMEOUT_MS
+        kept: list[int] = []
+        timeout_ms = UNREACHABLE_TIMEOUT_MS
         if not self.connections:
             # The default relay stays a candidate, so that sites spread evenly after an outage.
             kept, timeout_ms = self._initial_order[: min(self.candidate_count - 1, 1)], ISOLATED_TIMEOUT_MS
         for validator, since_ms in list(self._unreachable_since_ms.items()):
             if validator in kept:
                 self._unreachable_since_ms[validator] = now_ms
-            elif now_ms - since_ms > timeout_ms * self._limits.keepalive_s:
+            elif now_ms - since_ms > timeout_ms * self._get_keepalive_s():
                 self._move(validator, len(self.order))
 
     def add_connection(self, validator: int, connection: Connection) -> None:
@@ -186,7 +187,11 @@ class Links:
 
     def _get_limits(self, validator: int) -> ConnectionLimits:
         window_s = RELAY_REDIAL_WINDOW_S if validator == self._initial_order[0] else STANDBY_REDIAL_WINDOW_S
-        return self._limits._replace(redial_window_s=window_s * (self._limits.keepalive_s - 1))
+        keepalive_s = self._get_keepalive_s()
+        return UPDATE_LIMITS._replace(keepalive_s=keepalive_s, redial_window_s=window_s * (keepalive_s - 1))
+
+    def _get_keepalive_s(self) -> int:
+        return 1 + self._get_site_count() // SITES_PER_KEEPALIVE_SECOND
 
     def _select_relay(self) -> None:
         previous_relay = self.relay

@@ -1,16 +1,18 @@
 """Signs a meter's registers. The hash chain is on disk, since two readings with one number are tampering."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
+from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.durable_files import PRIVATE_MODE, lock_directory, replace_file
 from gridquorum.config.times import format_time
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
-from gridquorum.network import SystemClock
+from gridquorum.network import Clock, SystemClock
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.errors import InputError
@@ -18,6 +20,8 @@ from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 from gridquorum.protocol.registers import REGISTER_MODULUS
 
 _KIND: Final = "meter chain"
+# Another copy of the meter may count on from the ledger's number, and two readings with one are tampering.
+RENUMBERING_GAP: Final = 1_000_000
 
 
 class _ChainTip(msgspec.Struct, frozen=True):
@@ -29,16 +33,15 @@ class _ChainTip(msgspec.Struct, frozen=True):
 class ReadingChain:
     """The chain's file is named after `base_path`. The caller must hold the lock of its directory."""
 
-    def __init__(self, credentials: Credentials, base_path: Path) -> None:
+    def __init__(self, credentials: Credentials, base_path: Path, clock: Clock | None = None) -> None:
+        self._clock = clock or SystemClock()
         self._key, self._district = credentials.key, credentials.genesis.fingerprint
         self._path = base_path.with_name(f"{base_path.name}.{self._district[:8].hex()}.chain")
-        self._tip: _ChainTip | None = None
-        if self._path.exists():
-            self._tip = read_versioned_file(self._path, _KIND).decode_content(_ChainTip)
+        self._tip = _read_tip(self._path) if self._path.exists() else None
 
-    def check_order(self, time_ms: int, now_ms: int) -> None:
-        """A tip that is ahead of `now_ms` was signed by a wrong clock, and must not block later readings."""
-        if self._tip and time_ms < self._tip.time_ms <= now_ms + MAX_CLOCK_SKEW_MS:
+    def check_order(self, time_ms: int) -> None:
+        """A tip that is ahead of the clock was signed by a wrong clock, and must not block later readings."""
+        if self._tip and time_ms < self._tip.time_ms <= self._clock.get_time_ms() + MAX_CLOCK_SKEW_MS:
             raise InputError(
                 f"the reading's time, {format_time(time_ms)}, precedes the previous one's, "
                 f"{format_time(self._tip.time_ms)}; sign readings in order, and check the clock"
@@ -47,19 +50,53 @@ class ReadingChain:
     def sign_reading(self, time_ms: int, registers_wh: Sequence[int]) -> Entry:
         """The new tip is durable before the reading is returned."""
         # Starting from the clock puts a meter that lost its file beyond every number that it has used.
-        tip = self._tip or _ChainTip(time_ms, 0, ZERO_DIGEST)
-        drawn, supplied, heat_drawn, heat_supplied = (value % REGISTER_MODULUS for value in registers_wh)
-        reading = Reading(tip.sequence + 1, time_ms, (drawn, supplied, heat_drawn, heat_supplied), tip.digest)
-        entry = sign_entry(reading, self._key, self._district)
-        self._tip = _ChainTip(reading.sequence, time_ms, entry.digest)
-        replace_file(self._path, encode_versioned_file(_KIND, self._tip), PRIVATE_MODE)
-        return entry
+        tip = self._tip or _ChainTip(max(time_ms, self._clock.get_time_ms()), 0, ZERO_DIGEST)
+        return self._extend_chain(tip, [(time_ms, registers_wh)])[0].entry
+
+    def is_overtaken(self, next_sequence: int) -> bool:
+        """Whether the ledger's `next_sequence` follows a number that this chain has not reached."""
+        return self._tip is None or self._tip.sequence + 1 < next_sequence
+
+    def renumber_readings(self, readings: Iterable[Reading], next_sequence: int) -> list[SignedReading]:
+        """Continue beyond the ledger's `next_sequence`, and sign `readings` again."""
+        tip = _ChainTip(next_sequence + RENUMBERING_GAP, 0, ZERO_DIGEST)
+        return self._extend_chain(tip, [(reading.time_ms, reading.registers_wh) for reading in readings])
+
+    def _extend_chain(self, tip: _ChainTip, samples: list[tuple[int, Sequence[int]]]) -> list[SignedReading]:
+        signed = []
+        for time_ms, registers_wh in samples:
+            drawn, supplied, heat_drawn, heat_supplied = (value % REGISTER_MODULUS for value in registers_wh)
+            reading = Reading(
+                tip.sequence + 1, time_ms, (drawn, supplied, heat_drawn, heat_supplied), tip.digest
+            )
+            signed.append(SignedReading(sign_entry(reading, self._key, self._district), reading))
+            tip = _ChainTip(reading.sequence, time_ms, signed[-1].entry.digest)
+        self._tip = tip
+        replace_file(self._path, encode_versioned_file(_KIND, tip), PRIVATE_MODE)
+        return signed
+
+
+@contextmanager
+def open_chain(credentials: Credentials, base_path: Path) -> Iterator[ReadingChain]:
+    """Lock the directory of the chain whose file is named after `base_path`."""
+    base_path.parent.mkdir(0o700, parents=True, exist_ok=True)
+    with lock_directory(base_path.parent):
+        yield ReadingChain(credentials, base_path)
 
 
 def sign_reading(credentials: Credentials, base_path: Path, time_ms: int, registers_wh: list[int]) -> Entry:
-    """Sign one reading, with the chain's file named after `base_path`."""
-    base_path.parent.mkdir(0o700, parents=True, exist_ok=True)
-    with lock_directory(base_path.parent):
-        chain = ReadingChain(credentials, base_path)
-        chain.check_order(time_ms, SystemClock().get_time_ms())
+    with open_chain(credentials, base_path) as chain:
+        chain.check_order(time_ms)
         return chain.sign_reading(time_ms, registers_wh)
+
+
+def _read_tip(path: Path) -> _ChainTip:
+    try:
+        return read_versioned_file(path, _KIND).decode_content(_ChainTip)
+    except InputError as error:
+        if not isinstance(error.__cause__, msgspec.MsgspecError):
+            raise
+        raise InputError(
+            f"{path}: the meter chain is damaged ({error.__cause__}); remove the file to start a new one. "
+            "An old copy would count as tampering"
+        ) from error

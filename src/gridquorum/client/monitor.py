@@ -76,11 +76,11 @@ class DistrictMonitor:
 
     async def run(self) -> None:
         """Run until cancelled. It logs each problem."""
-        interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * len(self.verifier.genesis.sites))
         log, poll_ms = ProblemLog(_logger), 0.0
         while True:
             if self.get_monotonic_ms() >= poll_ms or not self.is_time_checked:
                 await self.poll_validators()
+                interval_ms = max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_SITE * self.verifier.site_count)
                 poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
                 self._local.confirm_wall_clock([self.get_time_ms()])

@@ -4,15 +4,13 @@ An entry that a later one of its signer overtakes becomes a replay, and a faulty
 signer has one *flight* of entries under way, and the next starts when all of them have their receipts. Only
 readings share a flight, and only within one interval, where the last one has all the energy of the others.
 
-The ledger remembers fewer readings than a flight has, so it rejects a saved one as a replay if that is resent
-after its receipt was lost. The outbox then looks for the reading in the blocks since the flight began.
+The ledger remembers more verdicts than a flight has entries, so a resent one gets its first verdict.
 """
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from functools import partial
 from itertools import islice
 from typing import Final, NamedTuple
 
@@ -20,7 +18,7 @@ from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network import Connection
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import Receipt, Submit
-from gridquorum.protocol.encoding import Digest, PublicKey, encode
+from gridquorum.protocol.encoding import MAX_COUNTER, Digest, PublicKey, encode
 from gridquorum.protocol.entries import Entry, compute_deferral_ms
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.outcome import Reason
@@ -37,10 +35,10 @@ FANOUT_FACTOR: Final = 4
 # Below a relay's burst and rate for one key, so that it refuses no entry in the middle of a flight.
 MAX_FLIGHT_SIZE: Final = 48
 FLIGHT_ENTRIES_PER_SECOND: Final = 24
-# The ledger knows a duplicate of a meter's latest readings.
-REMEMBERED_READING_COUNT: Final = 4
-# Each costs a validator the decoding of a block, so a client also runs only one search at a time.
-MAX_SEARCHED_BLOCK_COUNT: Final = 32
+# After an outage, an honest relay needs up to three blocks for a flight. One that needs more is replaced.
+MAX_TIMER_RESTART_COUNT: Final = 2
+# Leaves a signer that continues from there enough numbers for its lifetime.
+MAX_NEXT_SEQUENCE: Final = MAX_COUNTER - (1 << 40)
 
 
 class QueueFullError(Exception):
@@ -53,6 +51,10 @@ class SubmitResult(NamedTuple):
     height: int
     entry_index: int
     rejection: Reason | None
+    # If the entry's sequence number was used up: a fresh one, with which its payload may be signed again.
+    next_sequence: int | None = None
+    # If the entry is a copy, and not of a bid or a reading: the height of its first verdict.
+    first_height: int | None = None
 
     @property
     def is_saved(self) -> bool:
@@ -62,12 +64,12 @@ class SubmitResult(NamedTuple):
 def verify_receipt(receipt: Receipt, header: Header) -> SubmitResult:
     if not receipt.path.proves(receipt.entry_digest, header.entries_root):
         raise VerificationError(f"a receipt is not under the entries of height {header.context.height}")
-    return get_result(header, receipt.path.index)
-
-
-def get_result(header: Header, index: int) -> SubmitResult:
-    reasons = (rejection.reason for rejection in header.outcome.rejections if rejection.entry_index == index)
-    return SubmitResult(header.context.height, index, next(reasons, None))
+    height, index = header.context.height, receipt.path.index
+    rejection = next((item for item in header.outcome.rejections if item.entry_index == index), None)
+    if rejection is None:
+        return SubmitResult(height, index, None)
+    next_sequence = rejection.next_sequence if (rejection.next_sequence or 0) <= MAX_NEXT_SEQUENCE else None
+    return SubmitResult(height, index, rejection.reason, next_sequence, rejection.first_height)
 
 
 @dataclass(slots=True, eq=False)
@@ -84,8 +86,7 @@ class _Stream:
     flight_size: int = 0
     # Of the latest entry with a receipt, if that is a reading.
     previous_reading: Reading | None = None
-    # If the flight has more readings than the ledger remembers: the heights at which to look for them.
-    flight_heights: range = range(0)
+    timer_restart_count: int = 0
     timeout_count: int = 0
     # Those on which the current attempt was sent.
     connections: list[Connection] = field(default_factory=list)
@@ -118,16 +119,12 @@ class Outbox:
         self,
         get_connections: Callable[[], list[Connection]],
         on_first_timeout: Callable[[list[Connection]], None],
-        site_count: int,
-        find_results: Callable[[list[Entry], range], Awaitable[dict[Digest, SubmitResult]]],
+        get_site_count: Callable[[], int],
     ) -> None:
-        """`find_results` looks for entries in the blocks of a range of heights."""
-        self._find_results = find_results
-        self._searches: set[asyncio.Task[None]] = set()
         self.queued_count = 0
         self._get_connections = get_connections
         self._on_first_timeout = on_first_timeout
-        self._deferral_s = compute_deferral_ms(site_count) / 1000
+        self._get_site_count = get_site_count
         self._streams: dict[PublicKey, _Stream] = {}
         self._flight_budgets = defaultdict[PublicKey, TokenBucket](
             lambda: TokenBucket(FLIGHT_ENTRIES_PER_SECOND, MAX_FLIGHT_SIZE)
@@ -153,7 +150,7 @@ class Outbox:
         stream.queue.append(submission := _Submission(entry, self._loop.create_future()))
         self.queued_count += 1
         if stream.flight_size == 0:
-            self._start_flight(entry.public_key, stream, 0)
+            self._start_flight(entry.public_key, stream)
         return submission.result
 
     def handle_receipts(self, receipts: Iterable[Receipt], header: Header) -> None:
@@ -163,18 +160,21 @@ class Outbox:
             for receipt in receipts
             if receipt.entry_digest in self._awaited
         }
-        by_key: defaultdict[PublicKey, dict[_Submission, SubmitResult]] = defaultdict(dict)
+        keys: dict[PublicKey, None] = {}
         for digest, result in results.items():
             self._remove_submission(submission := self._awaited.pop(digest))
-            by_key[submission.entry.public_key][submission] = result
-        for key, key_results in by_key.items():
+            keys[submission.entry.public_key] = None
+            if not submission.result.cancelled():
+                submission.result.set_result(result)
+        for key in keys:
             stream = self._streams[key]
-            stream.cancel_timer()
-            self._report_results(key_results, range(0) if self._searches else stream.flight_heights)
+            if stream.flight_size == 0 or stream.timer_restart_count < MAX_TIMER_RESTART_COUNT:
+                stream.timer_restart_count += 1
+                stream.cancel_timer()
             if not stream.queue:
                 del self._streams[key]
             elif stream.flight_size == 0:
-                self._start_flight(key, stream, header.context.height)
+                self._start_flight(key, stream)
             else:
                 self._send_flight(stream, self._get_connections())
 
@@ -189,8 +189,6 @@ class Outbox:
             stream.cancel_timer()
             for submission in stream.queue:
                 submission.result.cancel()
-        for search in self._searches:
-            search.cancel()
         self._streams.clear()
         self._awaited.clear()
         self.queued_count = 0
@@ -203,38 +201,11 @@ class Outbox:
         stream.previous_reading = payload if isinstance(payload, Reading) else None
         self.queued_count -= 1
 
-    def _report_results(self, results: dict[_Submission, SubmitResult], heights: range) -> None:
-        replays = {
-            item: result for item, result in results.items() if heights and result.rejection is Reason.REPLAY
-        }
-        for submission, result in results.items():
-            if submission not in replays and not submission.result.cancelled():
-                submission.result.set_result(result)
-        if replays:
-            search = self._loop.create_task(self._report_earlier_results(replays, heights))
-            self._searches.add(search)
-            search.add_done_callback(partial(self._end_search, replays))
-
-    async def _report_earlier_results(self, replays: dict[_Submission, SubmitResult], heights: range) -> None:
-        end_height = min(heights.stop, *(result.height for result in replays.values()))
-        found = await self._find_results([item.entry for item in replays], range(heights.start, end_height))
-        self._report_results(
-            {item: found.get(item.entry.digest, result) for item, result in replays.items()}, range(0)
-        )
-
-    def _end_search(self, submissions: Iterable[_Submission], search: asyncio.Task[None]) -> None:
-        self._searches.discard(search)
-        for submission in submissions:
-            submission.result.cancel()
-        if not search.cancelled():
-            search.result()  # Passes a SafetyError to the loop's exception handler.
-
-    def _start_flight(self, key: PublicKey, stream: _Stream, previous_height: int) -> None:
+    def _start_flight(self, key: PublicKey, stream: _Stream) -> None:
         budget = self._flight_budgets[key]
         reading_count = stream.count_interval_readings(int(budget.get_level(self._loop.time())))
         budget.charge(reading_count)
-        searched_count = MAX_SEARCHED_BLOCK_COUNT if reading_count > REMEMBERED_READING_COUNT else 0
-        stream.flight_heights = range(previous_height + 1, previous_height + 1 + searched_count)
+        stream.timer_restart_count = 0
         stream.flight_size, stream.timeout_count, stream.connections = max(reading_count, 1), 0, []
         for submission in islice(stream.queue, stream.flight_size):
             self._awaited[submission.entry.digest] = submission
@@ -250,7 +221,9 @@ class Outbox:
                 used.append(connection)
         if used and stream.timer is None:
             # Each copy costs a relay a check, so a backlog gets half the deferral to drain.
-            deferral_s = self._deferral_s * (0.5 if stream.timeout_count else 1.5)
+            deferral_s = (
+                compute_deferral_ms(self._get_site_count()) / 1000 * (0.5 if stream.timeout_count else 1.5)
+            )
             timeout_s = RECEIPT_TIMEOUTS_S[stream.timeout_count] + deferral_s
             stream.timer = self._loop.call_later(timeout_s, self._handle_timeout, stream)
 

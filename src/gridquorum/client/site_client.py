@@ -22,7 +22,7 @@ from gridquorum.network import SystemClock
 from gridquorum.protocol.authenticators import MacKey, create_authenticator, find_attesters
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.client_messages import RowRequest, Submit, Subscribe, Update
-from gridquorum.protocol.encoding import Digest, PublicKey, encode
+from gridquorum.protocol.encoding import Digest, encode
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
@@ -123,10 +123,6 @@ class SiteClient(Client):
             self._row_timer.cancel()
         super().close()
 
-    def may_read_entries(self, signer: PublicKey) -> bool:
-        """A site submits only its own entries and its meter's."""
-        return True
-
     def handle_connect(self, validator: int) -> None:
         self._update_subscriptions()
         if self._requested_solve == self._seen_solve >= 0:
@@ -213,7 +209,7 @@ class SiteClient(Client):
             self._seen_solve = latest.solve
             if self._row_timer is not None:
                 self._row_timer.cancel()
-            timeout_ms = ROW_TIMEOUT_MS + ROW_TIMEOUT_MS_PER_SITE * len(self.verifier.genesis.sites)
+            timeout_ms = ROW_TIMEOUT_MS + ROW_TIMEOUT_MS_PER_SITE * self.verifier.site_count
             self._row_timer = self._loop.call_later(timeout_ms / 1000, self._handle_row_timeout)
 
     def _handle_row_timeout(self) -> None:

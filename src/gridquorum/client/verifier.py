@@ -19,6 +19,8 @@ class Verifier:
 
     def __init__(self, genesis: Genesis) -> None:
         self.genesis = genesis
+        # With those that have joined, as far as a verified header has shown.
+        self.site_count = len(genesis.sites)
         self._epochs = Epochs.from_genesis(genesis)
         # Keyed by height, since comparing two headers is cheaper than hashing one.
         self._headers: BoundedMap[int, Header] = BoundedMap(MAX_CACHED_HEADER_COUNT)
@@ -53,4 +55,5 @@ class Verifier:
         if (cached := self._headers.get(height, header)) != header:
             raise SafetyError(f"two different headers are finalized at height {height}")
         self._headers.put(height, cached)
+        self.site_count = max(self.site_count, cached.outcome.site_count)
         return cached

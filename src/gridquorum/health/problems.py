@@ -18,6 +18,9 @@ class ProblemCode(StrEnum):
     NO_QUORUM = "no_quorum"
     CLOCK_STEP = "clock_step"
     CLOCK_SKEW = "clock_skew"
+    # Of a meter, or of an agent that forwards its readings.
+    READINGS_UNSAVED = "readings_unsaved"
+    NO_READINGS = "no_readings"
     # Of one validator.
     PORT_UNREACHABLE = "port_unreachable"
     DUPLICATE_KEY = "duplicate_key"
@@ -60,6 +63,14 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.CLOCK_STEP: ("a large step of the wall clock is being ignored", _CLOCK_REMEDY),
     ProblemCode.CLOCK_SKEW: ("the clock differs from the validators' median", _CLOCK_REMEDY),
+    ProblemCode.READINGS_UNSAVED: (
+        "the meter's readings are not being saved",
+        "until they are, its bills are estimated. This ends with the next saved reading",
+    ),
+    ProblemCode.NO_READINGS: (
+        "the meter signs no readings",
+        "check that register values arrive, and that their `time` advances",
+    ),
     ProblemCode.PORT_UNREACHABLE: (
         "the address on its card does not lead to it",
         "check `listen_host`, the firewall and the forwarding of that port",

@@ -3,23 +3,27 @@
 import asyncio
 import bisect
 import logging
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from pathlib import Path
 from typing import Final
 
 from gridquorum.client import Client, SubmitResult
 from gridquorum.client.readings import CAUSE_BY_REASON, SignedReading
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
+from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
-from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payloads import Reading
 
 # Two months of one reading a minute.
 MAX_QUEUED_READING_COUNT: Final = 100_000
 MAX_IN_FLIGHT_READING_COUNT: Final = 64
-FUTURE_READING_RETRY_S: Final = 5.0
+# Longer than a change of relay takes.
+MAX_RECEIPT_WAIT_S: Final = 30.0
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -27,6 +31,15 @@ _logger: Final = logging.getLogger(__name__)
 def _write_files(files: dict[Path, bytes]) -> None:
     for path, data in files.items():
         replace_file(path, data, PRIVATE_MODE)
+
+
+def _read_file(path: Path) -> SignedReading | None:
+    with suppress(DecodeError):
+        entry = parse_entry(path.read_bytes())
+        if isinstance(entry.payload, Reading):
+            return SignedReading(entry, entry.payload)
+    _logger.warning("queued reading %s is damaged; the next one covers its energy", path.name)
+    return None
 
 
 class ReadingQueue:
@@ -40,6 +53,10 @@ class ReadingQueue:
         self._names = sorted(path.name for path in self._directory.glob("[0-9]*"))
         self._in_flight_names: set[str] = set()
         self._changed = asyncio.Event()
+        # The monotonic time of the latest receipt, or at which the queue stopped being empty.
+        self._progress_s = time.monotonic()
+        # Gets the ledger's next sequence number after each replay.
+        self.on_replay: Callable[[int], None] = lambda _: None
         self.saved_height = 0
         # The cause and remedy of the latest rejection, until a reading is saved.
         self.rejection: str | None = None
@@ -47,21 +64,47 @@ class ReadingQueue:
     def __len__(self) -> int:
         return len(self._names)
 
+    def __contains__(self, name: str) -> bool:
+        index = bisect.bisect_left(self._names, name)
+        return self._names[index : index + 1] == [name]
+
     def check_capacity(self, source: str, reading_count: int) -> None:
         if len(self) + reading_count > MAX_QUEUED_READING_COUNT:
             raise InputError(
                 f"{source}: {len(self):,} readings are queued; restore the link to the validators"
             )
 
+    def list_problems(self) -> list[Problem]:
+        if self.rejection is not None:
+            cause = f"the latest reading was rejected: {self.rejection}"
+        elif self._names and (wait_s := time.monotonic() - self._progress_s) > MAX_RECEIPT_WAIT_S:
+            duration = format_duration(1000 * wait_s)
+            cause = (
+                f"no reading was saved for {duration}; check the validators, and that they know this meter"
+            )
+        else:
+            return []
+        return [Problem(ProblemCode.READINGS_UNSAVED, cause)]
+
+    def replace_readings(self, sign_again: Callable[[list[Reading]], Sequence[SignedReading]]) -> None:
+        """Replace all queued readings. It blocks, so that no newer reading gets a lower number."""
+        paths = [self._directory / name for name in self._names]
+        queued = self._disk.start_operation(lambda: list(map(_read_file, paths))).result()
+        self._names.clear()
+        self.add_readings(sign_again([item.reading for item in queued if item])).result()
+        for path in paths:
+            self._disk.start_operation(path.unlink)
+
     def add_readings(self, readings: Sequence[SignedReading]) -> Future[None]:
         """The future is done when all are durable. None is submitted before that."""
         files = {}
+        if not self._names:
+            self._progress_s = time.monotonic()
         for entry, reading in readings:
             name = f"{reading.time_ms:019d}-{reading.sequence:019d}-{entry.digest[:8].hex()}"
-            index = bisect.bisect_left(self._names, name)
-            if self._names[index : index + 1] != [name]:
+            if name not in self:
                 files[self._directory / name] = entry.data
-                self._names.insert(index, name)
+                bisect.insort(self._names, name)
         self._changed.set()
         return self._disk.start_operation(_write_files, files)
 
@@ -76,25 +119,23 @@ class ReadingQueue:
                 await self._changed.wait()
 
     async def _submit_reading(self, client: Client, name: str) -> None:
-        try:
-            entry = parse_entry(await self._disk.run_operation((self._directory / name).read_bytes))
-        except DecodeError:
-            _logger.warning("queued reading %s is damaged; the next one covers its energy", name)
-        else:
-            while self._record_result(name, await client.submit(entry)) == Reason.FUTURE_READING:
-                await asyncio.sleep(FUTURE_READING_RETRY_S)
-        self._disk.start_operation((self._directory / name).unlink)
-        self._names.remove(name)
+        """`replace_readings` may remove `name` at each await, and in `on_replay`."""
+        if name in self and (signed := await self._disk.run_operation(_read_file, self._directory / name)):
+            result = await client.submit(signed.entry)
+            if result.next_sequence is not None:
+                self.on_replay(result.next_sequence)
+            if name in self:
+                self._record_result(name, result)
+        if name in self:
+            self._disk.start_operation((self._directory / name).unlink)
+            self._names.remove(name)
         self._in_flight_names.remove(name)
         self._changed.set()
 
-    def _record_result(self, name: str, result: SubmitResult) -> Reason | None:
+    def _record_result(self, name: str, result: SubmitResult) -> None:
+        self._progress_s = time.monotonic()
         if result.rejection is None or result.is_saved:
             self.saved_height, self.rejection = result.height, None
-        # After a lost connection, a reading that was saved may be older than those that the ledger remembers.
-        elif result.rejection == Reason.REPLAY and len(self) > 1:
-            _logger.debug("height %d has a later reading than %s", result.height, name)
         elif (cause := CAUSE_BY_REASON.get(result.rejection.name, result.rejection.name)) != self.rejection:
             self.rejection = cause
             _logger.warning("height %d rejected reading %s: %s", result.height, name, cause)
-        return result.rejection

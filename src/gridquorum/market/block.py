@@ -13,8 +13,9 @@ from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_
 from gridquorum.protocol.index_sets import IndexSet, pack_indexes
 from gridquorum.protocol.merkle import Document
 from gridquorum.protocol.outcome import Flag, Reason, Rejection, SolveEnd
+from gridquorum.protocol.payments import PaymentRecord
 
-# For one reason in one block. Each takes about 8 bytes of the header.
+# For one reason in one block. Each takes 10 to 18 bytes of the header.
 MAX_LISTED_REJECTION_COUNT: Final = 128
 
 # An entry with its index in the block.
@@ -42,6 +43,7 @@ class Findings:
     solve_end: SolveEnd | None = None
     handover: Handover | None = None
     documents: list[Document] = field(default_factory=list)
+    applied_payment_records: list[PaymentRecord] = field(default_factory=list)
 
     def reject(self, entry_index: int, site: int | None, reason: Reason) -> None:
         self.rejections.append(Rejection(entry_index, site, reason))

@@ -7,8 +7,8 @@ from msgspec import structs
 
 from gridquorum.market.block import Findings, IndexedEntry
 from gridquorum.market.feeder_limits import compute_feeder_limits
-from gridquorum.market.restrictions import apply_restriction, find_replay_reason, is_signed_by_owner
-from gridquorum.market.standing import Declaration, apply_declaration, is_fresh, limit_request_rate
+from gridquorum.market.restrictions import apply_restriction, is_signed_by_owner
+from gridquorum.market.standing import Declaration, apply_declaration, limit_request_rate
 from gridquorum.market.state import State
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.outcome import Flag, Reason
@@ -38,7 +38,7 @@ def apply_declarations(
                 standings[site], reason = limit_request_rate(standings[site], time_ms)
                 state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
         elif reason is None and isinstance(payload, FeederRestriction):
-            state, reason = _restrict_feeder(state, entry, payload, time_ms)
+            state, reason = _restrict_feeder(state, payload, time_ms)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):
             reason = _find_notice_error(state, payload)
             if reason is None:
@@ -52,11 +52,7 @@ def is_declaration_pending(state: State, entry: Entry) -> bool:
     payload = entry.payload
     if _find_key_error(state, entry) is not None:
         return False
-    if isinstance(payload, Declaration):
-        return is_fresh(state.standings[payload.site], payload)
-    if isinstance(payload, FeederRestriction):
-        return find_replay_reason(state.restrictions, entry, payload) is None
-    return isinstance(payload, Rejoin | VoteEvidence) and _find_notice_error(state, payload) is None
+    return not isinstance(payload, Rejoin | VoteEvidence) or _find_notice_error(state, payload) is None
 
 
 def _find_key_error(state: State, entry: Entry) -> Reason | None:
@@ -76,12 +72,10 @@ def _find_key_error(state: State, entry: Entry) -> Reason | None:
     return None if is_authorized else Reason.WRONG_KEY
 
 
-def _restrict_feeder(
-    state: State, entry: Entry, payload: FeederRestriction, time_ms: int
-) -> tuple[State, Reason | None]:
+def _restrict_feeder(state: State, payload: FeederRestriction, time_ms: int) -> tuple[State, Reason | None]:
     """Ask for a solve if a limit of the latest plan changes."""
     members = state.roster.members
-    restrictions, reason = apply_restriction(members, state.restrictions, entry, payload, time_ms)
+    restrictions, reason = apply_restriction(members, state.restrictions, payload, time_ms)
     old_w, new_w = (
         compute_feeder_limits(members, item, payload.feeder, state.rolled_interval)
         for item in (state.restrictions, restrictions)

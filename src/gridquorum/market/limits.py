@@ -30,10 +30,10 @@ def list_current_limits(state: State, interval: int) -> Int64Array:
     topology, position = state.roster.topology, state.accounts.positions[interval]
     limits_w = np.full((1 + len(topology.feeder_sites), MARKET_COUNT, 2), UNLIMITED_W, np.int64)
     if rent := position.rents.get(grid := max(topology.grid_sites, default=-1)):
-        tariff, terms = state.accounts.tariffs[grid], rent.terms
-        if tariff.first_interval <= interval:
+        tariff, terms = state.accounts.tariffs.get(grid), rent.terms
+        if tariff and tariff.first_interval <= interval:
             terms = get_terms(tariff, interval)
-        elif tariff.first_interval == interval + 1 and tariff.current_limits_w:
+        elif tariff and tariff.first_interval == interval + 1 and tariff.current_limits_w:
             terms = GridTerms(0, 0, *tariff.current_limits_w)
         traded_w, contract_w = _stack_contract(topology, [rent.terms, terms]).T
         scheduled_w = split_directions(sum_by_limit(topology, position.power_w.astype(np.int64)))

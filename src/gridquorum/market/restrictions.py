@@ -6,10 +6,8 @@ The members approve a feeder's limits, and its *firm* limits. Its owner chooses 
 from typing import Final
 
 from msgspec import field
-from msgspec.structs import replace
 
-from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, PublicKey, Record
-from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Reason
@@ -24,10 +22,6 @@ RATE_PERIOD_MS: Final = 60_000
 class Restriction(Record, frozen=True):
     """One feeder and market."""
 
-    # Of the last entry. The digest is ZERO_DIGEST if it was rejected.
-    signer: PublicKey = ZERO_DIGEST
-    sequence: int = -1
-    digest: Digest = ZERO_DIGEST
     rate_debt_end_ms: int = 0
     bounds_by_interval: dict[int, Bounds] = field(default_factory=dict)
 
@@ -40,35 +34,21 @@ def is_signed_by_owner(members: Members, signer: PublicKey, payload: FeederRestr
     return payload.feeder < len(members.feeders) and members.feeders[payload.feeder].owner_key == signer
 
 
-def find_replay_reason(restrictions: Restrictions, entry: Entry, payload: FeederRestriction) -> Reason | None:
-    """A new owner key begins a new sequence, since a stolen one may have used the highest number."""
-    last = restrictions[payload.market].get(payload.feeder, Restriction())
-    if last.signer != entry.public_key or payload.sequence > last.sequence:
-        return None
-    return Reason.DUPLICATE if entry.digest == last.digest else Reason.REPLAY
-
-
 def apply_restriction(
-    members: Members, restrictions: Restrictions, entry: Entry, payload: FeederRestriction, time_ms: int
+    members: Members, restrictions: Restrictions, payload: FeederRestriction, time_ms: int
 ) -> tuple[Restrictions, Reason | None]:
-    """A fresh entry uses up its sequence number even if it is rejected, so a replay cannot apply it later."""
-    if reason := find_replay_reason(restrictions, entry, payload):
-        return restrictions, reason
     last, interval = restrictions[payload.market].get(payload.feeder, Restriction()), time_ms // INTERVAL_MS
-    restriction = replace(last, signer=entry.public_key, sequence=payload.sequence, digest=ZERO_DIGEST)
     debt_end_ms = max(last.rate_debt_end_ms, time_ms) + RATE_PERIOD_MS
     if not _is_permitted(members, payload, interval):
-        reason = Reason.OUT_OF_BOUNDS
-    elif debt_end_ms > time_ms + MAX_BURST_COUNT * RATE_PERIOD_MS:
-        reason = Reason.RATE_LIMITED
-    else:
-        merged = last.bounds_by_interval | dict(enumerate(payload.bounds, payload.first_interval))
-        upcoming = {key: bounds for key, bounds in merged.items() if key >= interval}
-        restriction = Restriction(entry.public_key, payload.sequence, entry.digest, debt_end_ms, upcoming)
+        return restrictions, Reason.OUT_OF_BOUNDS
+    if debt_end_ms > time_ms + MAX_BURST_COUNT * RATE_PERIOD_MS:
+        return restrictions, Reason.RATE_LIMITED
+    merged = last.bounds_by_interval | dict(enumerate(payload.bounds, payload.first_interval))
+    restriction = Restriction(debt_end_ms, {key: bounds for key, bounds in merged.items() if key >= interval})
     return tuple(
         restrictions[market] | ({payload.feeder: restriction} if market == payload.market else {})
         for market in range(MARKET_COUNT)
-    ), reason
+    ), None
 
 
 def _is_permitted(members: Members, payload: FeederRestriction, interval: int) -> bool:

@@ -4,7 +4,7 @@ from typing import Final
 
 from msgspec import structs
 
-from gridquorum.protocol.encoding import ZERO_DIGEST, Record, decode_power_vector
+from gridquorum.protocol.encoding import Record, decode_power_vector
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.genesis import Bounds, SiteCard
 from gridquorum.protocol.merkle import derive_salt
@@ -12,8 +12,6 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import BoundsChange, Fallback, SolveRequest
 
 Declaration = Fallback | BoundsChange | SolveRequest
-# Each type has its own sequence, so that entries of different types may overtake each other.
-_DECLARATION_TYPES = (Fallback, BoundsChange, SolveRequest)
 # A site may ask for this many solves at once, and then for one per period.
 MAX_REQUEST_BURST_COUNT: Final = 6
 REQUEST_PERIOD_MS: Final = 2 * 60 * 60 * 1000
@@ -22,31 +20,17 @@ REQUEST_PERIOD_MS: Final = 2 * 60 * 60 * 1000
 class SiteDeclarations(Record, frozen=True):
     bounds: tuple[Bounds, Bounds]
     fallback: Fallback | None = None
-    # The sequence number and digest of the last entry of each of _DECLARATION_TYPES.
-    last_entries: tuple[tuple[int, bytes], ...] = ((-1, ZERO_DIGEST),) * len(_DECLARATION_TYPES)
     # When the site's requests for a solve no longer count against its next one.
     request_debt_end_ms: int = 0
     # For its requests; from the last entry, whose signature only validators and the site can read.
     salt: bytes = b""
 
 
-def is_fresh(standing: SiteDeclarations, declaration: Declaration) -> bool:
-    last_sequence, _ = standing.last_entries[_DECLARATION_TYPES.index(type(declaration))]
-    return declaration.sequence > last_sequence
-
-
 def apply_declaration(
     standing: SiteDeclarations, card: SiteCard, entry: Entry, declaration: Declaration
 ) -> tuple[SiteDeclarations, Reason | None]:
-    """A fresh entry uses up its sequence number even if it is rejected, so it counts against a site once."""
-    type_index = _DECLARATION_TYPES.index(type(declaration))
-    last_entries = list(standing.last_entries)
-    if not is_fresh(standing, declaration):
-        return standing, Reason.DUPLICATE if entry.digest == last_entries[type_index][1] else Reason.REPLAY
-    is_valid = _is_within_bounds(card, declaration)
-    last_entries[type_index] = (declaration.sequence, entry.digest if is_valid else ZERO_DIGEST)
-    standing = structs.replace(standing, last_entries=tuple(last_entries), salt=derive_salt(entry.data))
-    if not is_valid:
+    standing = structs.replace(standing, salt=derive_salt(entry.data))
+    if not _is_within_bounds(card, declaration):
         return standing, Reason.OUT_OF_BOUNDS
     if isinstance(declaration, Fallback):
         standing = structs.replace(standing, fallback=declaration)
@@ -56,11 +40,10 @@ def apply_declaration(
 
 
 def limit_request_rate(standing: SiteDeclarations, time_ms: int) -> tuple[SiteDeclarations, Reason | None]:
-    """A refused request counts too, so a site that keeps asking gets no solve at all."""
     end_ms = max(standing.request_debt_end_ms, time_ms) + REQUEST_PERIOD_MS
-    max_end_ms = time_ms + MAX_REQUEST_BURST_COUNT * REQUEST_PERIOD_MS
-    standing = structs.replace(standing, request_debt_end_ms=min(end_ms, max_end_ms))
-    return standing, Reason.RATE_LIMITED if end_ms > max_end_ms else None
+    if end_ms > time_ms + MAX_REQUEST_BURST_COUNT * REQUEST_PERIOD_MS:
+        return standing, Reason.RATE_LIMITED
+    return structs.replace(standing, request_debt_end_ms=end_ms), None
 
 
 def _is_within_bounds(card: SiteCard, declaration: Declaration) -> bool:

@@ -19,6 +19,7 @@ from gridquorum.market.settlement.accounts import Accounts, create_accounts
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.solve.solve import Solve
 from gridquorum.market.standing import SiteDeclarations
+from gridquorum.market.verdicts import Histories
 from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError
@@ -67,6 +68,7 @@ class State(Record, frozen=True):
     # Until when a drift solve has given way to an expected correction.
     drift_delay_end_ms: int = 0
     restrictions: Restrictions = ({},) * MARKET_COUNT
+    histories: Histories = Histories()
 
 
 def create_state(genesis: Genesis) -> State:

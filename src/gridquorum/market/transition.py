@@ -27,11 +27,16 @@ from gridquorum.market.settlement.accounts import (
     book_plan,
     record_bid_flags,
 )
-from gridquorum.market.settlement.interval_end import get_settlement_due_ms, settle_due_interval
+from gridquorum.market.settlement.interval_end import (
+    extend_secret,
+    get_settlement_due_ms,
+    settle_due_interval,
+)
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.solve_lifecycle import advance_solve
 from gridquorum.market.solve_triggers import get_next_solve, start_due_solve
 from gridquorum.market.state import SnapshotParts, State, compute_checkpoint_root, list_snapshot_parts
+from gridquorum.market.verdicts import is_fresh, record_verdicts, select_fresh_entries
 from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import Digest, encode_vector64, hash_record
 from gridquorum.protocol.entries import Entry
@@ -76,10 +81,12 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     findings = Findings()
     parent_cases = state.accounts.cases
     state = _confirm_schedule(state, block.time_ms)
-    entries = _sort_entries(state.roster, block, findings)
+    signed = _sort_entries(state.roster, block, findings)
+    entries = _select_fresh_entries(state, signed)
     state = apply_declarations(state, entries.declarations, findings, block.time_ms)
     state = advance_solve(state, block, entries.bids, findings)
     state = structs.replace(state, accounts=_advance_accounts(state, block, entries, findings))
+    state = _record_verdicts(state, block, signed, findings)
     if state.solve is None and findings.solve_end is None:
         state = apply_changes(state, block, findings)
         if not _borders_upgrade(state, findings):
@@ -122,7 +129,7 @@ def get_due_time_ms(state: State) -> int:
 
 
 def is_pending(state: State, entry: Entry) -> bool:
-    """Whether committing this correctly signed entry could still change the state."""
+    """Whether committing this correctly signed entry could still take effect."""
     payload = entry.payload
     if isinstance(payload, Bid):
         return (
@@ -130,6 +137,8 @@ def is_pending(state: State, entry: Entry) -> bool:
             and state.roster.is_bidding_key(payload.site, entry.public_key)
             and state.solve.is_bid_pending(payload)
         )
+    if not is_fresh(state.histories, entry):
+        return False
     if isinstance(payload, ACCOUNT_PAYLOAD_TYPES):
         return is_account_entry_pending(state.roster.topology, state.accounts, entry, state.time_ms)
     return is_declaration_pending(state, entry)
@@ -158,10 +167,10 @@ def _advance_accounts(
 ) -> Accounts:
     topology = state.roster.topology
     accounts = advance_drift_interval(topology, state.accounts, block.time_ms)
-    accounts, rejections = apply_account_entries(
-        topology, accounts, entries.account_entries, block.time_ms, block.height
+    accounts = apply_account_entries(
+        topology, accounts, entries.account_entries, findings, block.time_ms, block.height
     )
-    findings.rejections += rejections
+    accounts = extend_secret(accounts, [entry for _, entry in entries.declarations + entries.account_entries])
     if len(entries.readings.indexes):
         accounts, rejections = apply_readings(topology, accounts, block, entries.readings)
         findings.rejections += rejections
@@ -191,6 +200,25 @@ def _sort_entries(roster: Roster, block: BlockInput, findings: Findings) -> _Sor
         is_account_entry = isinstance((entry := table[index]).payload, ACCOUNT_PAYLOAD_TYPES)
         (entries.account_entries if is_account_entry else entries.declarations).append((index, entry))
     return entries
+
+
+def _select_fresh_entries(state: State, entries: _SortedEntries) -> _SortedEntries:
+    return entries._replace(
+        declarations=select_fresh_entries(state.roster, state.histories, entries.declarations),
+        account_entries=select_fresh_entries(state.roster, state.histories, entries.account_entries),
+    )
+
+
+def _record_verdicts(state: State, block: BlockInput, entries: _SortedEntries, findings: Findings) -> State:
+    """`findings` has the rejections of the fresh entries, and gets those of the others."""
+    if not (numbered := entries.declarations + entries.account_entries):
+        return state
+    reasons = {rejection.entry_index: rejection.reason for rejection in findings.rejections}
+    histories, rejections = record_verdicts(
+        state.roster, state.histories, numbered, reasons, block.time_ms, block.height
+    )
+    findings.rejections += rejections
+    return structs.replace(state, histories=histories)
 
 
 def _seal_block(state: State, block: BlockInput, findings: Findings, parent_cases: Cases) -> Transition:
@@ -253,4 +281,6 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         state.accounts.clearing.batch_number,
         RULES_VERSION,
         packed_rejections,
+        tuple(findings.applied_payment_records),
+        len(state.roster.sites),
     )

@@ -17,7 +17,7 @@ from gridquorum.config.secret_files import ensure_token
 from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.health.clock import CLOCK_FILE_NAME
-from gridquorum.health.problems import format_problems
+from gridquorum.health.problems import ProblemLog, format_problems
 from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.http import TOKEN_FILE_NAME, create_local_application, serve_application
@@ -72,7 +72,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
                 partial(_get_status, service, monitor),
             )
             tasks = [monitor.run(), gate.run(), service.submit_readings(verifier)]
-            tasks.append(serve_status(directory, get_status))
+            tasks += [serve_status(directory, get_status), _log_problems(service)]
             if config.mqtt:
                 # A message that a broker had queued would get the wrong time of arrival.
                 inputs = {INPUT_NAME: MqttInput(accept)}
@@ -97,7 +97,15 @@ def accept_registers(add_sample: SampleHandler, source: str, data: bytes) -> Non
 
 
 def _get_status(service: MeterService, monitor: DistrictMonitor) -> MeterStatus:
-    return msgspec.structs.replace(service.get_status(), problems=format_problems(monitor.list_problems()))
+    problems = format_problems(monitor.list_problems() + service.list_problems())
+    return msgspec.structs.replace(service.get_status(), problems=problems)
+
+
+async def _log_problems(service: MeterService) -> None:
+    log = ProblemLog(_logger)
+    while True:
+        log.log_changes(service.list_problems())
+        await asyncio.sleep(STATUS_PERIOD_S)
 
 
 async def _publish_status(get_status: Callable[[], MeterStatus], session: MqttSession) -> None:

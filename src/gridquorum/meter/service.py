@@ -13,6 +13,7 @@ from gridquorum.client.meter import ReadingChain
 from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
 from gridquorum.config.times import format_time
+from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.meter.policy import READING_PERIOD_MS, Sample, SigningPolicy
@@ -23,6 +24,7 @@ from gridquorum.protocol.registers import REGISTER_MODULUS
 
 # With samples further apart, a step can take over 60 s to reach a schedule.
 MAX_SAMPLE_SPACING_MS: Final = 20_000
+MAX_READING_SPACING_MS: Final = 3 * READING_PERIOD_MS
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -34,7 +36,7 @@ class MeterStatus(msgspec.Struct, frozen=True):
     # Of the block that saved the latest reading since the service started; 0 before that.
     saved_height: int
     rejection: str | None
-    # Of the ledger, the connection and the clock, by code.
+    # Of the readings, the ledger, the connection and the clock, by code.
     problems: dict[str, str] = {}
 
 
@@ -45,9 +47,12 @@ class MeterService:
         self, credentials: Credentials, chain_base_path: Path, clock: Clock, resolution_wh: int = 1
     ) -> None:
         self._credentials, self._clock, self._resolution_wh = credentials, clock, resolution_wh
-        self._chain = ReadingChain(credentials, chain_base_path)
+        self._chain = ReadingChain(credentials, chain_base_path, clock)
         self._queue = ReadingQueue(chain_base_path.parent, DiskThread())
+        self._queue.on_replay = self._renumber_readings
         self._policy = self._create_policy()
+        # The monotonic time of the latest reading, or of the start.
+        self._signed_ms = clock.get_monotonic_ms()
         self._client: Client | None = None
         self._last_sample_ms: int | None = None
         self._has_reported_spacing = False
@@ -60,11 +65,12 @@ class MeterService:
             raise InputError(
                 f"`time` is {(time_ms - now_ms) / 1000:+,.0f} s from this machine's clock; check both clocks"
             )
-        self._chain.check_order(time_ms, now_ms)
+        self._chain.check_order(time_ms)
         self._queue.check_capacity("the sample", 1)
         self._record_sample_time(time_ms, now_ms)
         sample = Sample(time_ms, tuple([value % REGISTER_MODULUS for value in registers_wh]))
         for selected in self._policy.add_sample(sample):
+            self._signed_ms = self._clock.get_monotonic_ms()
             entry = self._chain.sign_reading(*selected)
             if isinstance(entry.payload, Reading):
                 self._queue.add_readings([SignedReading(entry, entry.payload)]).result()
@@ -84,6 +90,25 @@ class MeterService:
             saved_height=self._queue.saved_height,
             rejection=self._queue.rejection,
         )
+
+    def list_problems(self) -> list[Problem]:
+        problems = self._queue.list_problems()
+        if (age_ms := self._clock.get_monotonic_ms() - self._signed_ms) > MAX_READING_SPACING_MS:
+            problems.append(
+                Problem(ProblemCode.NO_READINGS, f"no reading was signed for {format_duration(age_ms)}")
+            )
+        return problems
+
+    def _renumber_readings(self, next_sequence: int) -> None:
+        if self._chain.is_overtaken(next_sequence):
+            _logger.warning(
+                "the ledger has a reading of another chain, so %d queued readings get new numbers; "
+                "if this repeats, stop the other copy of this meter",
+                len(self._queue),
+            )
+            self._queue.replace_readings(
+                lambda readings: self._chain.renumber_readings(readings, next_sequence)
+            )
 
     def _create_policy(self) -> SigningPolicy:
         genesis, key = self._credentials.genesis, self._credentials.key.public_key

@@ -31,6 +31,7 @@ class Dispute(Record, frozen=True, tag=21):
 
     case: Counter
     statement: Annotated[str, Meta(max_length=1000)]
+    sequence: Counter = 0
 
 
 class Verdict(IntEnum):

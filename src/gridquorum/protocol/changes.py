@@ -1,4 +1,4 @@
-"""Changes of members, terms and rules, and the entry by which a validator's owner approves one.
+"""Changes of members, terms and rules, and the proposals of them.
 
 Their layouts are permanent, because the roster document is encoded again from them. Add a type, not a field.
 """
@@ -107,9 +107,9 @@ Change = ProposedChange | MeterExchange
 
 
 class Proposal(Record, frozen=True, tag=23):
-    """As an entry, its signer's approval. The change applies once a quorum of validator owners has signed.
+    """The change applies once a quorum of validator owners has approved it.
 
-    A change is valid only once, since keys, names and revisions are never reused, so a replay does nothing.
+    As an entry, it equals a ProposalApproval whose sequence number is `expiry_ms`.
     """
 
     change: ProposedChange

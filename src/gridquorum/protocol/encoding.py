@@ -25,7 +25,8 @@ PublicKey = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 Index = Annotated[int, Meta(ge=0, lt=1 << 31)]
 # Heights, views, sequence numbers and times; far enough below 2^63 that sums of two cannot overflow.
-Counter = Annotated[int, Meta(ge=0, lt=1 << 60)]
+MAX_COUNTER: Final = (1 << 60) - 1
+Counter = Annotated[int, Meta(ge=0, le=MAX_COUNTER)]
 PowerLimit = Annotated[int, Meta(ge=0, le=MAX_POWER_W)]
 Name = Annotated[str, Meta(max_length=128)]
 # Little-endian arrays of VECTOR_SHAPE.

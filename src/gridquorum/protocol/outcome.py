@@ -19,6 +19,7 @@ from gridquorum.protocol.encoding import (
 from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.index_sets import IndexSet, list_indexes
 from gridquorum.protocol.merkle import Salt
+from gridquorum.protocol.payments import PaymentRecord
 from gridquorum.protocol.rules import FIRST_RULES_VERSION
 from gridquorum.protocol.steps import StepVector
 from gridquorum.protocol.units import Int64Array
@@ -44,7 +45,7 @@ class Reason(IntEnum):
     OUT_OF_BOUNDS = 5
     NON_CONVEX = 6
     EQUIVOCATION = 7
-    # An identical entry is already on the ledger, so the sender may treat this one as saved.
+    # An identical entry was accepted, so the sender may treat this one as saved.
     DUPLICATE = 8
     # A bid for a later round of the same site is on the ledger. Normal for a slow site.
     SUPERSEDED = 9
@@ -56,7 +57,7 @@ class Reason(IntEnum):
     # A register fell, or advanced by more than the meter's rating allows.
     IMPLAUSIBLE_REGISTER = 13
     METER_SUSPENDED = 14
-    # The reading's time is ahead of the block's. It may be sent again.
+    # The reading's time is ahead of the block's.
     FUTURE_READING = 15
     UNKNOWN_CASE = 16
     # The vector exceeds the `allowed` bounds of its request.
@@ -88,6 +89,10 @@ class Rejection(Record, frozen=True):
     entry_index: Index
     site: Index | None
     reason: Reason
+    # Of a REPLAY: the lowest sequence number that the signer has not used up.
+    next_sequence: Counter | None = None
+    # Of a copy, unless it is a bid or a reading: the block that has judged the first one.
+    first_height: Counter | None = None
 
 
 class Clearance(IntEnum):
@@ -198,10 +203,14 @@ class Outcome(Record, frozen=True):
     rules_version: Index = FIRST_RULES_VERSION
     # Every asked site receives the header. Many rejections for one reason thus keep only their indexes.
     packed_rejections: tuple[tuple[Reason, IndexSet], ...] = ()
+    # Those by which a batch takes effect in this block. A digest of the batch would let members guess it.
+    applied_payment_records: tuple[PaymentRecord, ...] = ()
+    # With those that have left. A client's timeouts grow with it. 0 before rules version 3.
+    site_count: Index = 0
 
     @property
     def rejections(self) -> tuple[Rejection, ...]:
-        """In the order of the entries. A packed one names no site."""
+        """In the order of the entries. A packed one has only its index and reason."""
         packed = [
             Rejection(index, None, reason)
             for reason, indexes in self.packed_rejections

@@ -14,6 +14,8 @@ from gridquorum.protocol.votes import Vote
 
 # How far a reading may be ahead of its block. Block time is within 2 s of the validators' clocks.
 MAX_CLOCK_SKEW_MS = 10_000
+# The ledger answers a copy of one of a meter's latest readings with the first verdict.
+REMEMBERED_READING_COUNT = 64
 # In intervals: how many fit one FeederRestriction, and how far ahead it may end.
 MAX_RESTRICTION_LENGTH = 2 * HORIZON
 MAX_RESTRICTION_LEAD_COUNT = 8 * HORIZON
@@ -93,6 +95,13 @@ class FeederRestriction(Record, frozen=True, tag=8):
     bounds: Annotated[tuple[Bounds, ...], Meta(max_length=MAX_RESTRICTION_LENGTH)]
 
 
+class ProposalApproval(Record, frozen=True, tag=24):
+    """A validator owner's approval. With a higher `sequence`, the owner can repeat one that was rejected."""
+
+    sequence: Counter
+    proposal: Proposal
+
+
 Payload = (
     Bid
     | Fallback
@@ -105,6 +114,7 @@ Payload = (
     | Dispute
     | Ruling
     | Proposal
+    | ProposalApproval
     | PaymentBatch
     | Tariff
     | FeederRestriction

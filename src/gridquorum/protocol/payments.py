@@ -4,7 +4,7 @@ from typing import Annotated, Final
 
 from msgspec import Meta
 
-from gridquorum.protocol.encoding import Counter, Index, PowerVector, Record, Vector32
+from gridquorum.protocol.encoding import Counter, Index, PowerVector, PublicKey, Record, Vector32
 
 # So that a batch fits one entry.
 MAX_PAYMENT_COUNT: Final = 200
@@ -30,6 +30,10 @@ class PaymentBatch(Record, frozen=True, tag=30):
     payments: Annotated[tuple[Payment, ...], Meta(max_length=MAX_PAYMENT_COUNT)]
     # Every transfer before this time is in this batch or an earlier one. No invoice defaults without it.
     complete_until_ms: Counter = 0
+
+
+# The signer, `number` and `sequence` of a PaymentBatch.
+PaymentRecord = tuple[PublicKey, Counter, Counter]
 
 
 class Tariff(Record, frozen=True, tag=31):

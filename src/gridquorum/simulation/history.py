@@ -135,4 +135,4 @@ class History:
         self.add(EntrySent(self.get_time_ms(), entry.digest))
 
     def add_receipt(self, entry: Entry, result: SubmitResult) -> None:
-        self.add(ReceiptAccepted(self.get_time_ms(), entry.digest, *result))
+        self.add(ReceiptAccepted(self.get_time_ms(), entry.digest, *result[:3]))

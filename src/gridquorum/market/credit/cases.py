@@ -134,8 +134,6 @@ def apply_ruling(
     if not _is_ruling_in_scope(topology, case.flag, ruling):
         return Reason.OUT_OF_BOUNDS
     rulings = add_approval(case.rulings, signer, ruling)
-    if isinstance(rulings, Reason):
-        return rulings
     if not is_quorum(topology, list_supporters(rulings, signer)):
         return _put_case(cases, replace(case, rulings=rulings))
     site = case.flag.site
@@ -148,11 +146,8 @@ def apply_ruling(
 
 def add_approval(
     approvals: Approvals, signer: PublicKey, proposal: MeterService | Ruling | PaymentBatch
-) -> Approvals | Reason:
+) -> Approvals:
     approval = Approval(proposal.sequence, hash_record(b"proposal", replace(proposal, sequence=0)))
-    previous = approvals.get(signer)
-    if previous and previous.sequence >= approval.sequence:
-        return Reason.DUPLICATE if previous == approval else Reason.REPLAY
     return {**approvals, signer: approval}
 
 

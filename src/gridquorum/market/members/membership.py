@@ -125,9 +125,11 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
                 state, index, replace(state.standings[index], bounds=change.card.bounds)
             )
         case KeyReplacement() if change.revoked_key in previous.bidding_keys:
-            # The revoked key may have signed any bounds, fallback and sequence numbers.
+            # The revoked key may have signed any bounds, fallback and tariff.
             site = previous.bidding_keys.index(change.revoked_key)
             state = _reset_standing(state, site, state.roster.sites[site].bounds)
+            tariffs = {grid: tariff for grid, tariff in state.accounts.tariffs.items() if grid != site}
+            state = replace(state, accounts=replace(state.accounts, tariffs=tariffs))
     return state
 
 

@@ -6,6 +6,7 @@ import numpy as np
 
 from gridquorum.protocol.encoding import DIGEST_SIZE, Record
 from gridquorum.protocol.genesis import MeterCard
+from gridquorum.protocol.payloads import REMEMBERED_READING_COUNT
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 RECENT_READING_COUNT: Final = 4
@@ -28,7 +29,11 @@ IS_SERVICED, IS_SUSPENDED, LAST_TIME_MS, LINK_COUNT = range(MARKET_COUNT, MARKET
 GLITCH_START_MS, GLITCH_FALL_COUNT = LINK_COUNT + 1, LINK_COUNT + 2
 # Three samples, and then the latest correctly signed readings, believed or not, from the oldest on.
 BASE, PREVIOUS_BASE, LAST_REFUSED, LINKS = (GLITCH_FALL_COUNT + 1 + index * SAMPLE_SIZE for index in range(4))
-COLUMN_COUNT: Final = LINKS + RECENT_READING_COUNT * LINK_SIZE
+LINKS_END: Final = LINKS + RECENT_READING_COUNT * LINK_SIZE
+# These belong to the key, so they outlast a rebase: the lowest sequence number that is not used up, the
+# number of verdicts, and a ring of the latest. Each has 56 bits of a reading's digest, and 8 for the verdict.
+NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(LINKS_END, LINKS_END + 3)
+COLUMN_COUNT: Final = VERDICTS + REMEMBERED_READING_COUNT
 
 
 class Meter(Record, frozen=True):

@@ -19,6 +19,7 @@ from gridquorum.market.metering.meter_table import (
     BASE,
     IS_SUSPENDED,
     LAST_TIME_MS,
+    NEXT_SEQUENCE,
     NO_SAMPLE_MS,
     TIME_MS,
     Meter,
@@ -27,7 +28,7 @@ from gridquorum.market.metering.meter_table import (
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
 from gridquorum.market.metering.usage import METER, Deliveries, Usage, add_spans, create_usage, settle_usage
 from gridquorum.protocol.cases import MeterService
-from gridquorum.protocol.encoding import PublicKey, Record
+from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, ReadingColumns
 from gridquorum.protocol.merkle import derive_salt
@@ -94,10 +95,18 @@ def apply_readings(
     table, drift, usage = metering.table.copy(), metering.drift, metering.usage
     reasons, spans, violations = judge_readings(table, meters, readings, unsettled_interval, time_ms, height)
     is_accepted = reasons == ACCEPTED
-    refusals = (column[~is_accepted].tolist() for column in (readings.indexes, meters, reasons))
+    next_sequences = table[meters, NEXT_SEQUENCE].clip(max=MAX_COUNTER)
+    refusals = (
+        column[~is_accepted].tolist() for column in (readings.indexes, meters, reasons, next_sequences)
+    )
     rejections = [
-        Rejection(index, topology.get_meter_site(meter), Reason(reason))
-        for index, meter, reason in zip(*refusals, strict=True)
+        Rejection(
+            index,
+            topology.get_meter_site(meter),
+            Reason(reason),
+            sequence if reason == Reason.REPLAY else None,
+        )
+        for index, meter, reason, sequence in zip(*refusals, strict=True)
     ]
     if len(spans):
         usage = add_spans(usage, spans)
@@ -114,7 +123,7 @@ def apply_readings(
 def is_reading_pending(
     metering: Metering, meter: int, entry: Entry, unsettled_interval: int, time_ms: int
 ) -> bool:
-    if (is_changed := predict_change(metering.table[meter].tolist(), entry, time_ms)) is not None:
+    if (is_changed := predict_change(metering.table[meter].tolist(), entry)) is not None:
         return is_changed
     row, reading = metering.table[[meter]], EntryTable.from_entries([entry]).read_readings()
     judge_readings(row, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
@@ -128,6 +137,8 @@ def apply_service(
     old, table = metering.meters[index], metering.table.copy()
     meter = Meter(service.card, old.service_count + 1, height, old.secret)
     table[index] = create_rows((meter,), max(service.time_ms, table[index, LAST_TIME_MS]))
+    if meter.card.key == old.card.key:
+        table[index, NEXT_SEQUENCE:] = metering.table[index, NEXT_SEQUENCE:]
     return replace(
         replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
         table=table,

@@ -15,6 +15,9 @@ A meter's first base must be recent. A clock that is months behind would otherwi
 them.
 
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
+
+As in `market/verdicts.py`, a reading has one verdict: it uses up its sequence number even if it is refused,
+and a copy gets the first verdict or, once that is forgotten, REPLAY.
 """
 
 from typing import Annotated, Final, NamedTuple, cast
@@ -38,6 +41,7 @@ from gridquorum.market.metering.meter_table import (
     LINK_HEIGHT,
     LINK_SIZE,
     LINKS,
+    NEXT_SEQUENCE,
     NO_SAMPLE_MS,
     PREVIOUS_BASE,
     RATINGS_W,
@@ -47,12 +51,14 @@ from gridquorum.market.metering.meter_table import (
     SAMPLE_SIZE,
     SEQUENCE,
     TIME_MS,
+    VERDICT_COUNT,
+    VERDICTS,
 )
 from gridquorum.market.metering.usage import END_MS, METER, SPAN_COLUMN_COUNT, START_MS
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REMEMBERED_READING_COUNT, Reading
 from gridquorum.protocol.registers import compute_step_wh
 from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_CLOCK_STEP_MS, MINUTE_MS, Int64Array
 
@@ -76,6 +82,9 @@ _ROLLBACK_NUMBERS: Final = ("register", "base_wh", "refused_wh", "next_wh")
 _VERDICT_SIZE: Final = _NUMBERS + len(_ROLLBACK_NUMBERS)
 ACCEPTED: Final = -1
 _NO_REGISTER: Final = -1
+_NO_VERDICT: Final = -2
+# The part of a remembered verdict that is not from the digest.
+_VERDICT_MASK: Final = 0xFF
 
 
 class Violation(NamedTuple):
@@ -122,20 +131,23 @@ def judge_readings(
     return Verdicts(verdicts[:, _REASON], spans, list(violations))
 
 
-def predict_change(meter: list[int], entry: Entry, time_ms: int) -> bool | None:
+def predict_change(meter: list[int], entry: Entry) -> bool | None:
     """Whether `judge_readings` would change `meter` in a block that is late enough for the entry's reading.
 
     It is quick, and knows a repeated reading and the next one. For any other it returns None.
     """
-    reading, links = (
-        cast(Reading, entry.payload),
-        range(LINKS, LINKS + meter[LINK_COUNT] * LINK_SIZE, LINK_SIZE),
-    )
-    if not links or reading.sequence > meter[links[-1] + SEQUENCE]:
-        oldest_ms = 0 if meter[BASE + TIME_MS] != NO_SAMPLE_MS else time_ms - INTERVAL_MS
-        return (reading.time_ms >= max(meter[LAST_TIME_MS], oldest_ms) and not meter[IS_SUSPENDED]) or None
+    reading = cast(Reading, entry.payload)
+    if reading.sequence >= meter[NEXT_SEQUENCE]:
+        return reading.time_ms >= meter[LAST_TIME_MS] or None
+    links = range(LINKS, LINKS + meter[LINK_COUNT] * LINK_SIZE, LINK_SIZE)
     digest = np.frombuffer(entry.digest, "<i8").tolist()
     return False if any(meter[link + DIGEST : link + LINK_SIZE] == digest for link in links) else None
+
+
+def remember_verdict(meter: Int64Array, link: Int64Array, reason: int) -> None:
+    column = VERDICTS + meter[VERDICT_COUNT] % REMEMBERED_READING_COUNT
+    meter[column] = (link[DIGEST] & ~_VERDICT_MASK) | (reason - _NO_VERDICT)
+    meter[VERDICT_COUNT] += 1
 
 
 def list_last_spans(table: Int64Array, meters: Int64Array) -> Int64Array:
@@ -193,14 +205,37 @@ def _list_last_spans(
 def _judge_reading(
     meter: Int64Array, reading: Int64Array, oldest_ms: int, latest_ms: int, verdict: Int64Array
 ) -> int:
-    time_ms, sequence = reading[TIME_MS], reading[_LINK + SEQUENCE]
+    link = reading[_LINK:]
+    reason = _find_verdict(meter, link) if link[SEQUENCE] < meter[NEXT_SEQUENCE] else _NO_VERDICT
+    if reason != _NO_VERDICT:
+        return Reason.DUPLICATE.value if reason == ACCEPTED else reason
+    reason = _judge_new_reading(meter, reading, oldest_ms, latest_ms, verdict)
+    # Anyone can repeat a replay, which must not displace the verdicts. It stays one without a record.
+    if reason != Reason.REPLAY.value:
+        remember_verdict(meter, link, reason)
+        meter[NEXT_SEQUENCE] = max(meter[NEXT_SEQUENCE], link[SEQUENCE] + 1)
+    return reason
+
+
+def _find_verdict(meter: Int64Array, link: Int64Array) -> int:
+    for column in range(VERDICTS, VERDICTS + min(meter[VERDICT_COUNT], REMEMBERED_READING_COUNT)):
+        if (meter[column] ^ link[DIGEST]) & ~_VERDICT_MASK == 0:
+            reason: int = (meter[column] & _VERDICT_MASK) + _NO_VERDICT
+            return reason
+    return _NO_VERDICT
+
+
+def _judge_new_reading(
+    meter: Int64Array, reading: Int64Array, oldest_ms: int, latest_ms: int, verdict: Int64Array
+) -> int:
+    time_ms, is_fresh = reading[TIME_MS], reading[_LINK + SEQUENCE] >= meter[NEXT_SEQUENCE]
     link_count = min(meter[LINK_COUNT], RECENT_READING_COUNT)
     links_end = LINKS + link_count * LINK_SIZE
     for link in range(LINKS, links_end, LINK_SIZE):
         if _are_digests_equal(meter[link + DIGEST :], reading[_LINK + DIGEST :]):
-            return Reason.DUPLICATE.value
+            return Reason.REPLAY.value
     if time_ms > latest_ms:
-        return Reason.FUTURE_READING.value
+        return Reason.FUTURE_READING.value if is_fresh else Reason.REPLAY.value
     # A reading from before the last one's predecessors may be a replay from before a service record.
     if time_ms >= meter[LAST_TIME_MS] or not meter[IS_SERVICED]:
         for link in range(LINKS, links_end, LINK_SIZE):
@@ -208,9 +243,7 @@ def _judge_reading(
                 verdict[_HAS_VIOLATION], meter[IS_SUSPENDED] = 1 - meter[IS_SUSPENDED], 1
                 verdict[_FIRST_HEIGHT], verdict[_NUMBERS] = meter[link + LINK_HEIGHT], meter[link + SEQUENCE]
                 return Reason.EQUIVOCATION.value
-    if time_ms < meter[LAST_TIME_MS] or (
-        link_count > 0 and sequence < meter[links_end - LINK_SIZE + SEQUENCE]
-    ):
+    if time_ms < meter[LAST_TIME_MS] or not is_fresh:
         return Reason.REPLAY.value
     if not _has_sample(meter, BASE) and time_ms < oldest_ms:
         return Reason.STALE_READING.value

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import split_rows
-from gridquorum.market.block import BlockInput
+from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit import cases as case_rules
 from gridquorum.market.credit.cases import Cases
 from gridquorum.market.members.proposals import approve_proposal
@@ -25,20 +25,33 @@ from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason, Rejection
-from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
+from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, ProposalApproval, Reading
 from gridquorum.protocol.payments import PaymentBatch, Tariff
 
-ACCOUNT_PAYLOAD_TYPES: Final = (Reading, MeterService, Dispute, Ruling, Proposal, PaymentBatch, Tariff)
+ACCOUNT_PAYLOAD_TYPES: Final = (
+    Reading,
+    MeterService,
+    Dispute,
+    Ruling,
+    Proposal,
+    ProposalApproval,
+    PaymentBatch,
+    Tariff,
+)
 RULE_FORGERY: Final = "meter_forgery"
 # Each record grows the roster document, so further ones for a meter need a quorum of validator owners.
 MAX_OWNER_SERVICE_COUNT: Final = 32
 
 
 def apply_account_entries(
-    topology: Topology, accounts: Accounts, entries: Sequence[tuple[int, Entry]], time_ms: int, height: int
-) -> tuple[Accounts, list[Rejection]]:
-    """Apply correctly signed entries of ACCOUNT_PAYLOAD_TYPES but readings, each with its index."""
-    rejections = []
+    topology: Topology,
+    accounts: Accounts,
+    entries: Sequence[tuple[int, Entry]],
+    findings: Findings,
+    time_ms: int,
+    height: int,
+) -> Accounts:
+    """Apply correctly signed, fresh entries of ACCOUNT_PAYLOAD_TYPES but readings, each with its index."""
     for index, entry in entries:
         payload, signer = entry.payload, entry.public_key
         result: Accounts | Reason = accounts
@@ -46,22 +59,22 @@ def apply_account_entries(
             result = _apply_service(topology, accounts, signer, payload, time_ms, height)
         elif isinstance(payload, Dispute | Ruling):
             result = _apply_case_entry(topology, accounts, signer, payload, time_ms)
-        elif isinstance(payload, Proposal):
+        elif isinstance(payload, Proposal | ProposalApproval):
+            proposal = payload if isinstance(payload, Proposal) else payload.proposal
             proposals = approve_proposal(
-                topology, accounts.proposals, accounts.unproven_keys, signer, payload, time_ms
+                topology, accounts.proposals, accounts.unproven_keys, signer, proposal, time_ms
             )
             result = proposals if isinstance(proposals, Reason) else replace(accounts, proposals=proposals)
         elif isinstance(payload, PaymentBatch):
-            clearing = apply_payment_batch(topology, accounts.clearing, signer, payload, time_ms)
-            result = clearing if isinstance(clearing, Reason) else update_clearing(accounts, clearing)
+            result = _apply_payments(topology, accounts, signer, payload, findings, time_ms)
         elif isinstance(payload, Tariff):
             tariffs = apply_tariff(topology, accounts.tariffs, signer, payload)
             result = tariffs if isinstance(tariffs, Reason) else replace(accounts, tariffs=tariffs)
         if isinstance(result, Reason):
-            rejections.append(Rejection(index, topology.site_by_key.get(signer), result))
+            findings.reject(index, topology.site_by_key.get(signer), result)
         else:
             accounts = result
-    return accounts, rejections
+    return accounts
 
 
 def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entry, time_ms: int) -> bool:
@@ -77,8 +90,8 @@ def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entr
         return metering_rules.is_reading_pending(
             accounts.metering, meter, entry, accounts.unsettled_interval, time_ms
         )
-    changed, rejections = apply_account_entries(topology, accounts, [(0, entry)], time_ms, 0)
-    return not rejections or changed.cases is not accounts.cases
+    apply_account_entries(topology, accounts, [(0, entry)], findings := Findings(), time_ms, 0)
+    return not findings.rejections
 
 
 def apply_readings(
@@ -123,6 +136,22 @@ def _flag_forgery(topology: Topology, cases: Cases, key: PublicKey, entry_index:
     return case_rules.open_case(cases, flag)
 
 
+def _apply_payments(
+    topology: Topology,
+    accounts: Accounts,
+    signer: PublicKey,
+    batch: PaymentBatch,
+    findings: Findings,
+    time_ms: int,
+) -> Accounts | Reason:
+    result = apply_payment_batch(topology, accounts.clearing, signer, batch, time_ms)
+    if isinstance(result, Reason):
+        return result
+    clearing, records = result
+    findings.applied_payment_records += records
+    return update_clearing(accounts, clearing)
+
+
 def _apply_service(
     topology: Topology,
     accounts: Accounts,
@@ -156,8 +185,6 @@ def _apply_service(
     ):
         return Reason.OUT_OF_BOUNDS
     approvals = case_rules.add_approval(accounts.services.get(number, {}), signer, service)
-    if isinstance(approvals, Reason):
-        return approvals
     supporters = case_rules.list_supporters(approvals, signer)
     is_agreed = owners <= supporters and meter.service_count < MAX_OWNER_SERVICE_COUNT
     if not (is_agreed or case_rules.is_quorum(topology, supporters)):

@@ -73,6 +73,8 @@ class Accounts(Record, frozen=True):
     bills: BillsReference | None = None
     # The keys that a meter exchange has named, and that have signed no reading since.
     unproven_keys: tuple[PublicKey, ...] = ()
+    # From the signatures of private entries. It salts the bills.
+    secret: bytes = b""
 
 
 def create_accounts(topology: Topology) -> Accounts:

@@ -27,7 +27,7 @@ from gridquorum.protocol.bills import Account, Invoice
 from gridquorum.protocol.encoding import PublicKey, Record
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import BillingParameters
-from gridquorum.protocol.payments import PaymentBatch
+from gridquorum.protocol.payments import PaymentBatch, PaymentRecord
 from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS, Int64Array
 
 # A further period is merged into the newest one.
@@ -120,7 +120,8 @@ def compute_payable(clearing: Clearing) -> Int64Array:
 
 def apply_payment_batch(
     topology: Topology, clearing: Clearing, signer: PublicKey, batch: PaymentBatch, time_ms: int
-) -> Clearing | Reason:
+) -> tuple[Clearing, list[PaymentRecord]] | Reason:
+    """Also return the records by which the batch takes effect, if it does."""
     owner_keys = topology.validator_owner_keys
     if signer not in owner_keys:
         return Reason.WRONG_KEY
@@ -137,12 +138,10 @@ def apply_payment_batch(
     if (-amounts_micros > compute_payable(clearing)).any():
         return Reason.NOT_PAYABLE
     approvals = add_approval(clearing.approvals, signer, batch)
-    if isinstance(approvals, Reason):
-        return approvals
     supporters = list_supporters(approvals, signer)
     # A transfer is a fact and not a decision, so one honest witness suffices.
     if sum(key in supporters for key in owner_keys) <= len(owner_keys) - topology.quorum:
-        return replace(clearing, approvals=approvals)
+        return replace(clearing, approvals=approvals), []
     return replace(
         clearing,
         deposits_micros=deposits_micros,
@@ -150,7 +149,7 @@ def apply_payment_batch(
         approvals={},
         batch_number=batch.number,
         complete_until_ms=max(clearing.complete_until_ms, batch.complete_until_ms),
-    )
+    ), [(key, batch.number, approvals[key].sequence) for key in sorted(supporters)]
 
 
 def clear_period(

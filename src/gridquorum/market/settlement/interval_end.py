@@ -1,5 +1,6 @@
 """Settles an interval once its readings are in: it measures it, opens cases, and bills it."""
 
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -14,6 +15,7 @@ from gridquorum.market.settlement.billing import bill_interval, get_position
 from gridquorum.protocol.bills import BillsReference
 from gridquorum.protocol.column_encoding import Encoded, hash_leaves
 from gridquorum.protocol.encoding import encode
+from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.merkle import Document, derive_salt
 from gridquorum.protocol.units import INTERVAL_MS
 
@@ -23,6 +25,12 @@ READING_TIMEOUT_MS: Final = 120_000
 
 def get_settlement_due_ms(accounts: Accounts) -> int:
     return accounts.settlement_deadline_ms or (accounts.unsettled_interval + 1) * INTERVAL_MS
+
+
+def extend_secret(accounts: Accounts, entries: Sequence[Entry]) -> Accounts:
+    if not entries:
+        return accounts
+    return replace(accounts, secret=derive_salt(encode((accounts.secret, [entry.data for entry in entries]))))
 
 
 def settle_due_interval(
@@ -44,10 +52,10 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
     interval, position = accounts.unsettled_interval, get_position(topology, accounts)
     metering, measured = measure_interval(topology, accounts.metering, interval, position, height)
     cases = record_findings(topology, accounts.cases, metering, measured.findings, height)
+    # A site may have signed nothing yet, so the secret comes from every entry that can make a bill private.
+    secret = derive_salt(encode((accounts.secret, [meter.secret for meter in metering.meters])))
     # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
-    salts = [
-        derive_salt(encode((meter.secret, interval))) for meter in metering.meters[: topology.site_count]
-    ]
+    salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
     accounts = replace(accounts, metering=metering, cases=cases)
     accounts, summary, bills = bill_interval(
         topology, accounts, position, measured.deliveries, measured.undecided_feeders, salts

@@ -150,7 +150,8 @@ def trade_plan(
         zone_prices, shift_w = billed_prices[..., column], tuple(plan.shift_w[:, column].tolist())
         prices = tuple(zone_prices[0].tolist())
         old = positions.get(interval) or create_empty_position(len(power_w), prices)
-        old_w, rents = old.power_w, {}
+        # A revocation removes a tariff, but not the rent of the trades before it.
+        old_w, rents = old.power_w, dict(old.rents)
         for site, tariff in tariffs.items():
             powers_w = int(old_w[site, ELECTRICITY]), int(power_w[site, ELECTRICITY])
             rents[site] = trade_rent(

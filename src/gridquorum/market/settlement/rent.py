@@ -38,9 +38,6 @@ class Rent(Record, frozen=True):
 def apply_tariff(topology: Topology, tariffs: Tariffs, signer: PublicKey, tariff: Tariff) -> Tariffs | Reason:
     if tariff.site not in topology.grid_sites or signer != topology.members.sites[tariff.site].bidding_key:
         return Reason.WRONG_KEY
-    previous = tariffs.get(tariff.site)
-    if previous is not None and previous.sequence >= tariff.sequence:
-        return Reason.DUPLICATE if previous == tariff else Reason.REPLAY
     return {**tariffs, tariff.site: tariff}
 
 

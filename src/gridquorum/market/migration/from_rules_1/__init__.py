@@ -3,6 +3,7 @@
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.from_rules_1 import layout, metering, money, solve
+from gridquorum.market.migration.sequences import migrate_histories
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.state import State, decode_snapshot
 from gridquorum.protocol.changes import AppliedChange
@@ -24,5 +25,6 @@ def migrate_state(genesis: Genesis, data: bytes) -> State:
         State,
         roster=roster,
         accounts=accounts,
+        histories=migrate_histories(old, roster),
         **solve.migrate_state_fields(old, roster),
     )

@@ -14,6 +14,7 @@ from gridquorum.market.metering.metering import Metering
 from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT, Usage
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_1 import layout
+from gridquorum.market.migration.sequences import add_reading_verdicts
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 
@@ -22,7 +23,7 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
     metering = Metering(
         meters,
         old.accounts.meter_by_key,
-        np.concatenate(list(map(_migrate_readings, old.accounts.meters, meters))),
+        add_reading_verdicts(np.concatenate(list(map(_migrate_readings, old.accounts.meters, meters)))),
         _migrate_usage(old.accounts),
         _migrate_drift(old.accounts.drift, len(roster.sites)),
         create_gap_checks(roster.topology),
@@ -42,7 +43,9 @@ def _migrate_readings(old: layout.Meter, meter: Meter) -> Int64Array:
     if old.suspect is not None:
         row[meter_table.GLITCH_START_MS], row[meter_table.GLITCH_FALL_COUNT] = old.suspect.time_ms, 1
     for link, columns in zip(
-        old.links, row[meter_table.LINKS :].reshape(-1, meter_table.LINK_SIZE), strict=False
+        old.links,
+        row[meter_table.LINKS : meter_table.LINKS_END].reshape(-1, meter_table.LINK_SIZE),
+        strict=False,
     ):
         columns[:] = link.sequence, link.height, *np.frombuffer(link.digest, "<i8")
     return rows

@@ -1,8 +1,11 @@
 """The migration from rules version 2. Each part of the market migrates its fields in a module of its own."""
 
 from gridquorum.market.members.roster import Roster
+from gridquorum.market.metering.metering import Metering
 from gridquorum.market.migration.copying import copy_record
 from gridquorum.market.migration.from_rules_2 import layout
+from gridquorum.market.migration.from_rules_2.sequences import iterate_used_sequences
+from gridquorum.market.migration.sequences import add_reading_verdicts, migrate_histories
 from gridquorum.market.settlement.accounts import Accounts
 from gridquorum.market.state import State, decode_snapshot
 from gridquorum.protocol.changes import AppliedChange
@@ -13,5 +16,8 @@ from gridquorum.protocol.genesis import Genesis
 def migrate_state(genesis: Genesis, data: bytes) -> State:
     old = decode_snapshot(genesis, data, layout.State)
     roster = Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
-    accounts = copy_record(old.accounts, Accounts)
-    return copy_record(old, State, roster=roster, accounts=accounts)
+    old_metering = old.accounts.metering
+    metering = copy_record(old_metering, Metering, table=add_reading_verdicts(old_metering.table))
+    accounts = copy_record(old.accounts, Accounts, metering=metering)
+    histories = migrate_histories(old, roster, iterate_used_sequences(old, roster))
+    return copy_record(old, State, roster=roster, accounts=accounts, histories=histories)

@@ -1,0 +1,117 @@
+"""A meter's service against the market's own rules."""
+
+import asyncio
+
+import pytest
+
+from gridquorum.client.meter import ReadingChain
+from gridquorum.config.client_config import Credentials
+from gridquorum.local_io import reading_queue
+from gridquorum.meter import service as service_module
+from gridquorum.meter.service import MAX_READING_SPACING_MS, MeterService
+from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import DAY_MS
+from tests.market.district import create_key
+from tests.market.ledger_client import LedgerClient
+
+
+class Bench(LedgerClient):
+    """It is the services' clock too."""
+
+    def __init__(self, directory):
+        super().__init__()
+        self.directory, self.lead_ms = directory, 0
+        self.credentials = Credentials(self.district.genesis, create_key("meter", 1))
+
+    def get_time_ms(self):
+        return self.district.time_ms + self.lead_ms
+
+    def get_monotonic_ms(self):
+        return self.district.time_ms
+
+    def create_service(self, name):
+        (self.directory / name).mkdir(exist_ok=True)
+        return MeterService(self.credentials, self.directory / name / "meter", self)
+
+    def add_sample(self, service, drawn_wh=0, time_ms=None):
+        self.district.time_ms += 65_000
+        service.add_sample(time_ms, [drawn_wh, 0, 0, 0])
+
+    def drain(self, service):
+        """Return the codes of the service's problems."""
+
+        async def submit_readings():
+            task = asyncio.create_task(service.submit_readings())
+            async with asyncio.timeout(10):
+                while service.get_status().queued_reading_count and not task.done():
+                    await asyncio.sleep(0.001)
+            assert task.cancel()
+
+        self.runner.run(submit_readings())
+        return [problem.code for problem in service.list_problems()]
+
+
+@pytest.fixture
+def bench(tmp_path, monkeypatch):
+    bench = Bench(tmp_path)
+    monkeypatch.setattr(service_module, "Client", lambda *_: bench)
+    with asyncio.Runner() as bench.runner:
+        yield bench
+
+
+def test_new_chain_whose_first_sample_is_misdated_is_saved(bench):
+    bench.add_sample(old := bench.create_service("old"))
+    bench.drain(old)
+    bench.add_sample(new := bench.create_service("new"), time_ms=1000)
+    bench.add_sample(new)
+    assert bench.drain(new) == []
+    assert bench.reasons == [None, Reason.REPLAY, None]
+
+
+def test_backlog_of_a_chain_that_a_second_copy_has_overtaken_is_saved(bench):
+    bench.add_sample(first := bench.create_service("first"))
+    bench.drain(first)
+    bench.add_sample(second := bench.create_service("second"))
+    bench.drain(second)
+    for _ in range(5):
+        bench.add_sample(first)
+    assert bench.drain(first) == []
+    assert bench.reasons.count(None) == 7
+    bench.add_sample(restarted := bench.create_service("first"))
+    bench.add_sample(second)
+    assert bench.drain(restarted) == bench.drain(second) == []
+    assert (bench.reasons.count(None), bench.district.state.accounts.cases.open_cases) == (9, {})
+
+
+def test_reading_that_was_signed_a_day_ahead_is_sent_once(bench):
+    bench.lead_ms = DAY_MS
+    bench.add_sample(service := bench.create_service("meter"))
+    bench.lead_ms = 0
+    assert bench.drain(service) == ["readings_unsaved"]
+    bench.add_sample(service)
+    assert bench.drain(service) == []
+    assert bench.reasons == [Reason.FUTURE_READING, None]
+
+
+def test_meter_is_unhealthy_while_its_readings_are_rejected_wait_or_are_missing(bench, monkeypatch):
+    service = bench.create_service("meter")
+    for drawn_wh, expected in ((5, []), (10**9, ["readings_unsaved"]), (6, [])):
+        bench.add_sample(service, drawn_wh)
+        assert bench.drain(service) == expected
+    monkeypatch.setattr(reading_queue, "MAX_RECEIPT_WAIT_S", -1)
+    bench.add_sample(service, 7)
+    assert [problem.code for problem in service.list_problems()] == ["readings_unsaved"]
+    bench.district.time_ms += MAX_READING_SPACING_MS + 1
+    assert bench.drain(service) == ["no_readings"]
+
+
+@pytest.mark.parametrize(
+    "content", [b"", b'{"format": "gridquorum meter chain", "version": 1, "content": 1}']
+)
+def test_damaged_chain_is_to_be_removed_and_not_restored(bench, content):
+    ReadingChain(bench.credentials, bench.directory / "meter").sign_reading(1, [0] * 4)
+    (path,) = bench.directory.glob("*.chain")
+    path.write_bytes(content)
+    with pytest.raises(InputError, match=r"is damaged .*; remove the file"):
+        ReadingChain(bench.credentials, bench.directory / "meter")
