@@ -114,6 +114,9 @@ class ManualClock:
     def get_time_ms(self):
         return self.time_ms
 
+    def get_monotonic_ms(self):
+        return 0
+
 
 @pytest.fixture
 def service(root):

@@ -90,11 +90,13 @@ def test_batch_needs_an_honest_witness_and_takes_effect_once(district):
     assert district.commit([district.sign(first.payload, district.keys.sites[0].owner)]) == [Reason.WRONG_KEY]
     assert district.commit([first, first, *district.sign_batch({0: 6}, signers=(3,))]) == [Reason.DUPLICATE]
     assert district.accounts.clearing.batch_number == 0
-    assert district.commit([second, third, first]) == [Reason.REPLAY] * 2
+    assert district.commit([second, third, first]) == [Reason.REPLAY, Reason.DUPLICATE]
     assert district.accounts.clearing.deposits_micros[0] == COLLATERAL_MICROS[0] + 5
     assert district.commit(district.sign_batch({0: 5}, number=3)) == [Reason.WRONG_BATCH] * 2
     assert district.pay({3: 5}) == [Reason.OUT_OF_BOUNDS] * 2
-    future = replace(first.payload, number=2, complete_until_ms=district.time_ms + 1)
+    future = replace(
+        first.payload, sequence=district.height, number=2, complete_until_ms=district.time_ms + 1
+    )
     assert district.commit([district.sign(future, district.keys.validators[0].owner)]) == [
         Reason.OUT_OF_BOUNDS
     ]

@@ -81,10 +81,10 @@ def test_quick_prediction_of_a_change_agrees_with_the_judgement():
             entries.append(parse_entry(bytes(96) + encode(reading)))
             digest = entries[-1].digest
             for entry in (entries[-1], generator.choice(entries)):
-                row, columns = table[0].tolist(), EntryTable.from_entries([entry]).read_readings()
+                row, columns = table[0].copy(), EntryTable.from_entries([entry]).read_readings()
                 judge_readings(table, np.zeros(1, np.int64), columns, 100, time_ms, 1)
                 predictions[prediction := predict_change(row, entry)] += 1
-                assert prediction in (None, table[0].tolist() != row)
+                assert prediction in (None, (table[0] != row).any())
     assert min(predictions[True], predictions[False]) > 100
 
 

@@ -25,7 +25,7 @@ def test_bills_salt_depends_on_a_private_reading_and_is_never_reused():
     assert len({bill.salt for interval in bills for bill in interval}) == 6
     assert bills[-1][0].metered_wh == other_bills[-1][0].metered_wh
     assert bills[-1][0].salt != other_bills[-1][0].salt
-    assert bills[-1][1].salt == other_bills[-1][1].salt
+    assert bills[-1][1].salt != other_bills[-1][1].salt
 
 
 def test_equal_requests_differ_by_the_sites_private_declaration():

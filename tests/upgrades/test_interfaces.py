@@ -7,7 +7,7 @@ from tests.upgrades.installations import COMMIT_BY_RELEASE, install_release
 from tests.upgrades.interface_script import list_names
 
 # Each needs its upgrade step in the changelog.
-REMOVED_NAMES = set()
+REMOVED_NAMES = {"Client.may_read_entries()"}
 
 
 @pytest.mark.parametrize("release", COMMIT_BY_RELEASE)
@@ -19,4 +19,4 @@ def test_commands_config_keys_and_api_fields_of_earlier_releases_remain(tmp_path
     ]
     old_names = set(subprocess.run(command, check=True, capture_output=True, text=True).stdout.splitlines())
     assert {"gridquorum audit --compare", "SiteConfig.mqtt.host", "/v1/schedule?height"} <= old_names
-    assert old_names - set(list_names()) == REMOVED_NAMES
+    assert old_names - set(list_names()) == REMOVED_NAMES & old_names

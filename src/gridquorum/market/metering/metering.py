@@ -22,6 +22,7 @@ from gridquorum.market.metering.meter_table import (
     NEXT_SEQUENCE,
     NO_SAMPLE_MS,
     TIME_MS,
+    VERDICT_COUNT,
     Meter,
     create_rows,
 )
@@ -123,7 +124,7 @@ def apply_readings(
 def is_reading_pending(
     metering: Metering, meter: int, entry: Entry, unsettled_interval: int, time_ms: int
 ) -> bool:
-    if (is_changed := predict_change(metering.table[meter].tolist(), entry)) is not None:
+    if (is_changed := predict_change(metering.table[meter], entry)) is not None:
         return is_changed
     row, reading = metering.table[[meter]], EntryTable.from_entries([entry]).read_readings()
     judge_readings(row, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
@@ -133,12 +134,12 @@ def is_reading_pending(
 def apply_service(
     topology: Topology, metering: Metering, index: int, service: MeterService, height: int
 ) -> Metering:
-    """Forget the base and the chain. The time from the old base to the new one stays estimated."""
+    """Forget the base and the chain, but no verdict. The time between the two bases stays estimated."""
     old, table = metering.meters[index], metering.table.copy()
     meter = Meter(service.card, old.service_count + 1, height, old.secret)
     table[index] = create_rows((meter,), max(service.time_ms, table[index, LAST_TIME_MS]))
     if meter.card.key == old.card.key:
-        table[index, NEXT_SEQUENCE:] = metering.table[index, NEXT_SEQUENCE:]
+        table[index, VERDICT_COUNT:] = metering.table[index, VERDICT_COUNT:]
     return replace(
         replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
         table=table,

@@ -131,17 +131,15 @@ def judge_readings(
     return Verdicts(verdicts[:, _REASON], spans, list(violations))
 
 
-def predict_change(meter: list[int], entry: Entry) -> bool | None:
+def predict_change(meter: Int64Array, entry: Entry) -> bool | None:
     """Whether `judge_readings` would change `meter` in a block that is late enough for the entry's reading.
 
     It is quick, and knows a repeated reading and the next one. For any other it returns None.
     """
-    reading = cast(Reading, entry.payload)
-    if reading.sequence >= meter[NEXT_SEQUENCE]:
-        return reading.time_ms >= meter[LAST_TIME_MS] or None
-    links = range(LINKS, LINKS + meter[LINK_COUNT] * LINK_SIZE, LINK_SIZE)
-    digest = np.frombuffer(entry.digest, "<i8").tolist()
-    return False if any(meter[link + DIGEST : link + LINK_SIZE] == digest for link in links) else None
+    reading, word = cast(Reading, entry.payload), int.from_bytes(entry.digest[:8], "little", signed=True)
+    if not ((meter[VERDICTS:] ^ word) & ~_VERDICT_MASK).all():
+        return False
+    return bool(reading.sequence >= meter[NEXT_SEQUENCE] and reading.time_ms >= meter[LAST_TIME_MS]) or None
 
 
 def remember_verdict(meter: Int64Array, link: Int64Array, reason: int) -> None:
@@ -206,7 +204,7 @@ def _judge_reading(
     meter: Int64Array, reading: Int64Array, oldest_ms: int, latest_ms: int, verdict: Int64Array
 ) -> int:
     link = reading[_LINK:]
-    reason = _find_verdict(meter, link) if link[SEQUENCE] < meter[NEXT_SEQUENCE] else _NO_VERDICT
+    reason = _find_verdict(meter, link)
     if reason != _NO_VERDICT:
         return Reason.DUPLICATE.value if reason == ACCEPTED else reason
     reason = _judge_new_reading(meter, reading, oldest_ms, latest_ms, verdict)

@@ -62,6 +62,7 @@ class LiveSite:
         self.deviations = DeviationMonitor(setup)
         self._shedding_warnings: list[str] = []
         self._readings = ReadingQueue(setup.state_directory, self._disk)
+        self.problem_sources.append(self._readings.list_problems)
         self._optimizer: OptimizerThread | None = None
         self._optimizer_process: OptimizerProcess | None = None
         if name := setup.config.optimizer:
