@@ -9,10 +9,10 @@ import pytest
 from msgspec import structs
 from numpy.testing import assert_array_equal
 
-from gridquorum.client import Verifier
+from gridquorum.client import SubmitResult, Verifier
 from gridquorum.protocol.encoding import decode, decode_vector32
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.outcome import Request, ScheduleRow
+from gridquorum.protocol.outcome import Reason, Request, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site import specification as spec
@@ -355,3 +355,25 @@ async def test_agent_that_may_have_signed_skips_the_round_that_is_open_at_its_st
     await wait_until(lambda: bids)
     assert [entry.payload.round for entry in bids] == [2]
     agent.close()
+
+
+@run_in_loop
+async def test_agent_signs_only_its_latest_entry_again_if_the_ledger_has_a_higher_number():
+    cluster = await FakeCluster.start()
+    agent = SiteAgent(core := create_core(cluster.ledger), Verifier(cluster.genesis))
+    entries, results, next_sequence = [], [], 1 << 50
+
+    def submit(entry):
+        entries.append(entry)
+        results.append(asyncio.get_running_loop().create_future())
+        return results[-1]
+
+    agent.client.submit = submit
+    await wait_until(lambda: entries)
+    latest = structs.replace(entries[0].payload, sequence=core.take_sequence(), first_interval=7)
+    agent.submit_entry(core.sign_payload(latest))
+    for result in results:
+        result.set_result(SubmitResult(1, 0, Reason.REPLAY, next_sequence))
+    await wait_until(lambda: len(entries) > 2)
+    assert [entry.payload for entry in entries[2:]] == [structs.replace(latest, sequence=next_sequence + 1)]
+    assert core.take_sequence() == next_sequence + 2

@@ -12,8 +12,8 @@ Together with `AgentCore`, it keeps these rules:
 - It submits a fallback at the start. It recomputes the fallback hourly and after `request_solve()`, and
   replaces it if the mean change in a market exceeds 2% of the connection's width.
 - Inputs are frozen for a solve. After changing the planner's inputs, call `request_solve()`.
-- Its sequence numbers start from the clock. If the clock is set back across a restart, fallbacks and solve
-  requests are rejected as replays until it has caught up.
+- Its sequence numbers start from the clock. If the ledger has a higher one, it continues from there, and
+  signs its latest entry of that type again.
 """
 
 import asyncio
@@ -25,6 +25,8 @@ from typing import Final
 
 from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRequest, VerifiedRow, Verifier
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.payloads import Fallback, SolveRequest
+from gridquorum.protocol.payments import Tariff
 from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveRecorder
 
@@ -68,6 +70,7 @@ class SiteAgent:
         # The request that the planner has no result for yet.
         self._pending_request: VerifiedRequest | None = None
         self._logged_solve = 0
+        self._latest_entries: dict[type, Entry] = {}
         self._is_recording = self._is_closed = False
         self._loop.call_soon(self._prepare_next_solve)
 
@@ -98,6 +101,7 @@ class SiteAgent:
         self.client.submit_bid(entry)
 
     def submit_entry(self, entry: Entry) -> None:
+        self._latest_entries[type(entry.payload)] = entry
         try:
             self.client.submit(entry).add_done_callback(partial(self.handle_result, entry))
         except QueueFullError as error:
@@ -186,6 +190,15 @@ class SiteAgent:
 
     def handle_result(self, entry: Entry, future: asyncio.Future[SubmitResult]) -> None:
         result = None if future.cancelled() else future.result()
+        if result is not None and result.next_sequence is not None:
+            # An older entry must not overtake the one that has replaced it.
+            is_latest = self._latest_entries[type(entry.payload)] is entry
+            if (
+                is_latest
+                and isinstance(entry.payload, Fallback | SolveRequest | Tariff)
+                and not self._is_closed
+            ):
+                self.submit_entry(self.core.renumber_payload(entry.payload, result.next_sequence))
         if result is not None and result.rejection is not None and not result.is_saved:
             name, reason = type(entry.payload).__name__, result.rejection.name.lower()
             _logger.warning(

@@ -289,6 +289,11 @@ class AgentCore:
         solved_interval = self.row.first_interval - (schedule.corrected_interval != self.row.first_interval)
         return solved_interval < solve.first_interval - 2
 
+    def renumber_payload(self, payload: Fallback | SolveRequest | Tariff, next_sequence: int) -> Entry:
+        """Sign `payload` again, and all later ones, with at least the ledger's `next_sequence`."""
+        self._sequence = max(self._sequence, next_sequence)
+        return self.sign_payload(replace(payload, sequence=self.take_sequence()))
+
     def take_sequence(self) -> int:
         # Starting from the clock keeps the numbers increasing across restarts, without a disk write.
         self._sequence = max(self._sequence + 1, self.clock.get_time_ms())
