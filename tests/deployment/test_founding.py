@@ -211,6 +211,10 @@ IMPORTING_GRID = GRID_DEVICES.replace("max_export_kw = 2000", "max_export_kw = 5
     ("devices", "expected"),
     [
         ('id = "bakery"\n', "all connection limits are 0"),
+        (
+            'id = "bakery"\nheat = { max_draw_kw = 0.03 }\n' + HEAT_LOAD,
+            "30 kW of heat against a limit of 0.03",
+        ),
         (STORE_DEVICES + HEAT_PUMP, "device 4 (heat_pump): it could never supply heat"),
         (STORE_DEVICES + HEAT_LOAD, "device 4 (fixed_load): it could never draw heat"),
         (GRID_DEVICES.replace(", max_supply_kw = 2000", ""), "it could never supply electricity"),
@@ -263,3 +267,8 @@ def test_path_mistakes_are_explained(root):
     assert "needs --genesis" in run_command("audit", root / "validator-0", exit_code=2)
     (config := root / "auditor.toml").write_text('genesis = "~no-such-user/genesis.json"\nkey = "key"\n')
     assert "genesis.json: no such file" in run_command("member", "list", config, exit_code=2)
+
+
+def test_name_that_no_file_can_have_is_refused(tmp_path):
+    assert "244 bytes" in run_command("card", "auditor", tmp_path, "--name", "ж" * 122, exit_code=2)
+    run_command("card", "auditor", tmp_path, "--name", "ж" * 100)

@@ -76,6 +76,21 @@ EQUIVALENT_FILES = {
         *ROWS[1:],
     ],
     "unpublished_last_rows": [*ROWS, *([row[0], "1", "-", ""] for row in build_rows(row_count=99)[97:])],
+    "range_named_from_to": respell_times("{0:%d.%m.%Y %H:%M} - {1:%d.%m.%Y %H:%M}", "Zeitraum von - bis"),
+    "range_without_spaces": respell_times("{0:%d/%m/%Y},{0:%H:%M}-{1:%H:%M}", "Date,Period"),
+    "negative_offset_without_t": respell_times("{0:%Y-%m-%d %H:%M}-05:00", zone="America/New_York"),
+    "end_at_midnight_of_the_same_date": respell_times("{0:%d/%m/%Y},{1:%H:%M}", "Date,End time"),
+    "offset_in_the_header_is_the_local_one": respell_times("{0:%Y-%m-%d %H:%M}", "Time (UTC+0)"),
+    "iana_zone_in_the_header": respell_times("{0:%d.%m.%Y %H:%M}", "Time (Asia/Tokyo)", "Asia/Tokyo"),
+    "total_with_a_number": TEXT + "Total (24 h),52.56,19.2,-4.8\n",
+    "past_rows_off_the_grid_or_cut_short": [
+        ROWS[0],
+        ["2027-01-10T08:37:12Z", "0", "0", "0"],
+        ["2027-01-10T09:00Z", "0"],
+        ["2027-01-10T10:00Z", "0", "5", "3", "1"],
+        *ROWS[1:],
+    ],
+    "note_of_two_lines": [[*ROWS[0], "notes"], *([*row, '"one\nand two"'] for row in ROWS[1:])],
     "formatted_numbers": TEXT.replace("0.2000", "£0.20").replace("-0.0500", "\N{MINUS SIGN}5%"),
 }
 
@@ -113,6 +128,20 @@ INVALID_FILES = {
     "no CSV header with a `timestamp` column": [["time", "a", "b", "c"], *ROWS[1:]],
     "there are no rows below the header": ROWS[:1],
     "the file is empty": "",
+    "line 100: a cell runs into the rows below it": replace_cell(
+        100, 4, '"check', [[*row, "note"] for row in build_rows(row_count=120)]
+    ),
+    "line 98, column 'base_load': '#REF!' is not a number": [
+        *ROWS,
+        *([row[0], "#REF!", *row[2:]] for row in build_rows(row_count=99)[97:]),
+    ],
+    "the zone in 'Zeit (UTC+1)' is not Europe/London time": respell_times(
+        "{0:%d.%m.%Y %H:%M}", "Zeit (UTC+1)"
+    ),
+    "the zone in 'Start (AEST)' is not Europe/London time": respell_times(
+        "{0:%d/%m/%Y %H:%M}", "Start (AEST)"
+    ),
+    "line 97: '11/01/2027 00:00' follows the last hour": respell_times("{0:%d/%m/%Y},{1:%H:%M}", "Date,Time"),
 }
 
 
@@ -194,7 +223,12 @@ def test_declared_format(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("name", "expected"), [("Preis [€/MWh]", 0.0002), ("ct/kWh", 0.002), ("EUR/kWh", 0.2)]
+    ("name", "expected"),
+    [
+        ("Preis [€/MWh]", 0.0002),
+        *((name, 0.002) for name in ("ct/kWh", "price_ct/kWh", "Eurocent/kWh", "price_p/kWh", "GBp/kWh")),
+        *((name, 0.2) for name in ("EUR/kWh", "GBP/kWh")),
+    ],
 )
 def test_unit_in_the_name_of_a_price(tmp_path, name, expected):
     document = build_document()
@@ -205,7 +239,7 @@ def test_unit_in_the_name_of_a_price(tmp_path, name, expected):
 
 def test_warnings_for_end_stamps_and_energy(tmp_path):
     rows = build_rows(START - datetime.timedelta(hours=23, minutes=45), row_count=192)
-    document = build_document([build_load(1, profile="Load (kWh)")])
+    document = build_document([build_load(4, profile="Load (kWh)")])
     stamps, energy = build_scenario(tmp_path, document, replace_cell(1, 1, "Load (kWh)", rows)).warnings
     assert "if these mark ends" in stamps
     assert "suggests energy per row" in energy
@@ -247,8 +281,46 @@ def test_formatted_number(cell, decimal_mark, expected):
 def test_number_that_could_be_a_thousand_times_larger(tmp_path):
     rows = [ROWS[0], *([row[0], "1.250", "2", "1"] for row in ROWS[1:])]
     assert build_scenario(tmp_path, profiles=rows).forecast.columns["base_load"][0] == 1.25
-    with pytest.raises(InputError, match="could be a decimal mark or a thousands separator"):
-        build_scenario(tmp_path, profiles=format_rows(rows, ";"))
+    remark = ["2027-01-10T08:00Z", "out since 10.01.2027", "0.5", "1"]
+    for delimiter, past_rows in itertools.product(";\t|", ([], [remark])):
+        with pytest.raises(InputError, match="could be a decimal mark or a thousands separator"):
+            build_scenario(tmp_path, profiles=format_rows([rows[0], *past_rows, *rows[1:]], delimiter))
+
+
+@pytest.mark.parametrize("header", ["Base Load", "base_load"])
+@pytest.mark.parametrize("key", ["Base Load", "base_load", "BASE_LOAD"])
+def test_declared_unit_applies_to_every_spelling_of_its_column(tmp_path, header, key):
+    document = build_document() | {"profiles": [{"path": "profiles.csv", "units": {key: "kwh"}}]}
+    columns = build_scenario(tmp_path, document, replace_cell(1, 1, header)).forecast.columns
+    assert list(columns["base_load"] / 4) == EXPECTED_BASE_LOAD
+
+
+@pytest.mark.parametrize("name", ["Load (kWh)", "load_MW", "Load [W]"])
+def test_load_whose_name_has_another_unit_must_declare_it(tmp_path, name):
+    document, rows = build_document([build_load(1, profile=name)]), replace_cell(1, 1, name)
+    with pytest.raises(InputError, match="declare its `units`"):
+        build_scenario(tmp_path, document, rows)
+    document["profiles"] = [{"path": "profiles.csv", "units": {name: "kw"}}]
+    assert list(build_scenario(tmp_path, document, rows).forecast.columns[name]) == EXPECTED_BASE_LOAD
+
+
+@pytest.mark.parametrize("time_name", ["timestamp", "Zeit"])
+def test_used_name_in_another_encoding_says_so(tmp_path, time_name):
+    document = build_document([build_load(1, profile="Wärme")])
+    text = TEXT.replace("timestamp,base_load", f"{time_name},Wärme")
+    with pytest.raises(InputError, match=r"line 1: .* save the file as UTF-8"):
+        build_scenario(tmp_path, document, text.encode("cp1252"))
+
+
+@pytest.mark.parametrize("start", [CLOCKS_FORWARD, CLOCKS_BACK])
+@pytest.mark.parametrize("is_offset_of_the_start", [True, False])
+def test_local_end_times_across_a_clock_change(tmp_path, start, is_offset_of_the_start):
+    rows, step = [["end", *ROWS[0][1:]]], datetime.timedelta(minutes=15)
+    for index, row in enumerate(ROWS[1:]):
+        first, last = ((start + count * step).astimezone(LONDON) for count in (index, index + 1))
+        rows.append([f"{first + step if is_offset_of_the_start else last:%d.%m.%Y %H:%M}", *row[1:]])
+    scenario = build_scenario(tmp_path, build_document(start=start), rows)
+    assert list(scenario.forecast.columns["base_load"]) == EXPECTED_BASE_LOAD
 
 
 @pytest.mark.parametrize(

@@ -196,3 +196,8 @@ def test_warning(tmp_path, device, expected_warning):
 def test_invalid_feeder_is_named(tmp_path, feeders, expected):
     with pytest.raises(InputError, match=expected):
         build_scenario(tmp_path, build_document() | {"feeders": feeders})
+
+
+def test_no_later_cell_begins_a_formula_where_spreadsheets_split_at_semicolons():
+    write_csv(file := io.StringIO(), [[1, "a; =1+1;b", -2], [2, "plain", -2]])
+    assert file.getvalue() == '"1","a;\' =1+1;b","-2"\n2,plain,-2\n'

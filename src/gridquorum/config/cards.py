@@ -25,6 +25,8 @@ from gridquorum.protocol.keys import is_key_valid
 from gridquorum.protocol.units import MARKETS
 
 CARD_SUFFIX: Final = ".card"
+# A file name has at most 255 bytes, with the role, the suffix and what marks a temporary file.
+MAX_NAME_BYTES: Final = 200
 _TYPE_BY_KIND: Final[dict[str, type[Card]]] = {
     "validator card": ValidatorCard,
     "site card": SiteCard,
@@ -100,6 +102,10 @@ def write_card_file(directory: Path, card: Card) -> Path:
     except msgspec.ValidationError as error:
         raise InputError(f"{location}: {error}") from error
     check_card(location, card)
+    if (size := len(get_card_name(card).encode())) > MAX_NAME_BYTES:
+        raise InputError(
+            f"{location}: the name has {size} bytes in UTF-8, and a card allows {MAX_NAME_BYTES}"
+        )
     path = directory / f"{get_card_name(card)}.{get_card_role(card)}{CARD_SUFFIX}"
     replace_file(path, encode_versioned_file(_KIND_BY_TYPE[type(card)], card), PUBLIC_MODE)
     return path

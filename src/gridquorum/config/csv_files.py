@@ -1,13 +1,21 @@
 """Writes the CSV tables that users open in spreadsheets."""
 
 import csv
+import re
 from collections.abc import Iterable, Sequence
 from typing import TextIO
 
+# Where a spreadsheet that splits at semicolons would begin a cell with a formula.
+_INNER_FORMULA = re.compile(r'(?<=;)(?=[\s"]*[=+\-@])')
+
 
 def write_csv(file: TextIO, rows: Iterable[Sequence[object]]) -> None:
-    """Quote a row whose first cell, a member's name, has a semicolon, at which some spreadsheets split."""
+    """Quote a row in which a member's text has a semicolon, at which some spreadsheets split."""
     plain_writer = csv.writer(file, lineterminator="\n")
     quoting_writer = csv.writer(file, lineterminator="\n", quoting=csv.QUOTE_ALL)
     for row in rows:
-        (quoting_writer if ";" in str(row[0]) else plain_writer).writerow(row)
+        if any(isinstance(cell, str) and ";" in cell for cell in row):
+            # Such a spreadsheet honours only the quotes with which a line begins.
+            quoting_writer.writerow([row[0], *(_INNER_FORMULA.sub("'", str(cell)) for cell in row[1:])])
+        else:
+            plain_writer.writerow(row)

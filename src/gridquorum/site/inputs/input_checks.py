@@ -24,6 +24,8 @@ MAX_PLAUSIBLE_PRICE_PER_KWH = 10.0
 MAX_PLAUSIBLE_PV_PROFILE = 1.5
 
 _ENERGY_NAME = re.compile(r"(?<![a-z/])[km]?wh(?![a-z])", re.IGNORECASE)
+_POWER_NAME = re.compile(r"(?<![a-z/])mw(?![a-z])|(?<=[(\[])w(?=[)\]])", re.IGNORECASE)
+_PRICE_NAME = re.compile(r"(?<![a-z])(mwh|ct|cents?|pence)(?![a-z])", re.IGNORECASE)
 _SERIES_KEYS = (
     "profile",
     "cost_per_kwh",
@@ -78,6 +80,7 @@ class SiteChecker:
         self._subject = subject
         self._check_columns_exist(column_by_key)
         for key, name in column_by_key.items():
+            self._check_power_unit(name)
             self._check_non_negative(key, name)
 
     def _check_columns_exist(self, column_by_key: dict[str, str]) -> None:
@@ -94,9 +97,9 @@ class SiteChecker:
     def _check_device(self, device: spec.Device) -> None:
         match device:
             case spec.FixedLoad():
-                self._check_load_unit(device)
+                self._check_power_unit(device.profile, device.scale_kw)
             case spec.CurtailableLoad():
-                self._check_load_unit(device)
+                self._check_power_unit(device.profile, device.scale_kw)
                 self._check_non_negative("profile", device.profile)
             case spec.Pv():
                 self._check_non_negative("profile", device.profile)
@@ -124,15 +127,31 @@ class SiteChecker:
             problem = f"`{key}` is {self._get_values(series)[index]:g}, but must not be negative"
             raise InputError(self._describe(problem, series, index))
 
-    def _check_load_unit(self, load: spec.FixedLoad | spec.CurtailableLoad) -> None:
-        name = load.profile
-        if isinstance(name, str) and _ENERGY_NAME.search(name) and not self._profiles.columns[name].unit:
-            problem = (
-                "the column's name suggests energy per row, but it is read as power; declare its `units`"
-            )
-            self._warn("energy", problem, name)
+    def _check_power_unit(self, series: spec.Series, scale_kw: float = 1.0) -> None:
+        """A scale other than 1 may be the conversion."""
+        if not (unit := self._find_undeclared_unit(series, _ENERGY_NAME, _POWER_NAME)):
+            return
+        meaning = "energy per row" if unit.lower().endswith("h") else unit
+        problem = f"the column's name suggests {meaning}, but it would be read as kW; declare its `units`"
+        if unit.lower() == "kwh" and self._profiles.columns[str(series)].row_spacing * INTERVAL_HOURS == 1:
+            return
+        if scale_kw == 1:
+            raise InputError(self._describe(problem, series))
+        self._warn("energy", problem, series)
+
+    def _find_undeclared_unit(self, series: spec.Series, *patterns: re.Pattern[str]) -> str | None:
+        if (
+            not isinstance(series, str)
+            or (column := self._profiles.columns.get(series)) is None
+            or column.unit
+        ):
+            return None
+        return next((match.group() for pattern in patterns if (match := pattern.search(series))), None)
 
     def _check_price(self, key: str, series: spec.Series) -> None:
+        if unit := self._find_undeclared_unit(series, _PRICE_NAME):
+            problem = f"the column's name has {unit!r}, but it would be read per kWh; declare its `units`"
+            raise InputError(self._describe(problem, series))
         if abs(self._get_median(series)) > MAX_PLAUSIBLE_PRICE_PER_KWH:
             lowest, highest = self._get_range(series)
             amount = f"{lowest:g}" if lowest == highest else f"{lowest:g} to {highest:g}"
@@ -141,8 +160,9 @@ class SiteChecker:
             self._warn("price", problem, series, 0)
 
     def _check_grid(self, grid: spec.Grid) -> None:
-        self._check_non_negative("max_import_kw", grid.max_import_kw)
-        self._check_non_negative("max_export_kw", grid.max_export_kw)
+        for key, limit_kw in (("max_import_kw", grid.max_import_kw), ("max_export_kw", grid.max_export_kw)):
+            self._check_power_unit(limit_kw)
+            self._check_non_negative(key, limit_kw)
         if (index := self._find_excess(grid.export_price, grid.import_price)) is not None:
             problem = (
                 f"`export_price` {self._get_values(grid.export_price)[index]:g} exceeds `import_price` "

@@ -2,11 +2,14 @@
 
 import re
 import unicodedata
+from collections.abc import Iterable
+from contextlib import suppress
 
 from gridquorum.config.text_files import quote_cell
 from gridquorum.site.specification import MAX_MAGNITUDE
 
 _UNSIGNED_NUMBER = re.compile(r"(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
+_PLACEHOLDER = re.compile(r"[-\N{EN DASH}\N{EM DASH}]*|n[/.]?[ae]\.?|nan|null|none", re.IGNORECASE)
 _MARK_NAMES = {".": "point", ",": "comma"}
 # A mark that cannot be a thousands separator: not three digits after it, or no valid group before it.
 _CERTAIN_DECIMAL_MARK = re.compile(r"[.,](?:(?=\d)(?!\d{3}(?!\d))|(?<=\d{4}.)|(?<=(?<![\d.,])0.))")
@@ -21,6 +24,21 @@ def find_decimal_mark(text: str) -> str | None:
     """Return the first point or comma in `text` that can only be a decimal mark."""
     match = _CERTAIN_DECIMAL_MARK.search(text)
     return match.group() if match else None
+
+
+def choose_decimal_mark(cells: Iterable[str]) -> str | None:
+    """Return the mark of the first number that settles it. A remark with a date settles nothing."""
+    for cell in cells:
+        if mark := find_decimal_mark(cell):
+            with suppress(ValueError):
+                parse_number(cell, mark)
+                return mark
+    return None
+
+
+def is_placeholder(cell: str) -> bool:
+    """Whether it is what exports write for a value that is not known yet, unlike an error such as `#REF!`."""
+    return _PLACEHOLDER.fullmatch(cell.strip()) is not None
 
 
 def parse_number(cell: str, decimal_mark: str | None) -> float:

@@ -1,6 +1,7 @@
 """What a user may declare about a profile file whose own header does not say it."""
 
 import re
+import unicodedata
 from collections.abc import Mapping
 from typing import Final, Literal
 
@@ -26,8 +27,16 @@ UNIT_FACTORS: Final[Mapping[Unit, float]] = {
 ENERGY_UNITS: Final = ("wh", "kwh", "mwh")
 _PRICE_UNIT_PATTERNS: Final[Mapping[Unit, re.Pattern[str]]] = {
     "per_mwh": re.compile(r"/ ?mwh", re.IGNORECASE),
-    "cent_per_kwh": re.compile(r"(\b(c|ct|cents?|p|pence|øre|öre|rp)|¢)\.? ?/ ?kwh", re.IGNORECASE),
+    # `GBp` is pence, and `GBP` pounds.
+    "cent_per_kwh": re.compile(
+        r"((?<![a-z])(c|p|rp)|ct|cents?|pence|øre|öre|¢|(?-i:GBp|USc))\.? ?/ ?kwh", re.IGNORECASE
+    ),
 }
+
+
+def normalize_name(name: str) -> str:
+    """Column names match without regard to letter case and spacing."""
+    return re.sub(r"[\s_]+", "_", unicodedata.normalize("NFKC", name).strip().casefold())
 
 
 class ProfileFormat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -39,10 +48,12 @@ class ProfileFormat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     # By column name.
     units: dict[str, Unit] = {}
 
-    def get_unit(self, column_name: str) -> Unit | None:
+    def get_unit(self, header_name: str) -> Unit | None:
         """A price's unit may also be in its column's name, as in `Price [EUR/MWh]`."""
-        named_units = (unit for unit, pattern in _PRICE_UNIT_PATTERNS.items() if pattern.search(column_name))
-        return self.units.get(column_name) or next(named_units, None)
+        key = normalize_name(header_name)
+        declared_units = [unit for name, unit in self.units.items() if normalize_name(name) == key]
+        named_units = [unit for unit, pattern in _PRICE_UNIT_PATTERNS.items() if pattern.search(header_name)]
+        return self.units.get(header_name) or next(iter(declared_units + named_units), None)
 
 
 class ProfileSource(ProfileFormat, frozen=True, kw_only=True):

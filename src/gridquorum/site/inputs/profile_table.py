@@ -3,7 +3,7 @@
 import csv
 import itertools
 import re
-import unicodedata
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,9 +14,14 @@ from numpy.typing import NDArray
 
 from gridquorum.config.text_files import quote_cell, read_text
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import FloatArray
-from gridquorum.site.inputs.profile_cells import find_decimal_mark, parse_number
-from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.protocol.units import INTERVAL_SECONDS, FloatArray
+from gridquorum.site.inputs.profile_cells import (
+    choose_decimal_mark,
+    find_decimal_mark,
+    is_placeholder,
+    parse_number,
+)
+from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
 from gridquorum.site.inputs.profile_times import TimeParser, choose_time_column, is_date
 from gridquorum.site.specification import MAX_MAGNITUDE
 
@@ -30,7 +35,11 @@ TIMESTAMP_COLUMN = "timestamp"
 _DELIMITERS = ",;\t|"
 _CELL_SEPARATOR = "\x1f"
 _LINE = re.compile(r"(?!\Z)[^\r\n]*+(?:\r\n?|\n)?")
-_DIGIT = re.compile(r"\d")
+# The time cell of a row such as "Total (48 h)".
+_LABEL = re.compile(r"\D*$|\W*[^\W\d]{2}")
+_DOTTED_DATE = re.compile(r"\d\d?\.\d\d?\.")
+_REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
+_MAX_ROW_SECONDS = 3600
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,6 +50,8 @@ class ProfileTable:
     header: list[str]
     column_names: list[str]
     """The requested names that the file has, in the order of the columns of `values`."""
+    header_names: list[str]
+    """The same columns, as the header spells them."""
     line_numbers: NDArray[np.int64]
     unix_seconds: FloatArray
     is_end_stamped: bool
@@ -53,8 +64,7 @@ class ProfileTable:
         return self.rows[row_index].split(_CELL_SEPARATOR, len(self.column_names) - 1)[column_index]
 
     def is_cell_blank(self, row_index: int, column_index: int) -> bool:
-        """Exports write nothing, `-` or a word where a value is not known yet."""
-        return not _DIGIT.search(self.get_cell(row_index, column_index))
+        return is_placeholder(self.get_cell(row_index, column_index))
 
     def check_cell(self, row_index: int, column_index: int) -> None:
         try:
@@ -68,7 +78,7 @@ def group_column_names(names: Iterable[str]) -> dict[str, list[str]]:
     """Group `names` by their spelling without letter case and spacing."""
     names_by_key: dict[str, list[str]] = {}
     for name in sorted(names):
-        names_by_key.setdefault(_normalize_name(name), []).append(name)
+        names_by_key.setdefault(normalize_name(name), []).append(name)
     return names_by_key
 
 
@@ -86,13 +96,16 @@ def read_profile_table(
     header_line_number, delimiter, header = _find_header(path, first_lines, layout.time_column, names_by_key)
     location = f"{path}, line {header_line_number}"
     indexes = _match_columns(location, header, names_by_key)
+    _check_encoding(location, header, names_by_key)
     time_names = group_column_names([layout.time_column or TIMESTAMP_COLUMN])
     named_index = next(iter(_match_columns(location, header, time_names).values()), None)
 
     line_numbers: list[int] = []
     time_cells: list[str] = []
     rows: list[str] = []  # One string per row takes an eighth of the memory of one per cell.
-    time_column = row_width = footer_error = None
+    # Of each row: its number of fields, and whether any field beyond the header's has content.
+    shapes: list[tuple[int, bool]] = []
+    time_column = footer_error = None
     data_lines = itertools.chain(first_lines[header_line_number:], lines)
     for line_number, cells in _iterate_rows(path, data_lines, delimiter, header_line_number):
         location = f"{path}, line {line_number}"
@@ -101,7 +114,7 @@ def read_profile_table(
                 raise InputError(f"{location}: the row has no timestamp; remove a row of units")
             time_column = choose_time_column(path, header, cells, named_index, layout)
         time_cell = " ".join(cells[index].strip() for index in time_column.indexes if index < len(cells))
-        if not _DIGIT.search(time_cell):
+        if _LABEL.match(time_cell):
             # A row such as "Total" is an error only if data follows it.
             footer_error = footer_error or InputError(
                 f"{location}: {quote_cell(time_cell)} is not a timestamp; remove a row of units or totals"
@@ -109,37 +122,39 @@ def read_profile_table(
             continue
         if footer_error:
             raise footer_error
-        _check_field_count(location, cells, len(header), row_width)
         if len(rows) == MAX_ROW_COUNT:
             raise InputError(f"{path}: the file has more than {MAX_ROW_COUNT:,} rows")
-        row_width = len(cells)
+        shapes.append((len(cells), any(map(str.strip, cells[len(header) :]))))
         line_numbers.append(line_number)
         time_cells.append(time_cell)
-        rows.append(_CELL_SEPARATOR.join([cells[index] for index in indexes.values()]))
+        rows.append(_CELL_SEPARATOR.join(["".join(cells[index : index + 1]) for index in indexes.values()]))
     if time_column is None or not rows:
         raise footer_error or InputError(f"{path}: there are no rows below the header")
 
-    unix_seconds = TimeParser(path, line_numbers, time_cells).compute_unix_seconds(
-        layout.date_order, time_column.timezone, timezone, plan_seconds
-    )
-    # Semicolons come from locales in which 1.234 is an integer.
-    decimal_mark = next(filter(None, map(find_decimal_mark, rows)), None if delimiter == ";" else ".")
-    values = _parse_values(rows, len(indexes), decimal_mark)
+    parser = TimeParser(path, line_numbers, time_cells, time_column)
+    unix_seconds = parser.compute_unix_seconds(layout.date_order, timezone, plan_seconds)
+    current_seconds = plan_seconds - INTERVAL_SECONDS
+    for index, problem in _find_shape_errors(shapes, len(header)):
+        if unix_seconds[index] >= current_seconds:
+            raise InputError(f"{path}, line {line_numbers[index]}: {problem}")
+        rows[index] = _CELL_SEPARATOR * (len(indexes) - 1)
+    used_rows = itertools.compress(rows, unix_seconds > current_seconds - _MAX_ROW_SECONDS)
+    used_cells = (cell for row in filter(find_decimal_mark, used_rows) for cell in row.split(_CELL_SEPARATOR))
+    # Other delimiters, and dates with points, also come from locales in which 1.234 is an integer.
+    is_point_locale = delimiter == "," and not _DOTTED_DATE.match(time_cells[0])
+    decimal_mark = choose_decimal_mark(used_cells) or ("." if is_point_locale else None)
     return ProfileTable(
         path,
         header,
         list(indexes),
+        [header[index].strip() for index in indexes.values()],
         np.array(line_numbers),
         unix_seconds,
-        time_column.is_end,
-        values,
+        parser.is_end,
+        _parse_values(rows, len(indexes), decimal_mark),
         rows,
         decimal_mark,
     )
-
-
-def _normalize_name(name: str) -> str:
-    return re.sub(r"[\s_]+", "_", unicodedata.normalize("NFKC", name).strip().casefold())
 
 
 def _iterate_lines(path: Path, text: str) -> Iterator[str]:
@@ -160,11 +175,11 @@ def _find_header(
     """
     if not lines:
         raise InputError(f"{path}: the file is empty")
-    time_key = _normalize_name(time_name or TIMESTAMP_COLUMN)
+    time_key = normalize_name(time_name or TIMESTAMP_COLUMN)
     for keys in ({time_key},) if time_name else ({time_key}, names_by_key.keys()):
         for (index, line), delimiter in itertools.product(enumerate(lines), _DELIMITERS):
             cells = _split_line(line, delimiter)
-            if keys.isdisjoint(map(_normalize_name, cells)):
+            if keys.isdisjoint(map(normalize_name, cells)):
                 continue
             if time_key in keys or any(
                 any(map(is_date, _split_line(row, delimiter))) for row in lines[index + 1 :]
@@ -172,11 +187,25 @@ def _find_header(
                 while not cells[-1].strip():
                     cells.pop()
                 return index + 1, delimiter, cells
+    for (index, line), delimiter in itertools.product(enumerate(lines), _DELIMITERS):
+        _check_encoding(f"{path}, line {index + 1}", _split_line(line, delimiter), [time_key, *names_by_key])
     raise InputError(
         f"{path}: no CSV header with a `{time_name or TIMESTAMP_COLUMN}` column in the first "
         f"{MAX_HEADER_LINE_NUMBER} lines{'' if time_name else ', nor one with a column that a device uses'}; "
         "fields are separated by commas, semicolons, tabs or bars"
     )
+
+
+def _check_encoding(location: str, header: list[str], keys: Iterable[str]) -> None:
+    """Refuse a name that would be a requested one, but for bytes that are not UTF-8."""
+    for name in (name for name in header if _REPLACEMENT in name):
+        key = normalize_name(name)
+        if any(not other.isascii() and _keep_ascii(other) == _keep_ascii(key) for other in keys):
+            raise InputError(f"{location}: {quote_cell(name)} is not valid UTF-8; save the file as UTF-8")
+
+
+def _keep_ascii(text: str) -> bytes:
+    return text.encode("ascii", "ignore")
 
 
 def _split_line(line: str, delimiter: str) -> list[str]:
@@ -190,7 +219,7 @@ def _match_columns(location: str, header: list[str], names_by_key: Mapping[str, 
     """Map each requested name that is present to its index. An exact match beats a normalized one."""
     indexes_by_key: dict[str, list[int]] = {}
     for index, name in enumerate(header):
-        indexes_by_key.setdefault(_normalize_name(name), []).append(index)
+        indexes_by_key.setdefault(normalize_name(name), []).append(index)
     indexes = {}
     for key, similar_indexes in indexes_by_key.items():
         for name in names_by_key.get(key, ()):
@@ -211,6 +240,10 @@ def _iterate_rows(
     line_number = header_line_number + 1
     try:
         for cells in reader:
+            is_multiline = header_line_number + reader.line_num > line_number
+            inner_lines = (line for cell in cells if is_multiline for line in cell.splitlines()[1:])
+            if any(is_date(cell) for line in inner_lines for cell in line.split(delimiter)):
+                raise csv.Error("a cell runs into the rows below it")
             if any(map(str.strip, cells)) and not cells[0].startswith("# "):
                 yield line_number, cells
             line_number = header_line_number + reader.line_num + 1
@@ -218,16 +251,14 @@ def _iterate_rows(
         raise InputError(f"{path}, line {line_number}: {error}; is a quote left open?") from error
 
 
-def _check_field_count(location: str, cells: list[str], column_count: int, row_width: int | None) -> None:
-    """Allow empty trailing cells only if all rows have them, since a split number also adds a cell."""
-    if len(cells) < column_count or any(map(str.strip, cells[column_count:])):
-        expected_count = column_count
-    elif row_width is not None and len(cells) != row_width:
-        expected_count = row_width
-    else:
-        return
-    hint = "; does a number contain the delimiter?" if len(cells) > expected_count else ""
-    raise InputError(f"{location}: the row has {len(cells)} fields where {expected_count} are expected{hint}")
+def _find_shape_errors(shapes: list[tuple[int, bool]], column_count: int) -> Iterator[tuple[int, str]]:
+    """Allow empty trailing cells only if most rows have them, since a split number also adds a cell."""
+    [(usual_width, _)] = Counter(max(width, column_count) for width, _ in shapes).most_common(1)
+    for index, (width, has_extra_content) in enumerate(shapes):
+        if width != usual_width or has_extra_content:
+            expected_count = column_count if width < column_count or has_extra_content else usual_width
+            hint = "; does a number contain the delimiter?" if width > expected_count else ""
+            yield index, f"the row has {width} fields where {expected_count} are expected{hint}"
 
 
 def _parse_values(rows: list[str], column_count: int, decimal_mark: str | None) -> FloatArray:

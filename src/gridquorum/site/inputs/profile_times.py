@@ -2,10 +2,11 @@
 
 import datetime
 import re
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, available_timezones
 
 import numpy as np
 
@@ -24,8 +25,28 @@ _SPELLED_TIME = re.compile(
 )
 # A cell may hold its interval's start and end.
 _RANGE_SEPARATOR = re.compile(" [-\N{EN DASH}] ")
+# Without spaces, its end looks like a negative offset.
+_TIGHT_RANGE = re.compile(r"(.* (\d\d?):(\d\d)) ?[-\N{EN DASH}] ?(\d\d?):(\d\d)")
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
-_ZONE_WORDS = {"utc", "gmt", "wet", "cet", "eet"}
+_ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
+# Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
+_ZONE_ABBREVIATION = re.compile(r"(a[cew]|ak|nz|[acehmnp])[sd]t|bst|[ce]est|ist|[jk]st|hkt|msk|sast")
+_NAMED_OFFSET = re.compile(r"(?:UTC|GMT) ?([-+\N{MINUS SIGN}]) ?(\d\d?)(?::?(\d\d))?", re.IGNORECASE)
+_IANA_NAME = re.compile(r"[A-Z]\w+(?:/[A-Z][\w-]+)+")
+_SECOND, _DAY = datetime.timedelta(seconds=1), datetime.timedelta(days=1)
+
+
+class ZoneHint(NamedTuple):
+    """What a column's name says of its zone, if that does not settle the offset all year."""
+
+    column_name: str
+    abbreviations: set[str]
+    offset: datetime.timedelta | None
+
+    def matches(self, time: datetime.datetime) -> bool:
+        if self.offset is not None:
+            return time.utcoffset() == self.offset
+        return str(time.tzname()).lower() in self.abbreviations
 
 
 class TimeColumn(NamedTuple):
@@ -33,7 +54,7 @@ class TimeColumn(NamedTuple):
     indexes: tuple[int, ...]
     is_end: bool
     # Of times without an offset, if it is declared or in the column's name.
-    timezone: ZoneInfo | None
+    timezone: ZoneInfo | ZoneHint | None
 
 
 def is_date(cell: str) -> bool:
@@ -49,7 +70,7 @@ def choose_time_column(
     if index is None:
         index = min(
             (index for index, cell in enumerate(row[: len(header)]) if is_date(cell)),
-            key=lambda index: (bool(words[index] & _END_WORDS), not words[index] & _ZONE_WORDS),
+            key=lambda index: (bool(words[index] & _END_WORDS), words[index].isdisjoint(_ZONE_BY_WORD)),
         )
     indexes: tuple[int, ...] = (index,)
     if (
@@ -59,21 +80,49 @@ def choose_time_column(
     ):
         indexes += (index + 1,)
     name_words = set().union(*(words[index] for index in indexes))
-    zone_name = layout.timezone or min(name_words & _ZONE_WORDS, default="").upper()
     is_end = layout.time_marks == "end" if layout.time_marks else bool(name_words & _END_WORDS)
-    return TimeColumn(indexes, is_end, load_timezone(path, zone_name) if zone_name else None)
+    zone = layout.timezone or _find_zone(" ".join(header[index] for index in indexes), name_words)
+    return TimeColumn(indexes, is_end, load_timezone(path, zone) if isinstance(zone, str) else zone)
+
+
+def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:
+    for name in _IANA_NAME.findall(column_name):
+        if name in available_timezones():
+            return str(name)
+    if match := _NAMED_OFFSET.search(column_name):
+        offset = datetime.timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
+        return ZoneHint(column_name, set(), offset if match[1] == "+" else -offset)
+    zone = next((name for word, name in _ZONE_BY_WORD.items() if word in words), None)
+    if zone in ("UTC", "GMT", None) and any(map(_ZONE_ABBREVIATION.fullmatch, words)):
+        return ZoneHint(column_name, words, None)
+    return zone
+
+
+def _strip_range_ends(cells: Sequence[str]) -> list[str]:
+    """An offset is the same in most rows, while a range's end is one row's duration after its start."""
+    matches = [_TIGHT_RANGE.fullmatch(cell) for cell in cells]
+    minutes = (60 * (int(m[4]) - int(m[2])) + int(m[5]) - int(m[3]) for m in matches if m)
+    if 2 * sum(count % (24 * 60) in (15, 30, 60) for count in minutes) > len(cells):
+        return [match[1] if match else cell for cell, match in zip(cells, matches, strict=True)]
+    return [_RANGE_SEPARATOR.split(cell, 1)[0].strip() for cell in cells]
 
 
 class TimeParser:
     """Parses one file's time cells together, since only all of them settle the order of day and month."""
 
-    def __init__(self, path: Path, line_numbers: Sequence[int], cells: Sequence[str]) -> None:
+    def __init__(
+        self, path: Path, line_numbers: Sequence[int], cells: Sequence[str], column: TimeColumn
+    ) -> None:
         self._path = path
         self._line_numbers = line_numbers
-        self._cells = [_RANGE_SEPARATOR.split(cell, 1)[0].strip().upper() for cell in cells]
+        self._timezone = column.timezone
+        cells = [cell.strip().upper() for cell in cells]
+        self._cells = _strip_range_ends(cells)
+        # Of a range, the start is kept, whatever the column's name says.
+        self.is_end = column.is_end and self._cells[0] == cells[0]
 
     def compute_unix_seconds(
-        self, date_order: DateOrder | None, timezone: ZoneInfo | None, local_zone: ZoneInfo, plan_seconds: int
+        self, date_order: DateOrder | None, local_zone: ZoneInfo, plan_seconds: int
     ) -> FloatArray:
         """Of two valid orders, the wrong one spreads the rows over months, or lies far from the plan."""
         orders: list[DateOrder] = [date_order or "day_first"]
@@ -84,13 +133,12 @@ class TimeParser:
         readings, errors = [], []
         for order in orders:
             try:
-                times = self._parse_cells(order)
+                times = self._resolve_midnights(self._parse_cells(order))
+                zone = self._choose_zone(times, local_zone, is_year_last)
             except InputError as error:
                 errors.append(error)
                 continue
-            # A date in a locale's own spelling is in local time.
-            zone = timezone or (local_zone if is_year_last else self._require_utc(times, local_zone))
-            readings.append(_convert_times(times, zone))
+            readings.append(_convert_times(times, zone, self.is_end))
         if not readings:
             raise errors[0]
         return min(readings, key=lambda seconds: (np.ptp(seconds), np.abs(seconds - plan_seconds).min()))
@@ -104,6 +152,39 @@ class TimeParser:
                 problem = "is not a timestamp; write ISO 8601 with an offset, such as 2027-01-11T07:30:00Z"
                 raise self._build_error(index, problem) from None
         return times
+
+    def _resolve_midnights(self, times: list[datetime.datetime]) -> list[datetime.datetime]:
+        """A day's last row may end at 00:00 of the same date."""
+        resolved = list(times)
+        for index, time in enumerate(times):
+            if time.time() != datetime.time():
+                continue
+            neighbours = times[max(index - 1, 0) : index + 1 + self.is_end]
+            if any(other.hour == 23 and other.date() == time.date() for other in neighbours):
+                if not self.is_end:
+                    problem = (
+                        'follows the last hour of its date; if times mark ends, declare `time_marks = "end"`'
+                    )
+                    raise self._build_error(index, problem)
+                resolved[index] = time + _DAY
+        return resolved
+
+    def _choose_zone(
+        self, times: Sequence[datetime.datetime], local_zone: ZoneInfo, is_year_last: bool
+    ) -> datetime.tzinfo:
+        if self._timezone is None:
+            # A date in a locale's own spelling is in local time.
+            return local_zone if is_year_last else self._require_utc(times, local_zone)
+        if not isinstance(hint := self._timezone, ZoneHint):
+            return hint
+        for index, time in enumerate(times):
+            if time.tzinfo is None and not hint.matches(time.replace(tzinfo=local_zone)):
+                raise self._build_error(
+                    index,
+                    f"has no offset, and the zone in {quote_cell(hint.column_name)} is not {local_zone} time "
+                    "then; declare the file's `timezone`, such as Etc/GMT-1 for UTC+1 all year",
+                )
+        return local_zone
 
     def _require_utc(self, times: Sequence[datetime.datetime], local_zone: ZoneInfo) -> datetime.tzinfo:
         for index, time in enumerate(times):
@@ -141,15 +222,18 @@ def _parse_time(text: str, order: DateOrder) -> datetime.datetime:
     return datetime.datetime.fromisoformat(midnight) + datetime.timedelta(hours=hour)
 
 
-def _convert_times(times: Sequence[datetime.datetime], zone: datetime.tzinfo) -> FloatArray:
+def _convert_times(times: Sequence[datetime.datetime], zone: datetime.tzinfo, is_end: bool) -> FloatArray:
     """Where clocks go back, the second row with a local time is the later instant."""
     step = -1 if times[-1].replace(tzinfo=None) < times[0].replace(tzinfo=None) else 1
-    seen_times = set()
+    seen_times, counts = set(), Counter(times)
     seconds = []
     for time in times[::step]:
+        lead = datetime.timedelta()
         if time.tzinfo is None:
             is_repeated = time in seen_times
             seen_times.add(time)
-            time = time.replace(tzinfo=zone, fold=is_repeated)
-        seconds.append(time.timestamp())
+            # The first row that ends at 03:00 may do so at the instant at which clocks go back to 02:00.
+            lead = _SECOND * (is_end and counts[time] > 1 and not is_repeated)
+            time = (time - lead).replace(tzinfo=zone, fold=is_repeated)
+        seconds.append(time.timestamp() + lead.total_seconds())
     return np.array(seconds[::step])

@@ -24,7 +24,13 @@ from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_SECONDS, FloatArray
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.inputs.profile_format import ENERGY_UNITS, UNIT_FACTORS, ProfileFormat, Unit
+from gridquorum.site.inputs.profile_format import (
+    ENERGY_UNITS,
+    UNIT_FACTORS,
+    ProfileFormat,
+    Unit,
+    normalize_name,
+)
 from gridquorum.site.inputs.profile_table import ProfileTable, group_column_names, read_profile_table
 
 ROW_SPACINGS = (1, 2, 4)  # In intervals: quarter-hourly, half-hourly and hourly rows.
@@ -45,6 +51,8 @@ class Column:
     first_interval: int
     values: FloatArray
     line_numbers: NDArray[np.int64]
+    # In intervals, of the shortest row.
+    row_spacing: int = 1
 
     @property
     def end_interval(self) -> int:
@@ -82,11 +90,16 @@ def read_profiles(
     timezone: ZoneInfo,
     first_interval: int,
     required_intervals: range,
+    current_names: Collection[str] = (),
+    usual_spacing: int | None = None,
 ) -> Profiles:
     """Read those of `column_names` that the files have. No plan uses the rows before `first_interval`.
 
     Every column must begin by the start of `required_intervals` and reach its stop. `check_site` reports a
     column that no file has, because it can name the device that needs it.
+
+    The columns in `current_names` also apply to the interval before `first_interval`. A file with too few
+    rows to show their spacing has `usual_spacing`, which is that of the file that it updates.
     """
     columns: dict[str, Column] = {}
     headers, warnings = {}, []
@@ -94,19 +107,21 @@ def read_profiles(
     for path, layout in layout_by_path.items():
         table = read_profile_table(path, layout, names_by_key, timezone, first_interval * INTERVAL_SECONDS)
         headers[path] = table.header
-        for name in layout.units.keys() - {*table.column_names, *map(str.strip, table.header)}:
+        header_keys = set(map(normalize_name, table.header))
+        for name in (name for name in layout.units if normalize_name(name) not in header_keys):
             raise InputError(
                 f"{path}: `units` names {name!r}, which is no column{suggest_name(name, table.header)}"
             )
         if not table.column_names:
             continue
-        rows = _RowMap(table, timezone, first_interval, required_intervals)
+        rows = _RowMap(table, timezone, first_interval, required_intervals, usual_spacing)
         if layout.time_marks is None and rows.looks_end_stamped(timezone):
             warnings.append(f"{path}: the rows run from just after midnight to midnight; {_END_STAMP_HINT}")
         for index, name in enumerate(table.column_names):
             if name in columns:
                 raise InputError(f"{path}: column {name!r} is also in {columns[name].path}")
-            columns[name] = rows.create_column(index, layout.get_unit(name), required_intervals.stop)
+            unit = layout.get_unit(table.header_names[index])
+            columns[name] = rows.create_column(index, unit, required_intervals.stop, name in current_names)
     return Profiles(columns, headers, warnings)
 
 
@@ -119,19 +134,32 @@ def format_interval(interval: int) -> str:
 class _RowMap:
     """The intervals that each row of a table holds for. Nothing is filled in or shifted."""
 
-    def __init__(self, table: ProfileTable, timezone: ZoneInfo, first_interval: int, required: range) -> None:
+    def __init__(
+        self,
+        table: ProfileTable,
+        timezone: ZoneInfo,
+        first_interval: int,
+        required: range,
+        usual_spacing: int | None,
+    ) -> None:
         self._table = table
         self._first_interval = first_interval
-        if (misaligned := np.flatnonzero(table.unix_seconds % INTERVAL_SECONDS)).size:
+        is_aligned = table.unix_seconds % INTERVAL_SECONDS == 0
+        is_past = (table.unix_seconds < (first_interval - 1) * INTERVAL_SECONDS) & is_aligned.any()
+        for index in np.flatnonzero(~is_aligned & ~is_past)[:1]:
             raise InputError(
-                f"{table.path}, line {table.line_numbers[misaligned[0]]}: "
+                f"{table.path}, line {table.line_numbers[index]}: "
                 "the timestamp is not the start of a 15-minute interval"
             )
-        self._order = np.argsort(table.unix_seconds, kind="stable")
+        order = np.argsort(table.unix_seconds, kind="stable")
+        self._order = order[is_aligned[order]]
         stamps = (table.unix_seconds[self._order] // INTERVAL_SECONDS).astype(np.int64)
-        spacings = self._measure_spacings(stamps, timezone)
-        padding = (1, 0) if table.is_end_stamped else (0, 1)
-        self._durations = np.pad(spacings, padding, "edge") if spacings.size else np.ones(1, np.int64)
+        if len(stamps) == 1:
+            is_on_grid = _get_local_interval(int(stamps[0]), timezone) % (usual_spacing or 1) == 0
+            self._durations = np.array([usual_spacing if usual_spacing and is_on_grid else 1])
+        else:
+            spacings = self._measure_spacings(stamps, timezone, usual_spacing)
+            self._durations = np.pad(spacings, (1, 0) if table.is_end_stamped else (0, 1), "edge")
         self._starts = stamps - self._durations * table.is_end_stamped
         self._end_interval = int(self._starts[-1] + self._durations[-1])
         self._check_coverage(required)
@@ -156,7 +184,9 @@ class _RowMap:
         starts_utc_day = self._starts[0] % HORIZON == 0
         return not starts_utc_day and all(_is_midnight(interval, timezone) for interval in edges)
 
-    def create_column(self, index: int, unit: Unit | None, required_end_interval: int) -> Column:
+    def create_column(
+        self, index: int, unit: Unit | None, required_end_interval: int, is_current: bool
+    ) -> Column:
         """The column ends with its last value: an export leaves the cells of unpublished prices blank."""
         table, row_indexes = self._table, self._order[self._positions]
         values = np.where(self._is_covered, table.values[row_indexes, index], np.nan)
@@ -164,17 +194,21 @@ class _RowMap:
         required_length = required_end_interval - self._first_interval + HORIZON
         while length > required_length and table.is_cell_blank(row_indexes[length - 1], index):
             length -= 1
-        for offset in np.flatnonzero((np.isnan(values) & self._is_covered)[HORIZON:length])[:1]:
-            table.check_cell(row_indexes[HORIZON + offset], index)
+        start = HORIZON - is_current
+        for offset in np.flatnonzero((np.isnan(values) & self._is_covered)[start:length])[:1]:
+            table.check_cell(row_indexes[start + offset], index)
         if unit is not None:
             values *= UNIT_FACTORS[unit]
         if unit in ENERGY_UNITS:
             values /= self._durations[self._positions] * INTERVAL_HOURS
         values.flags.writeable = False
         line_numbers = table.line_numbers[row_indexes] * self._is_covered
-        return Column(table.path, unit, self._first_interval - HORIZON, values[:length], line_numbers)
+        first_interval, spacing = self._first_interval - HORIZON, int(self._durations[self._positions].min())
+        return Column(table.path, unit, first_interval, values[:length], line_numbers, spacing)
 
-    def _measure_spacings(self, stamps: NDArray[np.int64], timezone: ZoneInfo) -> NDArray[np.int64]:
+    def _measure_spacings(
+        self, stamps: NDArray[np.int64], timezone: ZoneInfo, usual_spacing: int | None
+    ) -> NDArray[np.int64]:
         """Return the spacing between each two rows. A gap or a repeat before the plan is harmless."""
         steps = np.diff(stamps)
         is_used = stamps[1:] + (steps == 0) > self._first_interval
@@ -192,6 +226,12 @@ class _RowMap:
                 int(np.argmax(steps == narrowest)),
                 f"the rows are {narrowest * INTERVAL_SECONDS // 60:,} minutes apart; expected 15, 30 or 60",
             )
+        if usual_spacing and narrowest > usual_spacing and len(stamps) < MIN_SPACING_RUN_LENGTH:
+            raise build_error(
+                0,
+                f"the forecast has a row every {usual_spacing * INTERVAL_SECONDS // 60} minutes, so it is "
+                "unclear how long these rows hold; add the rows between them",
+            )
         run_indexes = np.cumsum(np.diff(steps, prepend=0) != 0)
         is_regular = np.isin(steps, ROW_SPACINGS) & (
             (steps == narrowest) | (np.bincount(run_indexes)[run_indexes] >= MIN_SPACING_RUN_LENGTH)
@@ -207,6 +247,16 @@ class _RowMap:
                 f"from {format_interval(stamps[index] + min(spacings[index], steps[index] - 1))}",
             )
         return spacings
+
+
+def _get_local_interval(interval: int, timezone: ZoneInfo) -> int:
+    return interval + get_offset_interval_count(interval, timezone)
+
+
+def get_offset_interval_count(interval: int, timezone: ZoneInfo) -> int:
+    """Return by how many intervals local time is ahead of UTC."""
+    offset = datetime.datetime.fromtimestamp(max(interval, 0) * INTERVAL_SECONDS, timezone).utcoffset()
+    return int((offset or datetime.timedelta()).total_seconds()) // INTERVAL_SECONDS
 
 
 def _is_midnight(interval: int, timezone: ZoneInfo) -> bool:

@@ -1,11 +1,14 @@
 """Finds mistakes in a site's connection limits before they are on its card, where a change needs a quorum."""
 
+import math
 from pathlib import Path
 
+import numpy as np
+
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import MARKETS
-from gridquorum.site.inputs.input_limits import list_power_ranges
-from gridquorum.site.specification import Grid, SiteSpecification
+from gridquorum.protocol.units import MARKETS, FloatArray
+from gridquorum.site.inputs.input_limits import find_limit_violation, list_power_ranges
+from gridquorum.site.specification import Grid, Series, SiteSpecification
 
 
 def check_connection_limits(path: Path, site: SiteSpecification) -> None:
@@ -16,6 +19,18 @@ def check_connection_limits(path: Path, site: SiteSpecification) -> None:
         )
     _check_grid_directions(path, site)
     _check_blocked_devices(path, site)
+    if violation := find_limit_violation(site, _get_constant_range, _get_constant_values):
+        raise InputError(f"{path}: {violation.problem}")
+
+
+def _get_constant_range(series: Series) -> tuple[float, float]:
+    """A column has no values yet, and NaN exceeds no limit."""
+    value = math.nan if isinstance(series, str) else series
+    return value, value
+
+
+def _get_constant_values(series: Series) -> FloatArray:
+    return np.array(_get_constant_range(series))
 
 
 def _check_grid_directions(path: Path, site: SiteSpecification) -> None:

@@ -3,10 +3,12 @@
 import logging
 import operator
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
+from zoneinfo import ZoneInfo
 
 import msgspec
 import numpy as np
@@ -14,20 +16,29 @@ import numpy as np
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.protocol.units import HORIZON, PRICE_SCALE, FloatArray
 from gridquorum.site.control.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.control.records import SiteRecord
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.input_checks import SiteChecker, list_column_names
-from gridquorum.site.inputs.profiles import Column, Profiles, read_profiles
+from gridquorum.site.inputs.profiles import (
+    Column,
+    Profiles,
+    format_interval,
+    get_offset_interval_count,
+    read_profiles,
+)
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner
-from gridquorum.site.specification import Device, Grid, SiteSpecification, ThermalZone
+from gridquorum.site.specification import Device, Grid, Pv, SiteSpecification, ThermalZone
 
-MAX_STORED_INTERVAL_COUNT: Final = 14 * HORIZON
+MAX_FORECAST_DAY_COUNT: Final = 400
+# A shorter file is a patch, whose spacing says nothing about later ones.
+MIN_REGULAR_ROW_COUNT: Final = 12
 # A smaller change in the next interval, per a column's largest magnitude, waits for the next roll.
 MATERIAL_CHANGE_FRACTION: Final = 0.05
 _KIND: Final = "forecast"
+_UTC: Final = ZoneInfo("UTC")
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -36,22 +47,44 @@ class _StoredForecast(msgspec.Struct, frozen=True):
     first_interval: int
     end_interval: int
     columns: dict[str, list[float]]
+    # In intervals.
+    row_spacing: int | None = None
 
 
+class _Update(NamedTuple):
+    # The file's values, with those that it lacks.
+    forecast: Forecast
+    # The first interval that is only a guess.
+    end_interval: int
+    # The file's values of the interval in progress, or NaN.
+    current_values: dict[str, float]
+    row_spacing: int | None
+
+
+@dataclass(frozen=True, eq=False)
 class RepeatingForecast(Forecast):
     """Outside its range it repeats its first or last day, so that a site can always plan."""
+
+    # These columns follow the sun. The others follow the local clock, also across a clock change.
+    solar_names: Collection[str] = ()
 
     def get_series(self, series: float | str, first_interval: int, count: int) -> FloatArray:
         if not isinstance(series, str):
             return super().get_series(series, first_interval, count)
         column = self.columns[series]
         offsets = np.arange(count) + (first_interval - self.first_interval)
-        last_day_offset = len(column) - HORIZON
-        offsets = np.where(offsets < 0, offsets % HORIZON, offsets)
-        offsets = np.where(
-            offsets < len(column), offsets, last_day_offset + (offsets - len(column)) % HORIZON
-        )
+        zone = _UTC if series in self.solar_names else self.timezone
+        for index in np.flatnonzero((offsets < 0) | (offsets >= len(column))).tolist():
+            day_start = self.first_interval + (0 if offsets[index] < 0 else len(column) - HORIZON)
+            offsets[index] = _find_same_time(first_interval + index, day_start, zone) - self.first_interval
         return column[offsets]
+
+
+def _find_same_time(interval: int, day_start: int, timezone: ZoneInfo) -> int:
+    """Return the interval in the 24 hours from `day_start` that has the local time of `interval`."""
+    source = day_start + (interval - day_start) % HORIZON
+    shift = get_offset_interval_count(interval, timezone) - get_offset_interval_count(source, timezone)
+    return day_start + (source + shift - day_start) % HORIZON
 
 
 class ForecastStore:
@@ -67,7 +100,12 @@ class ForecastStore:
         self._column_names = list_column_names([setup.specification])
         grids = [device for device in setup.specification.devices if isinstance(device, Grid)]
         # Any change of a limit within the plan is material.
-        self._limit_names = {name for grid in grids for name in (grid.max_import_kw, grid.max_export_kw)}
+        limits = [limit for grid in grids for limit in (grid.max_import_kw, grid.max_export_kw)]
+        self._limit_names = {name for name in limits if isinstance(name, str)}
+        devices = setup.specification.devices
+        self._solar_names = {str(device.profile) for device in devices if isinstance(device, Pv)}
+        self._solar_names |= {str(device.ambient_c) for device in devices if isinstance(device, ThermalZone)}
+        self._row_spacing: int | None = None
         # None before the first. After an edit of the devices it can lack columns.
         self.forecast: Forecast | None = None
         self.end_interval: int | None = None
@@ -108,7 +146,7 @@ class ForecastStore:
             path = Path(directory) / "forecast.csv"
             path.write_bytes(data)
             try:
-                new, end_interval, current_values = self._read_forecast(path, interval + 1)
+                new, end_interval, current_values, row_spacing = self._read_forecast(path, interval + 1)
             except InputError as error:
                 raise InputError(str(error).replace(str(path), source)) from error
         try:
@@ -127,26 +165,22 @@ class ForecastStore:
                 )
             # A congestion request applies at once. Any other change of this interval would rewrite its past.
             limit_kw = current_values[name]
-            if name in self._limit_names and 0 <= limit_kw < np.inf:
+            if name in self._limit_names and not np.isnan(limit_kw):
                 is_material, current = is_material or bool(limit_kw < current), limit_kw
             columns[name] = [float(current), *values.tolist()]
-        stored = _StoredForecast(interval, end_interval, columns)
+        stored = _StoredForecast(interval, end_interval, columns, row_spacing)
         self._start_write(
             partial(replace_file, self._path, encode_versioned_file(_KIND, stored), PRIVATE_MODE)
         )
         self._use(stored)
         return is_material
 
-    def _read_forecast(self, path: Path, first_interval: int) -> tuple[Forecast, int, dict[str, float]]:
-        """Return the file's values with those that it lacks, and the first interval that is only a guess.
-
-        The last result has the file's values of the interval before `first_interval`, or NaN.
-        """
+    def _read_forecast(self, path: Path, first_interval: int) -> _Update:
         setup, missing_names = self._setup, self.missing_names
         stored_end = max(self.end_interval or 0, first_interval)
         known_end = first_interval if missing_names else stored_end
         # A congestion request may concern only the interval in progress.
-        may_end_now = known_end > first_interval and not self._limit_names.isdisjoint(self._column_names)
+        may_end_now = known_end > first_interval and bool(self._limit_names)
         profiles = read_profiles(
             {path: setup.config.forecast},
             self._column_names,
@@ -154,12 +188,20 @@ class ForecastStore:
             first_interval,
             # Tomorrow's prices alone continue those of today.
             range(known_end, first_interval + (not may_end_now)),
+            self._limit_names,
+            self._row_spacing,
         )
         ends = [
             max(column.end_interval, first_interval if name in missing_names else stored_end)
             for name, column in profiles.columns.items()
         ]
-        count = min(max([first_interval + HORIZON, *ends]) - first_interval, MAX_STORED_INTERVAL_COUNT)
+        if (
+            count := max([first_interval + HORIZON, *ends]) - first_interval
+        ) > MAX_FORECAST_DAY_COUNT * HORIZON:
+            raise InputError(
+                f"{path}: the rows reach {format_interval(max(ends))}; the limit is "
+                f"{MAX_FORECAST_DAY_COUNT} days ahead"
+            )
         columns = {
             name: self._complete_column(name, column, count) for name, column in profiles.columns.items()
         }
@@ -168,7 +210,15 @@ class ForecastStore:
         current_values = {
             name: float(column.values[HORIZON - 1]) for name, column in profiles.columns.items()
         }
-        return forecast, min(*ends, first_interval + count), current_values
+        for name in self._limit_names:
+            if (limit_kw := current_values[name]) < 0:
+                cell = profiles.describe_cell(name, first_interval - 1)
+                raise InputError(f"{cell}: the limit is {limit_kw:g}, but must not be negative")
+        column = next(iter(profiles.columns.values()))
+        is_regular = self._row_spacing is None or len(set(column.line_numbers)) > MIN_REGULAR_ROW_COUNT
+        return _Update(
+            forecast, min(ends), current_values, column.row_spacing if is_regular else self._row_spacing
+        )
 
     def _complete_column(self, name: str, column: Column, count: int) -> FloatArray:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
@@ -181,22 +231,47 @@ class ForecastStore:
                 self.forecast.get_series(name, column.first_interval, len(known)),
                 where=np.isnan(known),
             )
-        for index in HORIZON + np.flatnonzero(np.isnan(values[HORIZON:])):
-            values[index] = values[index - 1 if np.isnan(values[index - HORIZON]) else index - HORIZON]
+        zone = _UTC if name in self._solar_names else self._setup.timezone
+        for index in (HORIZON + np.flatnonzero(np.isnan(values[HORIZON:]))).tolist():
+            interval = column.first_interval + index
+            # The day before has 23 or 25 hours at a clock change.
+            shift = get_offset_interval_count(interval, zone) - get_offset_interval_count(
+                interval - HORIZON, zone
+            )
+            source = max(index - HORIZON + shift, 0)
+            values[index] = values[index - 1 if np.isnan(values[source]) else source]
         return values[HORIZON:]
 
     def _check_devices(self, profiles: Profiles, forecast: Forecast) -> None:
         setup = self._setup
         checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles, forecast)
         checker.check_site(setup.specification)
+        _check_grid_prices(setup, profiles, forecast)
         _check_temperatures(setup.specification, profiles, forecast)
         for warning in checker.warnings:
             _logger.warning("%s", warning)
 
     def _use(self, stored: _StoredForecast) -> None:
         columns = {name: np.array(values) for name, values in stored.columns.items()}
-        self.forecast = RepeatingForecast(stored.first_interval, columns, self._setup.timezone)
-        self.end_interval = stored.end_interval
+        self.forecast = RepeatingForecast(
+            stored.first_interval, columns, self._setup.timezone, self._solar_names
+        )
+        self.end_interval, self._row_spacing = stored.end_interval, stored.row_spacing
+
+
+def _check_grid_prices(setup: SiteSetup, profiles: Profiles, forecast: Forecast) -> None:
+    """A solve takes an interval that needs a higher price for infeasible, and then publishes nothing."""
+    parameters = setup.members.parameters
+    limit = parameters.infeasible_price / PRICE_SCALE * parameters.account_unit.value
+    for device in setup.specification.devices:
+        for name in (device.import_price, device.export_price) if isinstance(device, Grid) else ():
+            if isinstance(name, str) and (is_beyond := np.abs(forecast.columns[name]) >= limit).any():
+                index = int(is_beyond.argmax())
+                raise InputError(
+                    f"{profiles.describe_cell(name, forecast.first_interval + index)}: no solve reaches "
+                    f"{forecast.columns[name][index]:g} per kWh, since `infeasible_price` is {limit:g}; "
+                    "correct the cell, or declare the column's `units`"
+                )
 
 
 def _check_temperatures(site: SiteSpecification, profiles: Profiles, forecast: Forecast) -> None:

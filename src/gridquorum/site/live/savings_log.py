@@ -16,6 +16,8 @@ from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
+from gridquorum.site.inputs.input_checks import list_column_names
+from gridquorum.site.inputs.profile_format import ProfileFormat, normalize_name
 from gridquorum.site.inputs.profiles import read_profiles
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.planner import SitePlanner
@@ -108,7 +110,12 @@ def list_savings(
 
 def _read_tariff(setup: SiteSetup, tariff: Tariff, path: Path | None, intervals: range) -> Forecast:
     names = {series for series in (tariff.import_price, tariff.export_price) if isinstance(series, str)}
-    layouts = {} if path is None else {path: setup.config.forecast}
+    # `[forecast]` describes the tariff's file only if that has the forecast's prices.
+    declared, keys = setup.config.forecast, set(map(normalize_name, names))
+    units = {name: unit for name, unit in declared.units.items() if normalize_name(name) in keys}
+    is_declared = units or not names.isdisjoint(list_column_names([setup.specification]))
+    layout = msgspec.structs.replace(declared, units=units) if is_declared else ProfileFormat()
+    layouts = {} if path is None else {path: layout}
     profiles = read_profiles(layouts, names, setup.timezone, intervals.start, intervals)
     for name in names - profiles.columns.keys():
         location = "pass its file as --tariff" if path is None else f"{path} has no such column"

@@ -1,0 +1,110 @@
+"""A live forecast is stored as its author meant it, or refused with the cause."""
+
+import datetime
+from dataclasses import replace
+from zoneinfo import ZoneInfo
+
+import pytest
+from msgspec import structs
+
+from gridquorum.protocol.errors import InputError
+from gridquorum.site.inputs.profile_format import ProfileFormat
+from gridquorum.site.live.config import load_site_setup
+from gridquorum.site.live.forecasts import ForecastStore
+from gridquorum.site.live.savings_log import _read_tariff
+from gridquorum.site.savings import Tariff
+from tests.deployment import founders
+from tests.deployment.founders import INTERVAL_S, create_forecast, format_time, run_command
+
+BERLIN = ZoneInfo("Europe/Berlin")
+START = int(datetime.datetime(2027, 3, 27, tzinfo=BERLIN).timestamp()) // INTERVAL_S
+
+
+def load_grid(root, old, new):
+    (root / "grid/devices.toml").write_text(founders.GRID_DEVICES.replace(old, new))
+    run_command("site", "init", root / "grid/site.toml")
+    return load_site_setup(root / "grid/site.toml")
+
+
+@pytest.fixture
+def grid(root):
+    return load_grid(root, "import_kw = 2000", 'import_kw = "base"')
+
+
+def create_rows(value_by_interval):
+    rows = (
+        f"{format_time(interval * INTERVAL_S)},{value}\n" for interval, value in value_by_interval.items()
+    )
+    return ("timestamp,base\n" + "".join(rows)).encode()
+
+
+def test_changed_row_holds_as_long_as_the_row_that_it_replaces(grid):
+    ForecastStore(grid, START).accept(
+        "test", create_rows(dict.fromkeys(range(START, START + 192, 4), 2000)), START
+    )
+    forecasts = ForecastStore(grid, START)
+    forecasts.accept("test", create_rows({START + 9: 500}), START)
+    forecasts.accept("test", create_rows({START + 12: 400}), START)
+    assert list(forecasts.forecast.get_series("base", START + 8, 9)) == [
+        2000,
+        500,
+        2000,
+        2000,
+        *[400] * 4,
+        2000,
+    ]
+
+
+def test_few_rows_that_are_further_apart_than_usual_are_refused(grid):
+    forecasts = ForecastStore(grid, START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    with pytest.raises(InputError, match="a row every 15 minutes, so it is unclear"):
+        forecasts.accept("test", create_rows({START + 8: 400, START + 12: 400}), START)
+
+
+@pytest.mark.parametrize("cell", ['"1,200"', "", "#REF!", "-5"])
+def test_unreadable_limit_of_the_interval_in_progress_is_refused(grid, cell):
+    forecasts = ForecastStore(grid, START)
+    forecasts.accept("test", create_forecast(START, 2000), START)
+    with pytest.raises(InputError, match="test, line 2, column 'base'"):
+        forecasts.accept("test", create_rows({START: cell}), START)
+
+
+def test_long_forecast_is_kept_whole_or_refused(grid):
+    values = {interval: 400 + interval % 1000 for interval in range(START, START + 401 * 96, 4)}
+    with pytest.raises(InputError, match="the limit is 400 days"):
+        ForecastStore(grid, START).accept("test", create_rows(values), START)
+    month = dict(list(values.items())[: 31 * 24])
+    ForecastStore(grid, START).accept("test", create_rows(month), START)
+    forecast = ForecastStore(grid, START).forecast
+    assert list(forecast.get_series("base", START + 4, 31 * 96 - 4)[::4]) == list(month.values())[1:]
+
+
+@pytest.mark.parametrize("interval", [START - 1, START + 60])
+def test_repeated_day_keeps_its_local_times_after_a_clock_change(grid, interval):
+    def get_limit_kw(interval):
+        return 1500 if 8 <= datetime.datetime.fromtimestamp(interval * INTERVAL_S, BERLIN).hour < 16 else 400
+
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), interval)
+    forecasts.accept("test", create_rows({n: get_limit_kw(n) for n in range(START, START + 96)}), interval)
+    expected = list(map(get_limit_kw, range(START + 96, START + 4 * 96)))
+    assert list(forecasts.forecast.get_series("base", START + 96, 3 * 96)) == expected
+
+
+@pytest.mark.parametrize("price", [999, -214748.3594])
+def test_price_that_no_solve_reaches_is_refused(root, price):
+    forecasts = ForecastStore(load_grid(root, "import_price = 0.2", 'import_price = "base"'), START)
+    with pytest.raises(InputError, match="test, line 32, column 'base': no solve reaches"):
+        forecasts.accept(
+            "test", create_rows({START + n: price if n == 30 else 0.1 for n in range(99)}), START
+        )
+
+
+def test_format_of_the_forecasts_does_not_apply_to_a_plain_tariff(grid, tmp_path):
+    declared = ProfileFormat(time_marks="end", units={"base": "kwh"})
+    setup = replace(grid, config=structs.replace(grid.config, forecast=declared))
+    (path := tmp_path / "tariff.csv").write_bytes(
+        create_rows({START: 0.1, START + 1: 0.2}).replace(b"base", b"spot")
+    )
+    prices = _read_tariff(setup, Tariff("spot", 0.0), path, range(START, START + 2))
+    assert list(prices.get_series("spot", START, 2)) == [0.1, 0.2]
