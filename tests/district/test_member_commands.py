@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import threading
 from decimal import Decimal
+from unittest import mock
 
 import pytest
 
@@ -74,7 +75,7 @@ def test_flagged_site_reads_its_statement_and_disputes_and_a_quorum_rules(tmp_pa
             height = re.search(r"height (\d+)", run_command("dispute", *site_options, *dispute).stdout)[1]
             block_options = ("--key", keys / "validator-00.key", "--height", height)
             block = json.loads(run_command("read", "block", genesis, *block_options).stdout)
-            assert {"case": int(case), "statement": dispute[-1]} in [
+            assert {"case": int(case), "statement": dispute[-1], "sequence": mock.ANY} in [
                 item["payload"] for item in block["entries"]
             ]
             assert "only validators" in run_command("read", "block", *site_options, exit_code=1).stderr
