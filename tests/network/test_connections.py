@@ -13,6 +13,7 @@ from gridquorum.config.process_settings import prepare_environment
 from gridquorum.network import Dialer, HandshakeError, connect, handshake
 from gridquorum.network import connection as connection_module
 from gridquorum.network import listener as listener_module
+from gridquorum.network.dialer import DialedConnection
 from gridquorum.network.tcp import CONNECT_TIMEOUT_S
 from gridquorum.network.tls import get_client_context
 from gridquorum.protocol.errors import DecodeError, SafetyError
@@ -194,8 +195,14 @@ async def test_many_handshakes_at_once_leave_the_event_loop_its_turns(monkeypatc
         time.sleep(0.01)
         return handshake.verify_response(*arguments)
 
-    verification_counts = [0]
+    def send_together(connection, frame):
+        responses[connection] = frame
+        for dialed, response in responses.items() if len(responses) == 40 else ():
+            connection_module.TlsConnection.send(dialed, response)
+
+    verification_counts, responses = [0], {}
     monkeypatch.setattr(listener_module, "verify_response", verify_slowly)
+    monkeypatch.setattr(DialedConnection, "send", send_together)
     _, card = await start_server(RecordingHandler())
     attempts = asyncio.gather(*(connect_member(card) for _ in range(40)))
     while not attempts.done():

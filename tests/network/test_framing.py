@@ -11,12 +11,24 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from gridquorum.network.compression import MAX_CONTENT_SIZE, Compressor
+from gridquorum.network.deltas import MAX_SEGMENT_COUNT, DeltaCompressor, Segment
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
+from gridquorum.protocol.blocks import Batch
+from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import DecodeError
-from gridquorum.validator.limits import Limits
+from gridquorum.validator.batches.segments import split_batch_prefix
+from gridquorum.validator.messages import BatchMessage, get_batch_end
 
 MAX_FRAME_SIZE = 1 << 20
 CONTENTS = [os.urandom(size) for size in (1, 1000, 1000, MAX_CONTENT_SIZE, MAX_CONTENT_SIZE + 5000)]
+
+
+def create_delta_compressor():
+    def split_content(content):
+        first, *parts = content.split(b"|", MAX_SEGMENT_COUNT - 1)
+        return [Segment(part[:8] or None, part) for part in (first, *(b"|" + part for part in parts))]
+
+    return DeltaCompressor(split_content)
 
 
 def decode_frame(decoder, data, max_size=MAX_FRAME_SIZE, accepts_compression=True):
@@ -33,9 +45,9 @@ def wrap_chunk(chunk):
     return struct.pack(">I?I", (5 + len(chunk)) | 1 << 31, True, len(chunk)) + chunk
 
 
-@given(st.lists(st.tuples(st.integers(0, 2), st.integers(0, 2), st.integers(0, len(CONTENTS) - 1))))
+@given(st.lists(st.tuples(st.integers(0, 2), st.integers(0, 3), st.integers(0, len(CONTENTS) - 1))))
 def test_frame_arrives_whatever_its_receiver_has_missed(sends):
-    compressors = [None, Compressor(16_000), Compressor(MAX_FRAME_SIZE)]
+    compressors = [None, Compressor(16_000), Compressor(MAX_FRAME_SIZE), create_delta_compressor()]
     links = [(FrameEncoder(), FrameDecoder()) for _ in range(3)]
     for receiver, compressor_index, content_index in sends:
         (encoder, decoder), content = links[receiver], CONTENTS[content_index]
@@ -58,18 +70,35 @@ def test_repeated_content_is_sent_once_to_each_receiver_and_the_suffix_always(pa
             assert (len(data) < len(frame) / 2) == (number > 0)
 
 
-def test_relay_of_a_town_refers_to_bids_of_its_last_round_that_have_moved_by_an_interval():
+def test_relay_of_a_town_refers_to_the_bids_of_its_last_round():
     rng, (encoder, decoder) = random.Random(1), (FrameEncoder(), FrameDecoder())
-    compressor = Compressor(Limits(50_000, 31).relay_bytes_per_tick)
-    vectors = [rng.randbytes(768) for _ in range(50_000 // 31)]
+    compressor = DeltaCompressor(split_batch_prefix)
+    bids = [(rng.randbytes(32), rng.randbytes(768)) for _ in range(50_000 // 31)]
     for _ in range(2):
-        rng.shuffle(vectors)
-        vectors, size = [vector[4:384] + vector[:4] + vector[388:] + vector[384:388] for vector in vectors], 0
-        for start in range(0, len(vectors), 256):
-            frame = b"".join(rng.randbytes(64) + vector for vector in vectors[start : start + 256])
-            size += len(data := encoder.encode(frame, compressor, len(frame)))
-            assert decode_frame(decoder, data, max_size=len(data) + len(frame)) == frame
-    assert size / len(vectors) < 110
+        rng.shuffle(bids)
+        size = 0
+        for start in range(0, len(bids), 256):
+            entries = tuple(key + rng.randbytes(64) + vector for key, vector in bids[start : start + 256])
+            frame = encode(BatchMessage(Batch(0, 0, entries), b"tags"))
+            size += len(data := encoder.encode(frame, compressor, get_batch_end(frame)))
+            assert decode_frame(decoder, data) == frame
+    assert size / len(bids) < 110
+
+
+def test_stream_of_deltas_restarts_before_its_receivers_history_is_full():
+    encoder, decoder, compressor = FrameEncoder(), FrameDecoder(), create_delta_compressor()
+    for size in [100] * 100 + [4000] * 30:
+        frame = b"|".join(os.urandom(size).replace(b"|", b"") for _ in range(min(100, 250_000 // size)))
+        assert decode_frame(decoder, encoder.encode(frame, compressor, len(frame))) == frame
+
+
+def test_sender_cannot_grow_the_history_of_deltas_without_bound():
+    encoder, decoder, compressor = FrameEncoder(), FrameDecoder(), create_delta_compressor()
+    compressor._is_stream_full = lambda: False
+    with pytest.raises(DecodeError, match="a stream of deltas"):
+        for _ in range(20):
+            frame = os.urandom(8) + bytes(250_000)
+            decode_frame(decoder, encoder.encode(frame, compressor, len(frame)))
 
 
 @pytest.mark.parametrize(
@@ -89,9 +118,10 @@ def test_invalid_compressed_frame_is_refused(data, options, expected_message):
         decode_frame(FrameDecoder(), data, **options)
 
 
-@given(st.data())
-def test_damaged_chunk_raises_only_decode_error(data):
-    encoded = bytearray(FrameEncoder().encode(CONTENTS[1] * 3, Compressor(16_000), 3000))
+@given(st.data(), st.booleans())
+def test_damaged_chunk_raises_only_decode_error(data, is_delta):
+    compressor = create_delta_compressor() if is_delta else Compressor(16_000)
+    encoded = bytearray(FrameEncoder().encode(CONTENTS[1] * 3, compressor, 3000))
     encoded[data.draw(st.integers(0, 30) | st.integers(0, len(encoded) - 1))] = data.draw(st.integers(0, 255))
     with suppress(DecodeError):
         decode_frame(FrameDecoder(), encoded)

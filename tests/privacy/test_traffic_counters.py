@@ -1,6 +1,9 @@
-"""Any member may read a validator's byte counts, so they must not show how well a batch compresses."""
+"""Neither a validator's byte counts nor its link may show whether an entry repeats another site's bid."""
 
+from itertools import count
 from random import Random
+
+import pytest
 
 from gridquorum.network import SystemClock
 from gridquorum.protocol.blocks import Batch
@@ -15,8 +18,9 @@ from tests.simulator.cluster import Settings
 from tests.simulator.district import create_genesis, get_key
 
 
+@pytest.mark.parametrize("is_forged", [False, True])
 @run_in_loop
-async def test_reported_bytes_do_not_show_that_a_bid_repeats_another_sites(tmp_path):
+async def test_bytes_do_not_show_that_a_bid_repeats_another_sites(tmp_path, is_forged):
     genesis, peer = create_genesis(Settings()), RecordingHandler()
     initialize_data_directory(genesis, tmp_path)
     keys = get_key("validator", 0), get_key("tls", 0)
@@ -25,24 +29,34 @@ async def test_reported_bytes_do_not_show_that_a_bid_repeats_another_sites(tmp_p
     connection = await connect_member(card)
     process.peer_links.add_connection(1, connection)
 
-    def measure_bid(site, power_w):
+    sequences = count()
+
+    def measure_bid(site, power_w, forged_indexes=()):
         """Return by how much the reported bytes and those on the wire grow."""
         entry = sign_entry(Bid(site, 1, 1, power_w), get_key("site", site), genesis.fingerprint)
         reported_bytes, wire_bytes = (
             process._create_status_report(0).sent_bytes,
             connection.traffic.sent_bytes,
         )
-        process.send_to_peer(1, encode(BatchMessage(Batch(0, 0, (entry.data,)), bytes(16))))
+        process.send_to_peer(
+            1, encode(BatchMessage(Batch(0, next(sequences), (entry.data,), forged_indexes), bytes(16)))
+        )
         return (
             process._create_status_report(0).sent_bytes - reported_bytes,
             connection.traffic.sent_bytes - wire_bytes,
         )
 
-    private_w, other_w = (Random(seed).randbytes(768) for seed in range(2))
-    measure_bid(1, private_w)
-    wrong_guess, right_guess = measure_bid(2, other_w), measure_bid(2, private_w)
-    await wait_until(lambda: len(peer.frames) == 3)
+    private_w = Random(0).randbytes(768)
+    first, repeated = measure_bid(1, private_w), measure_bid(1, private_w)
+    # The wrong guess has the same bytes in another order. A forged guess names the bid's own key.
+    wrong_guess, right_guess = (
+        measure_bid(1, power_w, (0,)) if is_forged else measure_bid(site, power_w)
+        for site, power_w in ((2, private_w[::-1]), (3, private_w))
+    )
+    await wait_until(lambda: len(peer.frames) == 4)
     listener.close()
     process._disk.close()
-    assert right_guess[1] < wrong_guess[1] / 2
+    assert repeated[1] < first[1] / 2
+    # Their signatures differ in the number of zero bytes.
+    assert abs(right_guess[1] - wrong_guess[1]) <= 8
     assert right_guess[0] == wrong_guess[0] > 0

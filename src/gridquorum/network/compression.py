@@ -1,10 +1,11 @@
-"""Compresses a series of similar frames as one zstd stream, once for all of their receivers.
+"""Compresses a series of similar frames as one stream, once for all of their receivers.
 
-Most of a bid repeats the site's previous one, and a stream refers back to it. A receiver needs every earlier
-chunk, so the stream restarts for a connection that has missed one.
+A stream refers back to earlier frames. A receiver needs every earlier chunk, so the stream restarts for a
+connection that has missed one.
 """
 
-from typing import Final, NamedTuple
+from abc import ABC, abstractmethod
+from typing import ClassVar, Final, NamedTuple
 
 import zstandard
 
@@ -12,11 +13,7 @@ from gridquorum.protocol.errors import DecodeError
 
 # Of a chunk's content; enough for a full batch of bids.
 MAX_CONTENT_SIZE: Final = 256 * 1024
-# 4 MiB hold a relay's bids of a full round at 50,000 sites, and those of the active rounds that follow it.
 _MAX_WINDOW_LOG: Final = 22
-# From this size on, long-distance matching finds a vector that has moved by an interval. Level 1 does not.
-_MIN_LDM_WINDOW_LOG: Final = 17
-_LDM_MIN_MATCH: Final = 32
 
 
 class Chunk(NamedTuple):
@@ -26,20 +23,10 @@ class Chunk(NamedTuple):
     data: bytes
 
 
-class Compressor:
-    def __init__(self, history_size: int) -> None:
-        """Each receiver keeps `history_size` bytes, up to a limit. They should hold two frames."""
-        window_log = min(history_size.bit_length(), _MAX_WINDOW_LOG)
-        # With zstd's default hash table, a large frame evicts the entries of the one before it.
-        parameters = zstandard.ZstdCompressionParameters.from_level(
-            1,
-            window_log=window_log,
-            hash_log=window_log - 3,
-            enable_ldm=window_log >= _MIN_LDM_WINDOW_LOG,
-            ldm_min_match=_LDM_MIN_MATCH,
-        )
-        self._context = zstandard.ZstdCompressor(compression_params=parameters)
-        self._stream = self._context.compressobj()
+class StreamCompressor(ABC):
+    is_delta: ClassVar[bool] = False
+
+    def __init__(self) -> None:
         self._content = b""
         self._chunk = Chunk(0, True, b"")
 
@@ -48,11 +35,41 @@ class Compressor:
         chunk = self._chunk
         if content == self._content and (chunk.starts_stream or previous_number == chunk.number - 1):
             return chunk
-        if starts_stream := previous_number != chunk.number:
-            self._stream = self._context.compressobj()
-        data = self._stream.compress(content) + self._stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
+        if starts_stream := previous_number != chunk.number or self._is_stream_full():
+            self._restart_stream()
+        data = self._compress_content(content)
         self._content, self._chunk = content, Chunk(chunk.number + 1, starts_stream, data)
         return self._chunk
+
+    def _is_stream_full(self) -> bool:
+        return False
+
+    @abstractmethod
+    def _restart_stream(self) -> None: ...
+
+    @abstractmethod
+    def _compress_content(self, content: bytes) -> bytes: ...
+
+
+class Compressor(StreamCompressor):
+    """Uses zstd. A chunk's size shows how much it repeats earlier ones, so the content must be public."""
+
+    def __init__(self, history_size: int) -> None:
+        """Each receiver keeps `history_size` bytes, up to a limit. They should hold two frames."""
+        super().__init__()
+        window_log = min(history_size.bit_length(), _MAX_WINDOW_LOG)
+        # With zstd's default hash table, a large frame evicts the entries of the one before it.
+        parameters = zstandard.ZstdCompressionParameters.from_level(
+            1, window_log=window_log, hash_log=window_log - 3
+        )
+        self._context = zstandard.ZstdCompressor(compression_params=parameters)
+        self._restart_stream()
+
+    def _restart_stream(self) -> None:
+        self._stream = self._context.compressobj()
+
+    def _compress_content(self, content: bytes) -> bytes:
+        return self._stream.compress(content) + self._stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)
 
 
 class _BoundedOutput:

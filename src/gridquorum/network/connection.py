@@ -11,7 +11,7 @@ import time
 from typing import Final, cast
 
 from gridquorum.common.token_bucket import TokenBucket
-from gridquorum.network.compression import Compressor
+from gridquorum.network.compression import StreamCompressor
 from gridquorum.network.framing import FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import ConnectionLimits, Handler, Traffic
 from gridquorum.network.tcp import configure_socket
@@ -105,7 +105,7 @@ class TlsConnection(asyncio.Protocol):
         if frame is not None and not self._is_closed:
             self._process_input(deferred_frame=frame)
 
-    def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
+    def send(self, frame: bytes, compressor: StreamCompressor | None = None, prefix_size: int = 0) -> None:
         if self._is_closed:
             return
         self.traffic.sent_frame_bytes += len(frame)

@@ -1,30 +1,34 @@
 """Turns frames into a byte stream and back.
 
-A frame is its 4-byte size and its bytes. If the size has the top bit set, those bytes are a flag for the
-start of a stream, a chunk's size, that compressed chunk, and the rest of the frame as it is.
+A frame is its 4-byte size and its bytes. If the size has the top bit set, those bytes are flags for the start
+of a stream and for deltas, a chunk's size, that compressed chunk, and the rest of the frame as it is.
 """
 
 from struct import Struct
 from typing import Final
 
-from gridquorum.network.compression import MAX_CONTENT_SIZE, Compressor, Decompressor
+from gridquorum.network.compression import MAX_CONTENT_SIZE, Decompressor, StreamCompressor
+from gridquorum.network.deltas import DeltaDecompressor
 from gridquorum.protocol.errors import DecodeError
 
 _SIZE: Final = Struct(">I")
-_CHUNK_HEADER: Final = Struct(">?I")
+_CHUNK_HEADER: Final = Struct(">BI")
+_START_FLAG: Final = 1
+_DELTA_FLAG: Final = 2
 _COMPRESSED_FLAG: Final = 1 << 31
 
 
 class FrameEncoder:
     def __init__(self) -> None:
-        self._compressor: Compressor | None = None
+        self._compressor: StreamCompressor | None = None
         self._chunk_number = 0
 
-    def encode(self, frame: bytes, compressor: Compressor | None, prefix_size: int) -> bytes:
-        if compressor is not None and (prefix_size := min(prefix_size, MAX_CONTENT_SIZE)):
+    def encode(self, frame: bytes, compressor: StreamCompressor | None, prefix_size: int) -> bytes:
+        if compressor is not None and 0 < prefix_size <= MAX_CONTENT_SIZE:
             previous_number = self._chunk_number if compressor is self._compressor else None
             chunk = compressor.compress(frame[:prefix_size], previous_number)
-            body = _CHUNK_HEADER.pack(chunk.starts_stream, len(chunk.data)) + chunk.data + frame[prefix_size:]
+            flags = _START_FLAG * chunk.starts_stream + _DELTA_FLAG * compressor.is_delta
+            body = _CHUNK_HEADER.pack(flags, len(chunk.data)) + chunk.data + frame[prefix_size:]
             self._compressor, self._chunk_number = compressor, chunk.number
             return _SIZE.pack(len(body) | _COMPRESSED_FLAG) + body
         return _SIZE.pack(len(frame)) + frame
@@ -33,7 +37,7 @@ class FrameEncoder:
 class FrameDecoder:
     def __init__(self) -> None:
         self.buffer = bytearray()
-        self._decompressor: Decompressor | None = None
+        self._decompressor: Decompressor | DeltaDecompressor | None = None
 
     def take_frame(self, max_size: int, accepts_compression: bool) -> bytes | None:
         """Remove the first frame from `buffer`, if it is complete. Raises DecodeError."""
@@ -56,10 +60,11 @@ class FrameDecoder:
     def _decompress(self, body: bytes) -> bytes:
         if len(body) < _CHUNK_HEADER.size:
             raise DecodeError(f"a compressed frame of {len(body)} bytes has no chunk header")
-        starts_stream, chunk_size = _CHUNK_HEADER.unpack_from(body)
-        if self._decompressor is None:
-            self._decompressor = Decompressor()
-        elif starts_stream:
+        flags, chunk_size = _CHUNK_HEADER.unpack_from(body)
+        decompressor_type = DeltaDecompressor if flags & _DELTA_FLAG else Decompressor
+        if self._decompressor is None or not isinstance(self._decompressor, decompressor_type):
+            self._decompressor = decompressor_type()
+        elif flags & _START_FLAG:
             self._decompressor.restart_stream()
         end = _CHUNK_HEADER.size + chunk_size
         return self._decompressor.decompress(body[_CHUNK_HEADER.size : end], body[end:])

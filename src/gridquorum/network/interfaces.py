@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
-from gridquorum.network.compression import Compressor
+from gridquorum.network.compression import StreamCompressor
 from gridquorum.protocol.encoding import PublicKey
 
 
@@ -61,7 +61,7 @@ class Connection(Protocol):
     def get_buffered_size(self) -> int:
         """Return the unsent bytes, plus the received ones that have not been delivered."""
 
-    def send(self, frame: bytes, compressor: Compressor | None = None, prefix_size: int = 0) -> None:
+    def send(self, frame: bytes, compressor: StreamCompressor | None = None, prefix_size: int = 0) -> None:
         """`compressor` compresses the first `prefix_size` bytes, once for all sends that share them."""
 
     def cork(self) -> None:

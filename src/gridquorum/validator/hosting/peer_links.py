@@ -9,11 +9,13 @@ from typing import Final
 from gridquorum import network
 from gridquorum.network import Connection
 from gridquorum.network.connection import INPUT_ERRORS
+from gridquorum.network.deltas import DeltaCompressor
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.votes import Certificate, Committee, Statement, Vote, VoteKind
 from gridquorum.validator import messages
+from gridquorum.validator.batches.segments import split_batch_prefix
 from gridquorum.validator.hosting.stepper import Stepper
 from gridquorum.validator.hosting.throttle import (
     ALL_PEERS_CPU_SHARE,
@@ -68,7 +70,7 @@ class PeerLinks:
         self._traffic = traffic
         self._receive = receive
         self._dialers: dict[int, network.Dialer] = {}
-        self._compressor = network.Compressor(node.limits.relay_bytes_per_tick)
+        self._compressor = DeltaCompressor(split_batch_prefix)
         self._owed_response_counts: Counter[int] = Counter()
         cpu_share, site_count = ALL_PEERS_CPU_SHARE / committee.size, len(node.roster.sites) // committee.size
         self._throttles = [Throttle(cpu_share, site_count) for _ in committee.cards]
