@@ -121,7 +121,9 @@ class Dissemination:
         if has_budget and not is_requested:
             budget.charge(batch)
         if is_requested:
-            self._fetched_messages[batch.digest] = (message, is_pushed)
+            # An unsigned bid that passes by MAC incriminates `batch.relay`, which anyone can set.
+            fetched = message if batch.relay == sender else BatchMessage(batch)
+            self._fetched_messages[batch.digest] = (fetched, is_pushed)
         elif is_pushed and not self.pool.is_known(batch.digest):
             self._authenticate(message, sender, is_pushed, now_ms)
 
