@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from gridquorum.protocol.blocks import Batch, Block
+from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
@@ -18,6 +18,7 @@ from gridquorum.validator.messages import BatchMessage
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 from tests.market.district import District
+from tests.validator.support import create_block
 
 SITE_COUNT, VALIDATOR_COUNT = 400, 31
 DISTRICT = bytes(32)
@@ -63,5 +64,5 @@ def test_honest_relay_stays_within_its_peers_byte_budget():
             assert sum(map(len, relayed.batch.entry_bytes)) <= limits.max_pool_bytes_per_relay
             peer_budget.charge(relayed.batch)
             sent_entries += relayed.batch.entries
-            relay.record_block(Block(None, (relayed.batch,)), ())
+            relay.record_block(create_block((relayed.batch,)), ())
     assert Counter(sent_entries) == Counter(entries)

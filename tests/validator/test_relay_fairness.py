@@ -13,6 +13,7 @@ from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
+from tests.validator.support import STATE, create_block
 
 DISTRICT = bytes(32)
 STEP_MS = 5
@@ -34,12 +35,12 @@ def test_bid_overtakes_the_backlog_of_flooding_keys(key_count, character_count):
                 dispute = Dispute(now_ms + number, "\U0001f600" * character_count)
                 entries += [sign_entry(dispute, key, DISTRICT) for key in keys]
         for entry in entries:
-            relay.submit(entry, entry.public_key, None, now_ms, tick)
+            relay.submit(entry, entry.public_key, STATE, now_ms, tick)
         clock = SimpleNamespace(get_monotonic_ms=lambda now_ms=now_ms: now_ms, get_time_ms=lambda: 0)
         relayed = relay.take_batch(None, Timer(clock), tick)
         if relayed and bid.data in relayed.batch.entry_bytes:
             break
         # Only the relay's rate holds the flood back, not its window.
-        relay.record_block(SimpleNamespace(entry_indexes={}), ())
+        relay.record_block(create_block(), ())
     assert relay._others
     assert now_ms - BID_MS <= TICK_MS

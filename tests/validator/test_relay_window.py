@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from gridquorum import market
-from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch, Block
+from gridquorum.protocol.blocks import MAX_BLOCK_BATCH_COUNT, Batch
 from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
@@ -16,6 +16,7 @@ from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
+from tests.validator.support import STATE, create_block
 
 DISTRICT = bytes(32)
 VALIDATOR_COUNT = 31
@@ -30,7 +31,7 @@ class StalledRelay:
 
     def submit(self, entries):
         for entry in entries:
-            assert self.relay.submit(entry, entry.public_key, None, self.now_ms, self.now_ms / TICK_MS)
+            assert self.relay.submit(entry, entry.public_key, STATE, self.now_ms, self.now_ms / TICK_MS)
 
     def take_batches(self):
         """Run for the time between two resends."""
@@ -68,12 +69,12 @@ def test_resent_entries_wait_but_bids_do_not(stalled):
 
 
 def test_window_stays_closed_while_the_batches_are_pooled(stalled):
-    stalled.relay.record_block(Block(None, ()), {batch.digest for batch in stalled.batches})
+    stalled.relay.record_block(create_block(), {batch.digest for batch in stalled.batches})
     assert stalled.take_entries() == []
 
 
 def test_expired_batches_open_the_window(stalled):
-    stalled.relay.record_block(Block(None, ()), ())
+    stalled.relay.record_block(create_block(), ())
     assert set(stalled.take_entries()) == stalled.waiting
 
 
@@ -85,7 +86,7 @@ def test_snapshot_opens_the_window(stalled):
 def test_finalized_entries_leave_the_queue(stalled):
     stalled.submit(ENTRIES)
     other_batch = Batch(1, 1, (stalled.waiting.pop().data,))
-    stalled.relay.record_block(Block(None, (*stalled.batches, other_batch)), ())
+    stalled.relay.record_block(create_block((*stalled.batches, other_batch)), ())
     assert set(stalled.take_entries()) == stalled.waiting
 
 

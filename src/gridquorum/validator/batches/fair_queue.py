@@ -22,6 +22,8 @@ class QueuedEntry(NamedTuple):
     is_forged: bool
     charged_key: PublicKey
     authenticator: bytes
+    # Whether `charged_key` is the signer's, and another key has submitted the entry.
+    is_forwarded: bool
 
 
 class _Position(NamedTuple):

@@ -4,9 +4,12 @@ Bids leave as they come. All other entries pass a window, which only finalized b
 narrow during a solve. However long an outage lasts, its backlog therefore waits here and at the clients,
 while the pools hold one ordinary block. In a large district, whose readings take seconds to check, the other
 entries have batches of their own, and wait for the end of a solve unless it is a long one.
+
+The unfinalized batches never exceed the relay's quota in the pools, which would evict the oldest of them.
 """
 
 from collections.abc import Container
+from itertools import accumulate
 from math import inf
 from typing import Final, NamedTuple
 
@@ -17,6 +20,7 @@ from gridquorum.protocol.entries import Entry, compute_deferral_ms
 from gridquorum.protocol.payloads import Bid, RoundId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
+from gridquorum.validator.batches.key_quotas import KeyQuotas
 from gridquorum.validator.limits import TICK_MS, Limits, get_entry_weight
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
@@ -43,6 +47,14 @@ class RelayedBatch(NamedTuple):
     authenticators: list[bytes]
 
 
+class _PublishedBatch(NamedTuple):
+    items: dict[Digest, QueuedEntry]
+    size: int
+    # Of the entries other than bids.
+    other_size: int
+    other_weight: int
+
+
 def is_obsolete(entry: Entry, state: market.State) -> bool:
     """Whether `entry` is a bid for a solve that has ended, so that committing it can only reject it."""
     return (
@@ -65,8 +77,9 @@ class Relay:
         self._awaited_site = -1
         self._last_round_ms = -inf
         self._sequence = 0
-        # By unfinalized batch of this relay, the weight of its entries other than bids, if it has any.
-        self._window: dict[Digest, int] = {}
+        self._quotas = KeyQuotas()
+        # The unfinalized batches of this relay.
+        self._window: dict[Digest, _PublishedBatch] = {}
 
     def submit(
         self,
@@ -77,7 +90,7 @@ class Relay:
         tick: float,
         authenticator: bytes = b"",
     ) -> bool:
-        """Queue an entry, unless its key is over its rate. Invalid entries are rejected at commit."""
+        """Queue an entry, unless its key is over a quota. Invalid entries are rejected at commit."""
         bid = entry.payload
         queue = self._bids if isinstance(bid, Bid) else self._others
         if entry.digest in queue:
@@ -86,8 +99,14 @@ class Relay:
         # Anyone can replay or garble an entry, which must not use up its signer's budget.
         is_own = entry.public_key == sender_key or (not is_forged and market.is_pending(state, entry))
         key = entry.public_key if is_own else sender_key
-        if not queue.try_push(QueuedEntry(entry, is_forged, key, authenticator), tick):
+        is_forwarded = key != sender_key
+        if is_forwarded and any(entry.digest in published.items for published in self._window.values()):
+            return True
+        is_own_bid = isinstance(bid, Bid) and state.roster.is_bidding_key(bid.site, key)
+        item = QueuedEntry(entry, is_forged, key, authenticator, is_forwarded)
+        if not (self._quotas.has_credit(key, entry, is_own_bid, now_ms) and queue.try_push(item, tick)):
             return False
+        self._quotas.charge_entry(key, entry, is_own_bid)
         if isinstance(bid, Bid):
             self._record_bid(bid, key, state, now_ms)
         elif len(queue) == 1:
@@ -97,6 +116,8 @@ class Relay:
     def take_batch(self, collection: Collection | None, timer: Timer, tick: float) -> RelayedBatch | None:
         if collection is not None:
             self._last_round_ms = timer.now_ms
+        if len(self._window) >= self._limits.max_pool_batches_per_relay:
+            return None
         free_weight = self._get_free_weight(collection) if self._others else 0
         has_bids, deferral_ms = bool(self._bids), compute_deferral_ms(self._limits.site_count)
         may_go_alone = free_weight > 0 and (deferral_ms or not has_bids)
@@ -110,7 +131,9 @@ class Relay:
 
     def record_block(self, block: Block, pooled_digests: Container[Digest]) -> None:
         """`pooled_digests` are those of the batches that remain in the pool after this finalized block."""
-        self._window = {digest: weight for digest, weight in self._window.items() if digest in pooled_digests}
+        self._quotas.record_block(block.header.context)
+        self._charge_rejections(block)
+        self._window = {digest: item for digest, item in self._window.items() if digest in pooled_digests}
         # Another relay has committed these, and their clients get the receipts from that block.
         if self._others:
             self._others.remove_all(block.entry_indexes.keys())
@@ -119,30 +142,50 @@ class Relay:
         """The skipped blocks may hold the window's batches."""
         self._window.clear()
 
+    def _charge_rejections(self, block: Block) -> None:
+        if not self._list_other_weights():
+            return
+        rejected_indexes = {rejection.entry_index for rejection in block.header.outcome.rejections}
+        offsets = accumulate((len(batch.entry_bytes) for batch in block.batches), initial=0)
+        for batch, offset in zip(block.batches, offsets, strict=False):
+            own = self._window.get(batch.digest)
+            for index, item in enumerate(own.items.values() if own else (), offset):
+                # Whoever forwards an entry can make it a duplicate, which must not cost its signer more.
+                if index in rejected_indexes and not item.is_forwarded:
+                    self._quotas.charge_rejection(item.charged_key, item.entry)
+
     def _create_batch(
         self, has_bids: bool, free_weight: int, timer: Timer, tick: float
     ) -> RelayedBatch | None:
         items: list[QueuedEntry] = []
         other_weight, queue, bids = 0, self._others, self._bids if has_bids else None
+        size, other_size, free_other_bytes = 0, 0, self._get_free_other_bytes()
+        free_bytes = self._limits.max_pool_bytes_per_relay - sum(item.size for item in self._window.values())
         while bids or (self._others and other_weight < free_weight):
             # The queues take turns, so that neither can use up the whole budget.
             is_others_turn = self._others and other_weight < free_weight and queue is bids
             queue = self._others if is_others_turn or not bids else bids
             item, is_full = queue.get_first(), len(items) == MAX_BATCH_ENTRY_COUNT
+            if size + len(item.entry.data) > free_bytes:
+                break
             if is_full or not self._budget.try_spend(item.entry, tick):
                 timer.request_wake(timer.now_ms + (0 if is_full else TICK_MS))
                 break
             queue.remove_first()
             items.append(item)
-            other_weight += get_entry_weight(item.entry) if queue is self._others else 0
+            size += len(item.entry.data)
+            if queue is self._others:
+                other_weight += get_entry_weight(item.entry)
+                other_size += len(item.entry.data)
+                free_weight = free_weight if other_size < free_other_bytes else 0
         if not items:
             return None
         # Starting from the clock keeps a restarted relay from repeating a sequence number.
         self._sequence = max(self._sequence + 1, timer.time_ms)
         forged_indexes = tuple(index for index, item in enumerate(items) if item.is_forged)
         batch = Batch(self._index, self._sequence, tuple(item.entry.data for item in items), forged_indexes)
-        if other_weight:
-            self._window[batch.digest] = other_weight
+        by_digest = {item.entry.digest: item for item in items}
+        self._window[batch.digest] = _PublishedBatch(by_digest, size, other_size, other_weight)
         return RelayedBatch(batch, [item.authenticator for item in items])
 
     def _record_bid(self, bid: Bid, key: PublicKey, state: market.State, now_ms: float) -> None:
@@ -153,17 +196,25 @@ class Relay:
                 self._latest_bid_ms = now_ms
             self._latest_rounds[bid.site] = (bid.solve, bid.round)
 
+    def _list_other_weights(self) -> list[int]:
+        return [published.other_weight for published in self._window.values() if published.other_weight]
+
+    def _get_free_other_bytes(self) -> int:
+        """The other half of the quota is kept for bids."""
+        used_bytes = sum(published.other_size for published in self._window.values())
+        return self._limits.max_pool_bytes_per_relay // 2 - used_bytes
+
     def _get_free_weight(self, collection: Collection | None) -> int:
-        limits = self._limits
-        if len(self._window) >= limits.window_batch_count:
+        limits, weights = self._limits, self._list_other_weights()
+        if len(weights) >= limits.window_batch_count or self._get_free_other_bytes() <= 0:
             return 0
         capacity = limits.idle_window_weight if collection is None else limits.round_window_weight
-        return capacity - sum(self._window.values())
+        return capacity - sum(weights)
 
     def _get_other_deadline_ms(self, collection: Collection | None, deferral_ms: int) -> float:
         if collection is not None:
             return self._first_other_ms + (deferral_ms or MAX_DELAY_WITHOUT_BIDS_MS)
-        delay_ms = FOLLOWING_BATCH_DELAY_MS if self._window else BATCH_DELAY_MS
+        delay_ms = FOLLOWING_BATCH_DELAY_MS if self._list_other_weights() else BATCH_DELAY_MS
         return max(self._first_other_ms + delay_ms, self._last_round_ms + ROW_DELIVERY_SHARE * deferral_ms)
 
     def _get_bid_deadline_ms(self, collection: Collection | None) -> float:

@@ -1,0 +1,51 @@
+"""What one key may add to the ledger through one relay in the long run. The ledger keeps every entry."""
+
+from collections import defaultdict
+from typing import Final
+
+from gridquorum.common.token_bucket import TokenBucket
+from gridquorum.protocol.blocks import Context
+from gridquorum.protocol.encoding import PublicKey
+from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.payloads import Bid
+
+# A site signs one bid per round, and sends it again when it changes its relay.
+BIDS_PER_ROUND: Final = 1.5
+BID_BURST: Final = 8
+# Without rounds, or for a key that is not a bidding key, this time counts as one round.
+IDLE_ROUND_MS: Final = 60_000
+# Of other entries. The rate allows a reading every second, and the burst a backlog of 6,000.
+BYTES_PER_SECOND: Final = 256
+BURST_BYTES: Final = 1 << 20
+REJECTED_SIZE_FACTOR: Final = 8
+
+
+class KeyQuotas:
+    def __init__(self) -> None:
+        self._bids = defaultdict[tuple[PublicKey, bool], TokenBucket](
+            lambda: TokenBucket(BIDS_PER_ROUND, BID_BURST)
+        )
+        self._sizes = defaultdict[PublicKey, TokenBucket](lambda: TokenBucket(BYTES_PER_SECOND, BURST_BYTES))
+        self._round_count = self._ledger_time_ms = 0
+
+    def has_credit(self, key: PublicKey, entry: Entry, is_own_bid: bool, now_ms: float) -> bool:
+        """`is_own_bid` says that `key` is the bidding key of the site that `entry` bids for."""
+        if isinstance(entry.payload, Bid):
+            round_count = self._round_count * is_own_bid + now_ms / IDLE_ROUND_MS
+            return self._bids[key, is_own_bid].get_level(round_count) >= 1
+        # The mean of two clocks: the ledger's stands during a halt, and runs ahead in a simulation.
+        return self._sizes[key].get_level((now_ms + self._ledger_time_ms) / 2000) > 0
+
+    def charge_entry(self, key: PublicKey, entry: Entry, is_own_bid: bool) -> None:
+        if isinstance(entry.payload, Bid):
+            self._bids[key, is_own_bid].charge(1)
+        else:
+            self._sizes[key].charge(len(entry.data))
+
+    def charge_rejection(self, key: PublicKey, entry: Entry) -> None:
+        if not isinstance(entry.payload, Bid):
+            self._sizes[key].charge((REJECTED_SIZE_FACTOR - 1) * len(entry.data))
+
+    def record_block(self, context: Context) -> None:
+        self._round_count += context.closes_round
+        self._ledger_time_ms = context.time_ms

@@ -1,0 +1,114 @@
+"""What a relay publishes fits in the pools, and one key cannot fill blocks or disks through it."""
+
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+
+from gridquorum.protocol.cases import Dispute
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.units import DAY_MS
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.batches.pool import BatchPool, PooledBatch
+from gridquorum.validator.batches.relay import Relay
+from gridquorum.validator.limits import TICK_MS, Limits
+from gridquorum.validator.signatures.cache import SignatureCache
+from gridquorum.validator.timer import Timer
+from tests.market.district import District, create_key
+from tests.validator.support import create_block
+
+LARGE_STATEMENT = "\U0001f600" * 990
+
+
+class RelayDriver:
+    """A relay and a peer's pool of its batches."""
+
+    def __init__(self, site_count=400, validator_count=31):
+        self.district, limits = District(4), Limits(site_count, validator_count)
+        self.fingerprint = self.district.genesis.fingerprint
+        self.relay = Relay(0, SignatureCache(self.fingerprint, 1), limits)
+        self.pool = BatchPool(Committee(self.fingerprint, 0, (None,) * validator_count, 4096), limits)
+        self.now_ms, self.batches, self.numbers = 0, [], count(1)
+
+    def submit(self, payload, key):
+        return self.forward(sign_entry(payload, key, self.fingerprint), key)
+
+    def forward(self, entry, key):
+        state = self.district.state
+        return self.relay.submit(entry, key.public_key, state, self.now_ms, self.now_ms / TICK_MS)
+
+    def advance(self, duration_ms):
+        self.now_ms += duration_ms
+        timer = Timer(SimpleNamespace(get_monotonic_ms=lambda: self.now_ms, get_time_ms=lambda: 0))
+        if relayed := self.relay.take_batch(None, timer, self.now_ms / TICK_MS):
+            self.batches.append(batch := relayed.batch)
+            self.pool.add(PooledBatch(batch, 0, batch.size, True, {}, 0))
+
+    def finalize_block(self, **options):
+        """Return the block's entries."""
+        assert [pooled.batch for pooled in self.pool.batches.values()] == self.batches
+        block, self.batches = create_block(tuple(self.batches), self.now_ms, **options), []
+        self.pool.record_block(block.batches)
+        self.relay.record_block(block, ())
+        return block.entries
+
+
+@pytest.mark.parametrize("district_size", [(100, 4), (400, 31)])
+@pytest.mark.parametrize(("is_bid", "entry_count"), [(False, 20), (True, 20), (True, 1)])
+def test_pools_evict_no_batch_of_an_honest_relay(district_size, is_bid, entry_count):
+    driver = RelayDriver(*district_size)
+    for number in range(150 // (1 + entry_count // 10)):
+        for _ in range(entry_count):
+            payload = Bid(0, 9, number, bytes(768)) if is_bid else Dispute(number, LARGE_STATEMENT)
+            assert driver.submit(payload, SigningKey.generate())
+        driver.advance(TICK_MS)
+    assert driver.submit(reading := Reading(1, 0, (0, 0, 0, 0), bytes(32)), SigningKey.generate())
+    driver.finalize_block()
+    driver.advance(1000)
+    assert reading in [entry.payload for entry in driver.finalize_block()]
+
+
+@pytest.mark.parametrize(("is_rejected", "max_daily_bytes"), [(True, 4e6), (False, 25e6)])
+def test_key_adds_a_bounded_size_to_the_ledger(is_rejected, max_daily_bytes):
+    driver, key, sizes = RelayDriver(), SigningKey.generate(), []
+    for _ in range(200):
+        for _ in range(8):
+            driver.submit(Dispute(next(driver.numbers), LARGE_STATEMENT), key)
+        driver.advance(10_000)
+        sizes.append(sum(len(entry.data) for entry in driver.finalize_block(is_rejected=is_rejected)))
+    assert sum(sizes[:100]) < 2 << 20
+    assert 0 < sum(sizes[100:]) * DAY_MS / (driver.now_ms / 2) < max_daily_bytes
+
+
+def test_meter_is_not_refused_with_a_backlog_of_two_days_and_then_a_reading_each_second():
+    driver, key = RelayDriver(), SigningKey.generate()
+    for sequence in range(2880 + 3000):
+        assert driver.submit(Reading(sequence, 1 << 40, (1 << 40,) * 4, bytes(32)), key)
+        driver.advance(40 if sequence < 2880 else 1000)
+        driver.finalize_block()
+
+
+def test_flooding_keys_get_few_bids_into_a_block_and_an_honest_site_all():
+    driver, counts = RelayDriver(), []
+    flooding_keys = [create_key("bid", 1), *(SigningKey.generate() for _ in range(39))]
+    for round_number in range(1, 21):
+        assert driver.submit(Bid(0, 1, round_number, bytes(768)), create_key("bid", 0))
+        for key in flooding_keys:
+            while driver.submit(Bid(1, 1, next(driver.numbers), bytes(768)), key):
+                pass
+        driver.advance(TICK_MS)
+        counts.append(len(driver.finalize_block(closes_round=True, is_rejected=True)))
+    assert sum(counts) < 10 * len(flooding_keys) and max(counts[-10:]) <= 3
+
+
+def test_forwarding_a_pending_bid_again_and_again_does_not_use_up_its_signers_quota():
+    driver, key = RelayDriver(), SigningKey.generate()
+    driver.district.open_solve()
+    bid = driver.district.create_bids()[0]
+    for _ in range(50):
+        driver.forward(bid, key)
+        driver.advance(TICK_MS)
+    assert driver.finalize_block() == (bid,)
+    assert driver.submit(Bid(0, 1, 2, bytes(768)), create_key("bid", 0))
