@@ -6,6 +6,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Final, TypeVar
 
+from msgspec import Struct
+
 from gridquorum.client.verifier import Verifier
 from gridquorum.client.verifying_reader import ReadError, VerifyingReader
 from gridquorum.network import Connection, ConnectionLimits, HandshakeError, connect
@@ -14,11 +16,10 @@ from gridquorum.protocol.client_messages import (
     Read,
     ReadFailure,
     ReadResult,
-    ServerMessage,
     StatusReport,
     StatusRequest,
 )
-from gridquorum.protocol.encoding import decode_union, encode
+from gridquorum.protocol.encoding import decode, encode, get_decoder
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.keys import SigningKey
 
@@ -30,8 +31,25 @@ READ_LIMITS: Final = ConnectionLimits(
     max_send_buffer_size=1 << 20,
 )
 READ_TIMEOUT_S: Final = 5.0
+MAX_STATUS_BYTES: Final = 256 << 10
+# Holds the longest proof and all handovers, or the documents of a few thousand sites.
+MAX_BASE_ANSWER_BYTES: Final = 16 << 20
+# Twice what a site adds to a block or a schedule, for the sites whose joining the reader has yet to see.
+MAX_ANSWER_BYTES_PER_SITE: Final = 4096
+# Of requests that have timed out too, since their answers may still come.
+MAX_UNANSWERED_COUNT: Final = 65_536
+_PER_SITE_QUERIES: Final = (Query.BLOCK, Query.SCHEDULE, Query.OWN_ENTRIES, Query.ROSTER)
+
+_decode_answer: Final = get_decoder(ReadResult | StatusReport | ReadFailure)
 
 AnswerT = TypeVar("AnswerT", ReadResult, StatusReport)
+
+
+class _AnswerStart(Struct, array_like=True):
+    """Decoding this skips the rest of an answer."""
+
+    tag: int
+    request_id: int
 
 
 class Reader(VerifyingReader):
@@ -43,7 +61,7 @@ class Reader(VerifyingReader):
     async def read_status(self, validator: int) -> StatusReport:
         """Read what a validator claims about itself. One that is catching up admits no clients."""
         try:
-            return await self._ask(validator, StatusRequest, StatusReport)
+            return await self._ask(validator, StatusRequest, StatusReport, MAX_STATUS_BYTES)
         except (DecodeError, HandshakeError, OSError) as error:
             raise ReadError(str(error) or "timed out") from error
 
@@ -52,13 +70,18 @@ class Reader(VerifyingReader):
             session.close()
 
     async def _request(self, validator: int, query: Query, height: int | None) -> ReadResult:
-        return await self._ask(validator, partial(Read, query=query, height=height), ReadResult)
+        site_count = len(self.members.sites) if query in _PER_SITE_QUERIES else 0
+        max_bytes = min(
+            MAX_BASE_ANSWER_BYTES + MAX_ANSWER_BYTES_PER_SITE * site_count, READ_LIMITS.max_frame_size
+        )
+        return await self._ask(validator, partial(Read, query=query, height=height), ReadResult, max_bytes)
 
     async def _ask(
         self,
         validator: int,
         create_request: Callable[[int], Read | StatusRequest],
         answer_type: type[AnswerT],
+        max_answer_bytes: int,
     ) -> AnswerT:
         genesis, session = self._verifier.genesis, self._sessions[validator]
         async with asyncio.timeout(self._timeout_s):
@@ -66,29 +89,35 @@ class Reader(VerifyingReader):
                 if session.connection is None:
                     card = self._verifier.committee.cards[validator]
                     await connect(card, self._key, genesis.fingerprint, READ_LIMITS, session)
-            answer = await session.request(create_request)
+            answer = await session.request(create_request, max_answer_bytes)
         if not isinstance(answer, answer_type):
             raise DecodeError(f"it answered with a {type(answer).__name__}, expected {answer_type.__name__}")
         return answer
 
 
 class ReadSession:
-    """Matches one validator's answers to requests."""
+    """Matches one validator's answers to requests. It decodes one answer of bounded size for each."""
 
     def __init__(self) -> None:
         self.connection: Connection | None = None
         self.connect_lock = asyncio.Lock()
         self._request_count = 0
         self._answers: dict[int, asyncio.Future[ReadResult | StatusReport]] = {}
+        # By unanswered request of this connection.
+        self._max_answer_bytes: dict[int, int] = {}
 
     async def request(
-        self, create_request: Callable[[int], Read | StatusRequest]
+        self, create_request: Callable[[int], Read | StatusRequest], max_answer_bytes: int
     ) -> ReadResult | StatusReport:
         if self.connection is None:
             raise ConnectionError("the connection closed")
+        if len(self._max_answer_bytes) >= MAX_UNANSWERED_COUNT:
+            self.close()
+            raise ConnectionError(f"it has not answered {MAX_UNANSWERED_COUNT:,} requests")
         request_id = self._request_count = self._request_count + 1
         answer: asyncio.Future[ReadResult | StatusReport] = asyncio.get_running_loop().create_future()
-        self._answers[request_id] = answer
+        self._answers[request_id], self._max_answer_bytes[request_id] = answer, max_answer_bytes
+        self.connection.max_frame_size = max(self.connection.max_frame_size, max_answer_bytes)
         self.connection.send(encode(create_request(request_id)))
         try:
             return await answer
@@ -100,18 +129,24 @@ class ReadSession:
             self.connection.close()
 
     def handle_connect(self, connection: Connection) -> None:
-        self.connection = connection
+        self.connection, connection.max_frame_size = connection, MAX_STATUS_BYTES
+        self._max_answer_bytes.clear()
 
     def handle_frame(self, connection: Connection, frame: bytes) -> None:
         try:
-            message = decode_union(frame, ServerMessage)
+            request_id = decode(frame, _AnswerStart).request_id
+            if len(frame) > (max_bytes := self._max_answer_bytes.pop(request_id, 0)):
+                raise DecodeError(
+                    f"its answer to request {request_id} has {len(frame)} bytes; the limit is {max_bytes}"
+                )
+            if not self._max_answer_bytes:
+                connection.max_frame_size = MAX_STATUS_BYTES
+            if (answer := self._answers.get(request_id)) is None or answer.done():
+                return
+            message = _decode_answer(frame)
         except DecodeError as error:
             self._fail_requests(error)
             raise
-        if not isinstance(message, ReadResult | StatusReport | ReadFailure):
-            return
-        if (answer := self._answers.get(message.request_id)) is None or answer.done():
-            return
         if not isinstance(message, ReadFailure):
             answer.set_result(message)
         else:

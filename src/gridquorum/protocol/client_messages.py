@@ -6,7 +6,8 @@ from typing import Annotated, Final
 from msgspec import Meta
 
 from gridquorum.protocol.authenticators import VOTE_TAG_SIZE, Authenticator
-from gridquorum.protocol.blocks import Batches
+from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, Batches
+from gridquorum.protocol.change_rules import MAX_SITE_COUNT
 from gridquorum.protocol.encoding import Counter, Digest, Index, Name, Record
 from gridquorum.protocol.entries import EntryBytes
 from gridquorum.protocol.epochs import Handovers
@@ -19,6 +20,12 @@ MAX_CLIENT_MESSAGE_SIZE: Final = 16 * 1024
 HEADER_PAGE_SIZE: Final = 64
 MAX_STAGE_COUNT: Final = 16
 MAX_PROBLEM_COUNT: Final = 32
+# A decoded item takes up to 20 times its encoded size, so a frame's size alone does not bound the memory.
+MAX_RECEIPT_COUNT: Final = 4096
+MAX_INCLUSION_COUNT: Final = MAX_BLOCK_BATCH_COUNT * MAX_BATCH_ENTRY_COUNT
+MAX_LEAF_COUNT: Final = 10 * MAX_SITE_COUNT
+
+Leaves = Annotated[tuple[bytes, ...], Meta(max_length=MAX_LEAF_COUNT)]
 
 
 class Subscribe(Record, frozen=True, tag=1):
@@ -93,7 +100,7 @@ class Update(Record, frozen=True, tag=1):
     # Under the root of the schedule in force; sent when it has changed.
     schedule_row: Inclusion | None
     # For entries of this block that were submitted on this connection.
-    receipts: tuple[Receipt, ...]
+    receipts: Annotated[tuple[Receipt, ...], Meta(max_length=MAX_RECEIPT_COUNT)]
     # Sent once per connection and epoch.
     handovers: Handovers = ()
     # From a standby that finds all preferred validators down. It asks for a copy of the round's bid.
@@ -113,10 +120,10 @@ class ReadResult(Record, frozen=True, tag=3):
     request_id: Counter
     proof: Proof
     batches: Batches = ()
-    schedule_leaves: tuple[bytes, ...] = ()
-    entries: tuple[Inclusion, ...] = ()
+    schedule_leaves: Leaves = ()
+    entries: Annotated[tuple[Inclusion, ...], Meta(max_length=MAX_INCLUSION_COUNT)] = ()
     own_leaves: Annotated[tuple[Inclusion, ...], Meta(max_length=2)] = ()
-    roster_leaves: tuple[bytes, ...] = ()
+    roster_leaves: Leaves = ()
     handovers: Handovers = ()
 
 

@@ -1,12 +1,11 @@
 """What a client's update holds, given what that client was sent before."""
 
 from dataclasses import dataclass, field
-from typing import Final
 
 from gridquorum import market
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.protocol.blocks import Block
-from gridquorum.protocol.client_messages import Receipt, Subscribe, Update
+from gridquorum.protocol.client_messages import MAX_RECEIPT_COUNT, Receipt, Subscribe, Update
 from gridquorum.protocol.encoding import Digest
 from gridquorum.protocol.merkle import Document, Inclusion, get_leaf_index
 from gridquorum.protocol.outcome import ScheduleReference
@@ -16,8 +15,6 @@ from gridquorum.validator.chain import Chain
 from gridquorum.validator.execution import ExecutedBlock
 from gridquorum.validator.finality_tags import FinalityTags
 from gridquorum.validator.reads import read_handovers
-
-MAX_AWAITED_RECEIPTS_PER_CLIENT: Final = 4096
 
 
 @dataclass(slots=True)
@@ -33,9 +30,7 @@ class Session:
     requested_solve: int | None = None
     # The epoch up to which this client was sent the handovers.
     epoch: int = 0
-    awaited_digests: BoundedMap[Digest, None] = field(
-        default_factory=lambda: BoundedMap(MAX_AWAITED_RECEIPTS_PER_CLIENT)
-    )
+    awaited_digests: BoundedMap[Digest, None] = field(default_factory=lambda: BoundedMap(MAX_RECEIPT_COUNT))
 
     @property
     def is_acting_relay(self) -> bool:
