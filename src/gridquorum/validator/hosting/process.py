@@ -20,6 +20,7 @@ from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
+from gridquorum.protocol.signature_library import check_signature_library
 from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store, compute_store_limits
@@ -72,6 +73,7 @@ class ValidatorProcess:
         earlier: EarlierRelease | None = None,
     ) -> None:
         """`members` has this validator's card, and is needed unless the genesis has it."""
+        check_signature_library()
         committee = members.epochs.committee if members else Committee.from_genesis(genesis)
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
