@@ -17,6 +17,7 @@ from gridquorum.config.cards import (
 from gridquorum.config.charter import Charter
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.config.validation import suggest_name
+from gridquorum.protocol.amount_limits import find_amount_error
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.genesis import (
     AuditorCard,
@@ -58,7 +59,7 @@ def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> 
     for name in charter.feeder_ids:
         if name not in feeder_ids:
             raise InputError(f"the charter's feeder {name!r} has no card{suggest_name(name, feeder_ids)}")
-    return Genesis(
+    genesis = Genesis(
         name=charter.name,
         first_interval=charter.first_interval,
         validators=tuple(card for card in cards if isinstance(card, ValidatorCard)),
@@ -67,6 +68,9 @@ def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> 
         auditor_keys=tuple(card.owner_key for card in cards if isinstance(card, AuditorCard)),
         stored_parameters=store_parameters(charter.parameter_values),
     )
+    if error := find_amount_error(genesis.sites, genesis.parameters.billing):
+        raise InputError(error)
+    return genesis
 
 
 def check_genesis(path: Path, genesis: Genesis) -> None:

@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from typing import Final, assert_never
 
+from gridquorum.protocol.amount_limits import find_amount_error
 from gridquorum.protocol.changes import (
     ConnectionIncrease,
     FeederAddition,
@@ -90,7 +91,11 @@ def _find_join_error(members: Members, card: SiteCard, replaces_grid: bool) -> s
         return f"the id {card.site_id!r} is or was another site's"
     if card.feeder is not None and all(card.feeder != other.feeder for other in members.feeders):
         return f"the district has no feeder {card.feeder!r}"
-    return None if is_card_signed(card) else _UNSIGNED_CARD
+    return _find_site_card_error(members, card)
+
+
+def _find_site_card_error(members: Members, card: SiteCard) -> str | None:
+    return find_amount_error([card], members.parameters.billing) if is_card_signed(card) else _UNSIGNED_CARD
 
 
 def _find_exit_error(members: Members, site: int) -> str | None:
@@ -146,6 +151,8 @@ def _find_parameter_error(members: Members, change: ParameterChange) -> str | No
         parameters = replace_parameters(members.parameters, change.values)
     except DecodeError as error:
         return str(error)
+    if parameters.billing != members.parameters.billing:
+        return find_amount_error(members.sites, parameters.billing)
     return "the parameters have these values already" if parameters == members.parameters else None
 
 
@@ -181,4 +188,4 @@ def _find_increase_error(members: Members, card: SiteCard) -> str | None:
         for new, old in zip(card.bounds, current.bounds, strict=True)
     ):
         return "the card must raise a connection limit, and lower none"
-    return None if is_card_signed(card) else _UNSIGNED_CARD
+    return _find_site_card_error(members, card)
