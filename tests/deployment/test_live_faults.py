@@ -9,9 +9,10 @@ from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from gridquorum.cli.site import _load_setup
-from gridquorum.client import ReadError
+from gridquorum.client import ReadError, VerifiedRow
 from gridquorum.local_io.config import HttpConfig
 from gridquorum.local_io.http import serve_application
 from gridquorum.protocol.errors import InputError, ServiceError
@@ -176,6 +177,7 @@ def test_forecast_is_synced_off_the_event_loop(setup, monkeypatch):
 
 def test_edited_devices_wait_for_their_columns_while_the_others_keep_their_set_points(setup):
     def start(site):
+        assert list(site.get_status().problems) == ["no_forecast"]
         send_forecast(site)
         send(site, "override", **OVERRIDE)
         assert site.get_status().problems == {}
@@ -183,6 +185,7 @@ def test_edited_devices_wait_for_their_columns_while_the_others_keep_their_set_p
 
     def check(site):
         assert site.saved_set_points == before
+        assert "'new', 'sun'" in site.get_status().problems["no_forecast"]
         rows = create_forecast(START, 0.25).decode().splitlines()
         rows = [rows[0].replace("base", "new,sun"), *(f"{row},0.5" for row in rows[1:])]
         site.accept_input(InputKind.FORECAST, "test", "\n".join(rows).encode())
@@ -213,6 +216,22 @@ def test_agent_starts_within_its_card_while_a_higher_limit_awaits_approval(setup
     path.write_text(founders.STORE_DEVICES.replace("900", "850"))
     with pytest.raises(InputError, match="differs from the card"):
         _load_setup(setup.config_path)
+
+
+def test_site_that_stays_held_is_not_healthy(setup, monkeypatch):
+    def check(site):
+        send_forecast(site)
+        ledger = FakeLedger(create_genesis([1] * 4))
+        ledger.open_round()
+        header, row = publish_row(ledger)
+        site._record_adoption(site._controller.planner, VerifiedRow(header, row))
+        assert site.get_status().problems == {}
+        monkeypatch.setattr("gridquorum.site.live.site.MAX_HELD_MS", -1)
+        assert list(site.get_status().problems) == ["site_held"]
+        site._record_adoption(site._controller.planner, VerifiedRow(header, replace(row, round=3)))
+        assert site.get_status().problems == {}
+
+    run_with_site(setup, check)
 
 
 @run_in_loop

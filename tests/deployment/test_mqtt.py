@@ -181,6 +181,7 @@ def test_override_that_a_crashed_broker_delivers_again_is_ignored(root, broker, 
         assert [equipment.results.get(timeout=TIMEOUT_S) for _ in range(71)][-1]["error"] is None
         assert equipment.send_input("override", '{"device": "freezer", "controls_kw": null}') is None
     broker.kill()
+    wait_until(lambda: "no_broker" in run_command("site", "status", agent.config, exit_code=1))
     agent.kill()
     broker.start()
     with closing(Equipment(broker.port)) as equipment:

@@ -84,7 +84,8 @@ class DistrictMonitor:
                 poll_ms = self.get_monotonic_ms() + interval_ms * random.uniform(0.5, 1)
             if self._district_offset_ms is not None:
                 self._local.confirm_wall_clock([self.get_time_ms()])
-            self._local.save_state()
+            if write_state := self._local.prepare_write():
+                await asyncio.to_thread(write_state)
             log.log_changes(self.list_problems())
             await asyncio.sleep(TICK_S)
 

@@ -13,7 +13,8 @@ A file carries the state across a restart. journal/clocks.md has the alternative
 
 import contextlib
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
@@ -94,6 +95,11 @@ class GuardedClock:
 
     def save_state(self) -> None:
         """Call periodically. It writes only after a step."""
+        if write_state := self.prepare_write():
+            write_state()
+
+    def prepare_write(self) -> Callable[[], None] | None:
+        """Return the write that `save_state` would do, which the caller must run, on any thread."""
         state = _SavedState(
             self._boot_id, self.get_time_ms(), self._wall_offset_ms, self._held_step_ms, self._hold_start_ms
         )
@@ -102,8 +108,9 @@ class GuardedClock:
             or self._saved.held_step_ms != state.held_step_ms
             or abs(self._saved.wall_offset_ms - state.wall_offset_ms) > CLOCK_TOLERANCE_MS
         ):
-            replace_file(self._path, msgspec.json.encode(state), PRIVATE_MODE)
             self._saved = state
+            return partial(replace_file, self._path, msgspec.json.encode(state), PRIVATE_MODE)
+        return None
 
     def find_problems(self, skew_ms: int | None) -> list[Problem]:
         """`skew_ms` is this clock's time minus the validators' median; None if that is unknown."""

@@ -21,6 +21,12 @@ class ProblemCode(StrEnum):
     # Of a meter, or of an agent that forwards its readings.
     READINGS_UNSAVED = "readings_unsaved"
     NO_READINGS = "no_readings"
+    # Of one site.
+    NO_FORECAST = "no_forecast"
+    NO_BROKER = "no_broker"
+    SITE_HELD = "site_held"
+    SCHEDULE_MISSED = "schedule_missed"
+    OPTIMIZER_STALLED = "optimizer_stalled"
     # Of one validator.
     PORT_UNREACHABLE = "port_unreachable"
     DUPLICATE_KEY = "duplicate_key"
@@ -70,6 +76,26 @@ _DESCRIPTIONS: Final = {
     ProblemCode.NO_READINGS: (
         "the meter signs no readings",
         "check that register values arrive, and that their `time` advances",
+    ),
+    ProblemCode.NO_FORECAST: (
+        "the forecast lacks a column that a device uses",
+        "send a forecast with every column, by a gateway that the config has: [files], [http] or [mqtt]",
+    ),
+    ProblemCode.NO_BROKER: (
+        "the MQTT broker is unreachable, or refuses this service",
+        "check that the broker runs, its access control, and the config's [mqtt]",
+    ),
+    ProblemCode.SITE_HELD: (
+        "the schedule in force has no bid of this site",
+        "see the agent's log and `gridquorum read flags`; its bids may be late or rejected",
+    ),
+    ProblemCode.SCHEDULE_MISSED: (
+        "a schedule that this site may have missed cannot be read",
+        "the set-points may follow a replaced schedule until the next interval; check the validators",
+    ),
+    ProblemCode.OPTIMIZER_STALLED: (
+        "a call of the site's own optimizer does not return",
+        "debug the optimizer; the agent exits if the call lasts 5 minutes",
     ),
     ProblemCode.PORT_UNREACHABLE: (
         "the address on its card does not lead to it",

@@ -19,6 +19,7 @@ from paho.mqtt.subscribeoptions import SubscribeOptions
 
 from gridquorum.config.client_config import resolve_path
 from gridquorum.config.secret_files import read_secret
+from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.local_io.config import MqttConfig
 from gridquorum.local_io.delivery_log import DeliveryLog
 from gridquorum.local_io.messages import InputHandler
@@ -119,6 +120,11 @@ class MqttSession:
             client.publish(self._get_output_topic("status"), _ABSENT_STATUS, retain=True)
             client.disconnect()
             await asyncio.to_thread(client.loop_stop)
+
+    def list_problems(self) -> list[Problem]:
+        if self._error is None:
+            return []
+        return [Problem(ProblemCode.NO_BROKER, f"MQTT broker {self._config.host}: {self._error}")]
 
     def set_outputs(self, outputs: Mapping[str, object]) -> None:
         """Publish the values that have changed, and all of them after each reconnection."""

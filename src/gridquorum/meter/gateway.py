@@ -17,7 +17,7 @@ from gridquorum.config.secret_files import ensure_token
 from gridquorum.config.times import Timestamp, convert_to_ms
 from gridquorum.config.toml_files import read_toml
 from gridquorum.health.clock import CLOCK_FILE_NAME
-from gridquorum.health.problems import ProblemLog, format_problems
+from gridquorum.health.problems import Problem, ProblemLog, format_problems
 from gridquorum.health.status_socket import serve_status
 from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.http import TOKEN_FILE_NAME, create_local_application, serve_application
@@ -67,10 +67,9 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
             await monitor.poll_validators()
             service = MeterService(credentials, chain_base_path, monitor, config.resolution_wh)
             gate = SampleGate(monitor, service.add_sample)
-            accept, get_status = (
-                partial(accept_registers, gate.add_sample),
-                partial(_get_status, service, monitor),
-            )
+            problem_sources = [monitor.list_problems, service.list_problems]
+            accept = partial(accept_registers, gate.add_sample)
+            get_status = partial(_get_status, service, problem_sources)
             tasks = [monitor.run(), gate.run(), service.submit_readings(verifier)]
             tasks += [serve_status(directory, get_status), _log_problems(service)]
             if config.mqtt:
@@ -78,6 +77,7 @@ async def run_meter(config_path: Path, clock: Clock) -> None:
                 inputs = {INPUT_NAME: MqttInput(accept)}
                 public_key = credentials.key.public_key
                 session = MqttSession(config.mqtt, config_path, public_key, inputs, is_persistent=False)
+                problem_sources.append(session.list_problems)
                 tasks += [session.run(), _publish_status(get_status, session)]
             if config.http:
                 token, outputs = ensure_token(directory / TOKEN_FILE_NAME), {"status": get_status}
@@ -96,8 +96,8 @@ def accept_registers(add_sample: SampleHandler, source: str, data: bytes) -> Non
     add_sample(time and convert_to_ms(time), list(map(int, values)))
 
 
-def _get_status(service: MeterService, monitor: DistrictMonitor) -> MeterStatus:
-    problems = format_problems(monitor.list_problems() + service.list_problems())
+def _get_status(service: MeterService, problem_sources: list[Callable[[], list[Problem]]]) -> MeterStatus:
+    problems = format_problems(item for source in problem_sources for item in source())
     return msgspec.structs.replace(service.get_status(), problems=problems)
 
 

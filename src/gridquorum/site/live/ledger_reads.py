@@ -60,7 +60,7 @@ class LedgerReads:
                 await fetch_missed_schedules(reader, controller, self._join_height)
         except ReadError as error:
             cause = f"a schedule that this site may have missed cannot be read ({error})"
-            self.problems = [Problem(ProblemCode.NO_QUORUM, cause)]
+            self.problems = [Problem(ProblemCode.SCHEDULE_MISSED, cause)]
             raise
         self.problems = []
 

@@ -29,6 +29,7 @@ class MqttGateway:
         self._session = MqttSession(
             config, setup.config_path, setup.key.public_key, inputs, is_persistent=True, deliveries=deliveries
         )
+        site.problem_sources.append(self._session.list_problems)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:

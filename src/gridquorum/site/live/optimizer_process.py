@@ -18,6 +18,7 @@ import numpy as np
 
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.common.runtime import set_parent_death_signal
+from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.units import FloatArray
 
@@ -81,6 +82,14 @@ class OptimizerProcess:
 
     def adopt_schedule(self, first_interval: int, power_kw: FloatArray) -> None:
         self._call("adopt_schedule", first_interval, power_kw)
+
+    def list_problems(self) -> list[Problem]:
+        if (call := self._running_call) is None or time.monotonic() - call[1] < STALL_DELAY_S:
+            return []
+        cause = (
+            f"the optimizer's {call[0]} has not returned for over {STALL_DELAY_S:g} s, so the site cannot bid"
+        )
+        return [Problem(ProblemCode.OPTIMIZER_STALLED, cause)]
 
     def close(self) -> None:
         """An idle child exits normally, so that the optimizer's exit handlers run."""

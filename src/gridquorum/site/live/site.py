@@ -8,7 +8,7 @@ from typing import Any, Final
 
 from gridquorum.client import DistrictMonitor, VerifiedRow, Verifier
 from gridquorum.config.times import format_time
-from gridquorum.health.problems import Problem, ProblemLog, format_problems
+from gridquorum.health.problems import Problem, ProblemCode, ProblemLog, format_problems
 from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.reading_queue import ReadingQueue
@@ -36,6 +36,8 @@ from gridquorum.site.live.state_saver import StateSaver
 from gridquorum.site.planner import SitePlanner
 
 TICK_S: Final = 0.5
+# A site that has only missed a solve asks for another, which takes no longer than this.
+MAX_HELD_MS: Final = 60_000
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -69,6 +71,7 @@ class LiveSite:
             self._optimizer_process = process = OptimizerProcess()
             load_optimizer = partial(process.load_optimizer, setup.config_path, name)
             self._optimizer = OptimizerThread(load_optimizer, self._resume_planning)
+            self.problem_sources.append(process.list_problems)
         self._controller: Controller | None = None
         self._agent: SiteAgent | None = None
         self._has_agent = asyncio.Event()
@@ -78,6 +81,8 @@ class LiveSite:
         # The times for which the set-points are valid.
         self._valid_times_ms = range(0)
         self._logged_local_interval = 0
+        # The monotonic time since which every schedule has held the site.
+        self._held_since_ms: float | None = None
         self._listeners: list[asyncio.Event] = []
         self._status: Status | None = None
         self._start_planning()
@@ -195,10 +200,22 @@ class LiveSite:
 
     def _list_problems(self) -> list[Problem]:
         """Return those of this site. The monitor has those of the district and the clock."""
-        return [
+        problems = [
             *self._ledger_reads.problems,
             *(item for source in self.problem_sources for item in source()),
         ]
+        if names := self._forecasts.missing_names:
+            effect = "the edited or added devices that use them are not planned as the device file has them"
+            if self._controller is None:
+                effect = "the site neither bids, nor has set-points, nor forwards readings"
+            cause = f"there is no forecast of {', '.join(map(repr, sorted(names)))}, so {effect}"
+            problems.append(Problem(ProblemCode.NO_FORECAST, cause))
+        if (
+            self._held_since_ms is not None
+            and self._clock.get_monotonic_ms() - self._held_since_ms > MAX_HELD_MS
+        ):
+            problems.append(Problem.from_code(ProblemCode.SITE_HELD))
+        return problems
 
     def _apply_input(self, kind: InputKind, source: str, data: bytes, time_ms: int) -> None:
         if kind is InputKind.READING:
@@ -250,6 +267,8 @@ class LiveSite:
         self._save_change()
 
     def _record_adoption(self, planner: SitePlanner, verified: VerifiedRow) -> None:
+        held_since_ms = self._held_since_ms or self._clock.get_monotonic_ms()
+        self._held_since_ms = held_since_ms if verified.row.is_held else None
         self._saver.call_when_saved(partial(_log_adoption, verified))
         if write_day := prepare_day_write(self.setup, planner, verified):
             self._disk.start_operation(write_day)
