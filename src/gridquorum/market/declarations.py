@@ -36,6 +36,7 @@ def apply_declarations(
                 findings.flag(site, reason)
             elif reason is None and isinstance(payload, SolveRequest):
                 standings[site], reason = limit_request_rate(standings[site], time_ms)
+                state = _expect_site(state, site)
                 state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
         elif reason is None and isinstance(payload, FeederRestriction):
             state, reason = _restrict_feeder(state, payload, time_ms)
@@ -53,6 +54,13 @@ def is_declaration_pending(state: State, entry: Entry) -> bool:
     if _find_key_error(state, entry) is not None:
         return False
     return not isinstance(payload, Rejoin | VoteEvidence) or _find_notice_error(state, payload) is None
+
+
+def _expect_site(state: State, site: int) -> State:
+    """A site that asks for a solve is back, and gets its grace period even if it missed the last one."""
+    is_expected = state.is_site_expected.copy()
+    is_expected[site] = True
+    return structs.replace(state, is_site_expected=is_expected)
 
 
 def _find_key_error(state: State, entry: Entry) -> Reason | None:

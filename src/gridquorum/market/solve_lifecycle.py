@@ -19,12 +19,14 @@ from gridquorum.market.credit.ranges import (
 from gridquorum.market.exchange.update import WarmStart, start_exchange
 from gridquorum.market.limits import list_limits
 from gridquorum.market.margins import compute_margins
-from gridquorum.market.schedule import Correction, amend_plan, compute_held_vectors, publish_plan
+from gridquorum.market.schedule import Correction, Plan, amend_plan, compute_held_vectors, publish_plan
 from gridquorum.market.settlement.accounts import keep_target, plan_target, record_failure
 from gridquorum.market.solve.admission import BidTable
 from gridquorum.market.solve.failures import (
     compute_claimed_energy,
     describe_failure,
+    describe_missed_solve,
+    list_lost_suppliers,
     plan_containment,
     plan_range_extension,
 )
@@ -136,6 +138,7 @@ def _open_solve(state: State, block: BlockInput, task: Task) -> State:
         participation=Participation.create(state.is_site_expected),
         term=block.term,
         time_ms=block.time_ms,
+        term_start_ms=block.time_ms,
         grace=start_grace(
             parameters.grace_ms, len(lower_w), block.time_ms, 1, is_connecting=False, last=Grace()
         ),
@@ -169,11 +172,15 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     state = structs.replace(state, solve=None)
     if solve.failure_cause == FailureCause.INTERRUPTED:
         state = _restart_after_halt(state, task, block)
-    else:
+    elif solve.participation.heard_rounds.any():
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
         state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
     is_harmful = find_harmful_shifts(state.roster.topology, solve)
-    if is_harmful.any():
+    if lost_sites := list_lost_suppliers(solve):
+        cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
+        failure = _describe_failure(state, structs.replace(solve, failure_cause=cause))
+        state = _await_lost_sites(state, block, structs.replace(task, lost_sites=lost_sites))
+    elif is_harmful.any():
         failure = describe_harmful_shift(task, is_harmful)
         state = _open_solve(state, block, structs.replace(task, shift_w=task.shift_w * ~is_harmful))
     elif result := solve.get_result():
@@ -181,20 +188,20 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         if plan.amended_interval is not None and state.schedule:
             plan = amend_plan(state.schedule.plan, plan)
         else:
-            state = structs.replace(state, warm_start=warm_start)
+            state = structs.replace(_withdraw_claim(state, plan), warm_start=warm_start)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule)
     else:
         state = structs.replace(state, after_failure_ms=block.time_ms + 1)
-        tolerance_w = state.roster.parameters.balance_tolerance_w
-        failure = describe_failure(solve, _compute_standing_vectors(state, task), tolerance_w)
-        if failure is not None and failure.feeder is not None:
-            failure = structs.replace(
-                failure, feeder_name=state.roster.members.feeders[failure.feeder].feeder
-            )
+        failure = _describe_failure(state, solve)
         if failure is not None and failure.cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED):
             state = _retry_infeasible(state, solve, failure, block)
+    # A correction that fails, or that plans one interval, does not make up for the solve before it.
+    if state.solve is None and (
+        solve.correction is None or not (failure or solve.correction.is_single_interval)
+    ):
+        state = structs.replace(state, missed_solve=describe_missed_solve(solve))
     findings.solve_end = SolveEnd(
         solve.number,
         task.trigger,
@@ -205,6 +212,35 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         is_retried=state.solve is not None,
     )
     return state
+
+
+def _describe_failure(state: State, solve: Solve) -> SolveFailure | None:
+    tolerance_w = state.roster.parameters.balance_tolerance_w
+    failure = describe_failure(solve, _compute_standing_vectors(state, solve.task), tolerance_w)
+    if failure is None or failure.feeder is None:
+        return failure
+    return structs.replace(failure, feeder_name=state.roster.members.feeders[failure.feeder].feeder)
+
+
+def _await_lost_sites(state: State, block: BlockInput, task: Task) -> State:
+    """A restarted agent can answer only a solve with a new number."""
+    is_expected = state.is_site_expected.copy()
+    is_expected[list(task.lost_sites)] = True
+    state = _open_solve(structs.replace(state, is_site_expected=is_expected), block, task)
+    if (solve := state.solve) is None:
+        return state
+    pacing = solve.pacing.await_sites(task.lost_sites, task.pacing_deadline_ms)
+    return structs.replace(state, solve=structs.replace(solve, pacing=pacing))
+
+
+def _withdraw_claim(state: State, plan: Plan) -> State:
+    """Nobody pays for a solve that failed without some site, if that site returns in time for `plan`."""
+    claims, missed = state.accounts.claims, state.missed_solve
+    if not (missed and claims and claims[-1].first_interval == plan.first_interval):
+        return state
+    if not plan.rounds[list(missed.sites)].any():
+        return state
+    return structs.replace(state, accounts=structs.replace(state.accounts, claims=claims[:-1]))
 
 
 def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: BlockInput) -> State:

@@ -24,6 +24,7 @@ from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.outcome import MissedSolve
 from gridquorum.protocol.units import MARKET_COUNT
 
 RecordT = TypeVar("RecordT", bound=Record)
@@ -69,6 +70,7 @@ class State(Record, frozen=True):
     drift_delay_end_ms: int = 0
     restrictions: Restrictions = ({},) * MARKET_COUNT
     histories: Histories = Histories()
+    missed_solve: MissedSolve | None = None
 
 
 def create_state(genesis: Genesis) -> State:

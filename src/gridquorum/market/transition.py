@@ -283,4 +283,5 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         packed_rejections,
         tuple(findings.applied_payment_records),
         len(state.roster.sites),
+        missed_solve=state.missed_solve,
     )

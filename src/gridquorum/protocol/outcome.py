@@ -165,6 +165,14 @@ class SolveEnd(Record, frozen=True):
     is_retried: bool = False
 
 
+class MissedSolve(Record, frozen=True):
+    """The last solve, if it ended without some sites. Their agents ask for another when they return."""
+
+    solve: Counter
+    # A published solve names only those with an outdated bid, since a held site sees that in its row.
+    sites: tuple[Index, ...]
+
+
 class ScheduleReference(Record, frozen=True):
     """The schedule in force: a document of the block at this height."""
 
@@ -207,6 +215,7 @@ class Outcome(Record, frozen=True):
     applied_payment_records: tuple[PaymentRecord, ...] = ()
     # With those that have left. A client's timeouts grow with it. 0 before rules version 3.
     site_count: Index = 0
+    missed_solve: MissedSolve | None = None
 
     @property
     def rejections(self) -> tuple[Rejection, ...]:

@@ -1,7 +1,7 @@
 """A whole district in one process: the market, real site agents and the physics, without consensus.
 
 Every block is final at once, and a round takes ROUND_MS of simulated time, or longer if every awaited site is
-slow. Validator faults have no effect.
+slow or silent. Validator faults have no effect.
 """
 
 from collections import Counter
@@ -106,7 +106,9 @@ class InProcessDistrict:
                 and (bid.solve, bid.round) == open_round[:2]
                 and bid.site in open_round.awaited_sites
             )
-            return self.time_ms + min(max(min(times_ms, default=0) - self.time_ms, ROUND_MS), MAX_ROUND_MS)
+            return self.time_ms + min(
+                max(min(times_ms, default=self.time_ms + MAX_ROUND_MS) - self.time_ms, ROUND_MS), MAX_ROUND_MS
+            )
         next_reading_ms = (self.time_ms // self._reading_period_ms + 1) * self._reading_period_ms
         queued_ms = [due_ms for due_ms, _ in self._queue]
         return max(

@@ -61,6 +61,7 @@ class SimulatedCore(AgentCore):
         # By the key of their event.
         self._faults: dict[int, Fault] = {}
         self._attack_keys: set[int] = set()
+        self._silence_keys: set[int] = set()
         self._outages: dict[int, DeviceOutage] = {}
         # By solve, the first interval and the devices that it planned from.
         self._plan_starts: BoundedMap[int, tuple[int, list[DeviceInput]]] = BoundedMap(
@@ -76,10 +77,13 @@ class SimulatedCore(AgentCore):
             self._faults[key] = fault
             if isinstance(event, SiteAttack):
                 self._attack_keys.add(key)
+            elif isinstance(event, SiteSilent):
+                self._silence_keys.add(key)
 
     def end_event(self, key: int) -> None:
         self._faults.pop(key, None)
         self._attack_keys.discard(key)
+        self._silence_keys.discard(key)
         if outage := self._outages.pop(key, None):
             self._report_service(outage.device_type)
 
@@ -120,8 +124,11 @@ class SimulatedCore(AgentCore):
         return problem
 
     def _request_solve_if_held(self, header: Header) -> bool:
-        """An attacker sends what its mode says, and only `request_flood` asks for solves."""
-        return not self._attack_keys and super()._request_solve_if_held(header)
+        """An attacker sends what its mode says, and only `request_flood` asks for solves.
+
+        A silent site asks once it is back, as a real agent's queued request arrives then.
+        """
+        return not (self._attack_keys or self._silence_keys) and super()._request_solve_if_held(header)
 
     def _create_fault(self, event: Event) -> Fault | None:
         if isinstance(event, SiteSilent):

@@ -89,7 +89,7 @@ class AgentCore:
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = False
         self._held_request_times_ms: list[int] = []
-        # The schedule in force at the latest of those requests.
+        # The missed solve, or else the schedule in force, at the latest of those requests.
         self._held_request_solve: int | None = None
 
     def record_site_count(self, site_count: int) -> None:
@@ -236,9 +236,15 @@ class AgentCore:
             self.planner.prepare_problem(max(self.row.first_interval + 1, self.controller.interval))
 
     def _request_solve_if_held(self, header: Header) -> bool:
-        """A site is held if it starts during a solve, and has no row if nobody was heard in the first one."""
+        """A site is held if it starts during a solve, and has no row if nobody was heard in the first one.
+
+        The header names it if the last solve failed without it, or published an outdated bid of it.
+        """
+        missed = header.outcome.missed_solve
+        missed_solve = missed.solve if missed is not None and self.site in missed.sites else None
         # With a new state directory, the row came from other inputs, or from a thief of the old key.
-        if self.row is not None and not self.row.is_held and self.store.read_solve() is not None:
+        has_own_row = self.row is not None and not self.row.is_held and self.store.read_solve() is not None
+        if has_own_row and missed_solve is None:
             return False
         outcome, genesis = header.outcome, self.genesis
         solve = -1 if outcome.schedule is None else outcome.schedule.solve
@@ -248,6 +254,7 @@ class AgentCore:
         first_solve_ms = (genesis.first_interval - 1) * INTERVAL_MS + genesis.parameters.roll_delay_ms
         is_solve_coming = outcome.open_solve is not None or header.context.time_ms < first_solve_ms
         # The ledger keeps a request until a solve starts, so repeating it only uses up the site's allowance.
+        solve = solve if missed_solve is None else missed_solve
         if is_solve_coming or is_row_coming or solve == self._held_request_solve:
             return False
         time_ms = self.clock.get_time_ms()

@@ -6,9 +6,13 @@ import numpy as np
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import DRAW, SUPPLY, clip_to_range, measure_range
+from gridquorum.market.exchange.accuracy import select_large_supplies
 from gridquorum.market.exchange.weights import SCARCITY_PRICE
+from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
+from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
+from gridquorum.market.solve.price_reset import PRICE_FLOOR
 from gridquorum.market.solve.solve import Containment, Solve
-from gridquorum.protocol.outcome import FailureCause, SolveFailure
+from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
 from gridquorum.protocol.units import Int64Array
 
 # Bounds the size of the block's header.
@@ -16,6 +20,8 @@ MAX_NAMED_SITE_COUNT: Final = 64
 MAX_RANGE_EXTENSION_COUNT: Final = 3
 # Of the imbalance. With no room to spare, the price would stay at its maximum.
 RANGE_EXTENSION_FACTOR: Final = 2
+# A price that differs from the first by less than this fraction is as accurate as any other.
+CHANGED_PRICE_DIVISOR: Final = 20
 
 
 def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:
@@ -82,6 +88,41 @@ def describe_failure(solve: Solve, standing_w: Int64Array, tolerance_w: int) -> 
         () if is_interrupted else _rank_sites(solve, standing_w, tolerance_w),
         solve.exchange.zones.feeders[zone - 1] if zone else None,
     )
+
+
+def describe_missed_solve(solve: Solve) -> MissedSolve | None:
+    """Name the sites that an ended solve has lacked, if they broke no rule and had a choice."""
+    bids = solve.bids
+    sites = np.flatnonzero(
+        _find_missing_sites(solve) & ((bids.accepted_rounds > 0) | (solve.failure_cause is not None))
+    )
+    # The widest, which are the likeliest to change the result.
+    sites = sites[np.argsort(-bids.max_width_w[sites], kind="stable")][:MAX_NAMED_SITE_COUNT]
+    return MissedSolve(solve.number, tuple(sites.tolist())) if len(sites) else None
+
+
+def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
+    """Return the large suppliers that have just fallen silent, if an ended solve is to be retried for them.
+
+    That is so once, unless the solve is a correction, is late, or has kept the prices of their markets.
+    """
+    task, prices, participation = solve.task, solve.progress.prices, solve.participation
+    has_expired = solve.failure_cause in (FailureCause.TIMEOUT, FailureCause.INTERRUPTED)
+    is_early = solve.time_ms + RETURN_TIMEOUT_MS < task.closing_deadline_ms
+    if task.lost_sites or solve.correction or prices is None or has_expired or not is_early:
+        return ()
+    limits = (np.abs(solve.first_prices) + PRICE_FLOOR) // CHANGED_PRICE_DIVISOR
+    is_changed = (np.abs(prices[0] - solve.first_prices) > limits).any(-1)
+    is_large = (select_large_supplies(solve.bids.bounds_w[..., SUPPLY]) * is_changed).any(1)
+    was_present = participation.is_expected | (participation.heard_rounds > 0)
+    return tuple(np.flatnonzero(is_large & was_present & _find_missing_sites(solve)).tolist())
+
+
+def _find_missing_sites(solve: Solve) -> Mask:
+    bids = solve.bids
+    is_stale = (bids.accepted_rounds == 0) | (solve.round - 1 - bids.accepted_rounds > MAX_STALE_ROUND_COUNT)
+    is_missing: Mask = is_stale & ~bids.is_contained & (bids.max_width_w > 0)
+    return is_missing
 
 
 def _exceeds_shift(solve: Solve, excess_w: Int64Array, tolerance_w: int) -> bool:

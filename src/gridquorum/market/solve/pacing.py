@@ -5,9 +5,11 @@
    round in half of that time, or when it has not been heard for LATE_BID_TIMEOUT_MS.
 3. A *paced* round awaits only the slow sites, so it lasts until they answer, or for the longest window.
    `phases.py` decides when pacing begins. It ends at a deadline, so that a slow site cannot fail a solve.
+4. The retry of a solve that has lost a large supplier begins paced by that site, for RETURN_TIMEOUT_MS.
 """
 
 from bisect import bisect_left
+from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -19,6 +21,10 @@ from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import Int64Array
 
 LATE_BID_TIMEOUT_MS: Final = 5_000
+# Enough for an agent to restart.
+RETURN_TIMEOUT_MS: Final = 10_000
+# An answer within half of this shows that a lost site is not slow.
+LOST_SITE_LATENCY_MS: Final = 400
 
 
 class Pacing(Struct, frozen=True):
@@ -34,6 +40,12 @@ class Pacing(Struct, frozen=True):
     def create(cls, site_count: int, time_ms: int) -> "Pacing":
         zeros = np.zeros(site_count, np.int64)
         return cls((time_ms,), zeros, zeros)
+
+    def await_sites(self, sites: Sequence[int], end_ms: int) -> "Pacing":
+        """Apply rule 4, before round 1."""
+        is_lost = np.isin(np.arange(len(self.latencies_ms)), sites)
+        arrival_ms = self.start_times_ms[0] + RETURN_TIMEOUT_MS - LATE_BID_TIMEOUT_MS
+        return Pacing(self.start_times_ms, is_lost * LOST_SITE_LATENCY_MS, is_lost * arrival_ms, end_ms)
 
     @property
     def is_slow(self) -> Mask:

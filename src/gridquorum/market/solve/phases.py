@@ -28,7 +28,8 @@ Each block that closes a round admits its bids, measures the error of the standi
    maximum price, and the answers prove that nobody can remove it. Without that proof it has FAILED as
    UNCONVERGED once it is OVERDUE at the smallest step scale. A site that has stopped answering cannot move,
    so its vector is first replaced by its held one if that helps.
-7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile.
+7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile. If no
+   site is heard at all, it times out sooner.
 8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is early in
    a cold start, is overdue and awaits a step, has used half of its steps but not of its time, has an
    imbalance at the maximum price, or must last a minimum number of rounds.
@@ -103,6 +104,8 @@ COLD_FULL_BID_COUNT: Final = 20_000
 ADAPTATION_STEP_COUNT: Final = 48
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
+# A solve without any bid ends after this fraction of its timeout, in which a censor would have been removed.
+UNHEARD_TIMEOUT_DIVISOR: Final = 3
 
 
 def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) -> Solve:
@@ -110,17 +113,36 @@ def advance_time(solve: Solve, block: BlockInput, parameters: MarketParameters) 
     gap_ms, task, grace = block.time_ms - solve.time_ms, solve.task, solve.grace
     follows_halt = gap_ms > MAX_BLOCK_GAP_MS
     # A leader that survives a whole grace period is not censoring; a new one has yet to show that.
-    if block.term != solve.term or follows_halt or not solve.participation.heard_rounds.any():
+    is_restarted = block.term != solve.term or follows_halt
+    is_unheard = not solve.participation.heard_rounds.any()
+    term_start_ms = block.time_ms if is_restarted else solve.term_start_ms
+    if is_restarted or is_unheard:
         is_connecting = solve.is_cold or gap_ms > parameters.grace_ms
         grace = start_grace(
             parameters.grace_ms, solve.site_count, block.time_ms, solve.round, is_connecting, grace
         )
     is_interrupted = solve.is_interrupted or follows_halt
-    solve = replace(solve, term=block.term, time_ms=block.time_ms, grace=grace, is_interrupted=is_interrupted)
+    solve = replace(
+        solve,
+        term=block.term,
+        time_ms=block.time_ms,
+        grace=grace,
+        is_interrupted=is_interrupted,
+        term_start_ms=term_start_ms,
+    )
     # The solve would be overdue without the sites that have yet to reconnect.
     lacks_grace = block.time_ms + CONNECTING_GRACE_FACTOR * parameters.grace_ms > task.closing_deadline_ms
     if block.time_ms > task.deadline_ms or (follows_halt and lacks_grace):
         return _fail_solve(solve, FailureCause.INTERRUPTED if is_interrupted else FailureCause.TIMEOUT)
+    # A returning site asks for another solve, but not for a correction. A first solve's are still connecting.
+    is_abandoned = UNHEARD_TIMEOUT_DIVISOR * (block.time_ms - term_start_ms) > parameters.solve_timeout_ms
+    if (
+        is_unheard
+        and is_abandoned
+        and solve.round > MAX_STALE_ROUND_COUNT
+        and not (solve.is_cold or solve.correction)
+    ):
+        return _fail_solve(solve, FailureCause.TIMEOUT)
     return solve
 
 
@@ -198,8 +220,7 @@ def _await_large_sites(solve: Solve, is_first_bid: Mask, parameters: MarketParam
     slow_step_w = zones.sum_steps(first.step_bits, solve.is_slow)
     if (MISSING_STEP_DIVISOR * slow_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
         return solve
-    # The others could not balance an overdue solve without these sites.
-    pacing = replace(solve.pacing, end_ms=(task.closing_deadline_ms + task.deadline_ms) // 2)
+    pacing = replace(solve.pacing, end_ms=task.pacing_deadline_ms)
     if not is_first_bid.any():
         return replace(solve, pacing=pacing)
     progress = Progress(step_round=solve.round)

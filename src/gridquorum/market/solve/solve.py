@@ -64,6 +64,13 @@ class Task(Struct, frozen=True):
     restored_markets: tuple[int, ...] = ()
     # What each retry so far has added to the sites' allowed ranges.
     range_extensions_w: tuple[Int64Array, ...] = ()
+    # In the retry of a solve that lacked a large supplier: those sites.
+    lost_sites: tuple[int, ...] = ()
+
+    @property
+    def pacing_deadline_ms(self) -> int:
+        """It is after the closing deadline, since the others could not balance without a large site."""
+        return (self.closing_deadline_ms + self.deadline_ms) // 2
 
 
 class Progress(Struct, frozen=True):
@@ -88,6 +95,8 @@ class Solve(Struct, frozen=True, dict=True):
     # Of the latest block.
     term: int
     time_ms: int
+    # When the solve opened, or last saw a new leader or the end of a halt.
+    term_start_ms: int
     grace: Grace
     pacing: Pacing
     terms: RequestTerms
@@ -140,7 +149,13 @@ class Solve(Struct, frozen=True, dict=True):
     @cached_property
     def is_waiting(self) -> bool:
         is_unheard = self.participation.find_unheard(self.round) & ~self.bids.is_contained
-        return not self.bids.accepted_rounds.any() or (self.is_in_grace and bool(is_unheard.any()))
+        # The rounds that await a lost site outlast the grace period.
+        is_returning = self.pacing.is_active(self.time_ms) and (self.is_slow & is_unheard).any()
+        return (
+            not self.bids.accepted_rounds.any()
+            or bool(is_returning)
+            or (self.is_in_grace and bool(is_unheard.any()))
+        )
 
     @property
     def may_end(self) -> bool:

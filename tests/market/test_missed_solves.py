@@ -1,0 +1,107 @@
+"""A solve that failed or ended without a site is repeated when that site returns."""
+
+import pytest
+
+from gridquorum.market.exchange import accuracy
+from gridquorum.protocol.outcome import FailureCause, Trigger
+from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.simulation import in_process
+from gridquorum.simulation.events import DeviceOutage, SiteSilent, SiteSlow
+from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.market.plant_district import (
+    create_grid_site,
+    create_load,
+    create_site,
+    get_prices,
+    list_final_failures,
+    start_district,
+)
+
+GRID, WORKS = range(2)
+OUTAGE = DeviceOutage(sites=("works",), device_type="generator", at_minute=2)
+
+
+def start_engine_district(*events, min_fraction=0.0):
+    """No reading arrives after the first, so no drift opens a solve."""
+    line = CurtailableLoad("electricity", 1.0, 500, min_fraction, cost_per_kwh=2)
+    engine = Generator(market="electricity", max_kw=400, cost_per_kwh=0.05)
+    sites = (
+        create_grid_site(1500, 0),
+        create_site("works", create_load(100), line, engine, electricity=(1500, 0)),
+    )
+    district = start_district(sites, events)
+    district.physics.advance = lambda _: []
+    return district
+
+
+def run_in_seconds(district, first_minute, last_minute):
+    for time_s in range(60 * first_minute, 60 * last_minute, 5):
+        district.run_until(time_s / 60)
+
+
+def check_grid_covers_outage(district):
+    assert (district.solve_ends[-1].trigger, district.solve_ends[-1].failure) == (Trigger.REQUEST, None)
+    assert district.state.schedule.plan.power_w[GRID, ELECTRICITY] == pytest.approx(-600_000, abs=1000)
+    assert get_prices(district)[ELECTRICITY] == pytest.approx(0.2, rel=0.05)
+    assert district.state.missed_solve is None
+
+
+def test_solve_that_failed_without_a_site_is_repeated_and_costs_nothing():
+    silence = SiteSilent(sites=("grid",), at_minute=1, duration_minutes=2)
+    district = start_engine_district(OUTAGE, silence, min_fraction=1.0)
+    run_in_seconds(district, 1, 3)
+    assert [failure.cause for failure in list_final_failures(district)] == [FailureCause.INFEASIBLE]
+    assert len(district.state.accounts.claims) == 1
+    run_in_seconds(district, 3, 4)
+    check_grid_covers_outage(district)
+    assert district.state.accounts.claims == ()
+
+
+def test_solve_that_published_an_outdated_bid_is_repeated(monkeypatch):
+    monkeypatch.setattr(accuracy, "DOMINANT_SHARE_DIVISOR", 0)  # No supplier is large.
+    district = start_engine_district(
+        OUTAGE, SiteSilent(sites=("grid",), at_solve=3, at_round=2, duration_seconds=30)
+    )
+    run_in_seconds(district, 1, 2)
+    district.run_until(2.2)
+    assert district.state.schedule.plan.rounds[GRID] == 1
+    run_in_seconds(district, 2, 4)
+    check_grid_covers_outage(district)
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        SiteSilent(sites=("grid",), at_solve=3, at_round=2, duration_seconds=8),
+        SiteSilent(sites=("grid",), at_minute=1.9, duration_seconds=15),
+        SiteSlow(sites=("grid",), at_minute=1, delay_ms=3000),
+    ],
+    ids=["leaves in round 2", "is absent at first", "is slower than the grace period"],
+)
+@pytest.mark.parametrize("min_fraction", [0.0, 1.0])
+def test_no_plan_is_published_without_a_large_supplier_that_returns_within_seconds(event, min_fraction):
+    district = start_engine_district(OUTAGE, event, min_fraction=min_fraction)
+    district.run_until(2)
+    district.solve_ends.clear()
+    district.run_until(2.01)
+    assert [end.is_retried for end in district.solve_ends] == [True, False]
+    check_grid_covers_outage(district)
+
+
+def test_slow_site_that_was_silent_in_the_last_solve_is_awaited_after_its_request(monkeypatch):
+    monkeypatch.setattr(in_process, "ROUND_MS", 25)
+    silence = SiteSilent(sites=("grid",), at_minute=1, duration_minutes=2)
+    district = start_engine_district(OUTAGE, silence, SiteSlow(sites=("grid",), at_minute=1, delay_ms=1000))
+    run_in_seconds(district, 1, 5)
+    check_grid_covers_outage(district)
+
+
+def test_solve_without_any_bid_ends_early_and_is_repeated_with_every_site():
+    silences = [SiteSilent(sites=(site,), at_minute=14, duration_seconds=120) for site in ("grid", "works")]
+    district = start_engine_district(*silences)
+    district.run_until(15.1)
+    assert district.time_ms % 60_000 < 30_000
+    assert [failure.cause for failure in list_final_failures(district)] == [FailureCause.TIMEOUT]
+    assert district.state.is_site_expected.all()
+    run_in_seconds(district, 15, 17)
+    assert district.state.schedule.plan.first_interval == district.state.rolled_interval
