@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.hosting.health import HealthTracker
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.faults import delay_messages
@@ -16,6 +17,10 @@ def lose_disks(cluster, hosts, backups=None):
         host.crash(restart_delay_ms=500 * cluster.random.random())
         host.disk.restore(backups[host]) if backups and host in backups else host.disk.wipe()
         cluster.votes.record_damage(host, may_go_unnoticed=False)
+
+
+def list_causes(host):
+    return {problem.code: problem.cause for problem in HealthTracker(host.node).list_problems(1 << 40)}
 
 
 def check_halt(cluster):
@@ -57,7 +62,8 @@ def test_block_that_one_absent_validator_holds_is_waited_for(create_cluster):
     lose_disks(cluster, wiped)
     heal_network(cluster)
     check_halt(cluster)
-    assert all(host.node.joint_recovery.list_absent_peers() == [holder.index] for host in wiped)
+    for host in wiped:
+        assert list_causes(host)["all_validators_needed"].endswith(cluster.committee.cards[holder.index].name)
     holder.boot()
     check_progress(cluster)
 
@@ -86,7 +92,7 @@ def test_quorum_of_lost_disks_resumes_only_with_consent(create_cluster):
     lose_disks(cluster, wiped := cluster.hosts[1:])
     check_halt(cluster)
     for host in wiped:
-        assert host.node.joint_recovery.needs_consent
+        assert "loss_possible" in list_causes(host)
         host.node.joint_recovery.is_loss_accepted = True
     check_progress(cluster)
 

@@ -32,6 +32,8 @@ class ProblemCode(StrEnum):
     DUPLICATE_KEY = "duplicate_key"
     NO_SEAT = "no_seat"
     REJOINING = "rejoining"
+    ALL_VALIDATORS_NEEDED = "all_validators_needed"
+    LOSS_POSSIBLE = "loss_possible"
     NOT_VOTING = "not_voting"
     CATCHING_UP = "catching_up"
     DISK_SPACE = "disk_space"
@@ -103,7 +105,7 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.DUPLICATE_KEY: (
         "its signing key is in use in two processes",
-        "stop the one that does not listen at the card's address",
+        "stop the one that does not listen at the card's address, which no longer votes",
     ),
     ProblemCode.NO_SEAT: (
         "its seat is another key's",
@@ -112,6 +114,16 @@ _DESCRIPTIONS: Final = {
     ProblemCode.REJOINING: (
         "its data directory is new, old or damaged, so it must rejoin before it votes",
         "wait; at the founding, stop it, remove the directory and run `validator init`",
+    ),
+    ProblemCode.ALL_VALIDATORS_NEEDED: (
+        "too many validators have lost votes, so the ledger resumes only once all are connected",
+        "start the missing ones; one whose disk is gone needs only its keys and an empty data directory",
+    ),
+    ProblemCode.LOSS_POSSIBLE: (
+        "a quorum of validators has lost votes, so the latest blocks may be on no disk any more",
+        "bring back their latest data directories. If there are none, create the file `accept-loss` in the "
+        "data directory of each validator that reports this; at the founding, stop each, remove its "
+        "directory and run `validator init`",
     ),
     ProblemCode.NOT_VOTING: ("it votes from the next term on", "wait"),
     ProblemCode.CATCHING_UP: ("it is fetching blocks that it lacks", "wait"),

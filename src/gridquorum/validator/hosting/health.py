@@ -190,6 +190,12 @@ class HealthTracker:
         if not node.recovery.has_seat:
             cause = f"the seat is another key's in epoch {node.committee.epoch}"
             return [Problem(ProblemCode.NO_SEAT, cause)]
+        if (joint := node.joint_recovery).is_needed and joint.needs_consent:
+            return [Problem.from_code(ProblemCode.LOSS_POSSIBLE)]
+        if joint.is_needed and (absent := joint.list_absent_peers()):
+            names = ", ".join(node.committee.cards[index].name for index in absent)
+            cause = f"too many validators have lost votes, so all must take part; these are missing: {names}"
+            return [Problem(ProblemCode.ALL_VALIDATORS_NEEDED, cause)]
         if node.recovery.has_lost_votes:
             return [Problem.from_code(ProblemCode.REJOINING)]
         if not node.simplex.is_voting and len(self._get_reports()) + 1 >= node.committee.quorum:
