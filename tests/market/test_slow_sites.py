@@ -8,9 +8,15 @@ import pytest
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.units import ELECTRICITY
 from gridquorum.simulation import in_process
-from gridquorum.simulation.events import DeviceOutage, SiteSlow
+from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
 from gridquorum.site.specification import CurtailableLoad, Generator, Storage
-from tests.market.plant_district import create_grid_site, create_load, create_site, start_district
+from tests.market.plant_district import (
+    create_boiler_site,
+    create_grid_site,
+    create_load,
+    create_site,
+    start_district,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -57,3 +63,19 @@ def test_slow_site_gets_the_row_and_the_prices_of_a_punctual_one(site, grid_kw, 
     assert plan.rounds.all()
     assert plan.prices[ELECTRICITY] == pytest.approx(expected.prices[ELECTRICITY], rel=0.05)
     assert duration_ms < 45_000
+
+
+def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
+    """Nobody can follow the shift of heat, which the paced rounds take over 30 s to prove."""
+    loads = create_load(200), create_load(1000, "heat")
+    works = create_site("works", *loads, electricity=(300, 0), heat=(1500, 0))
+    events = (
+        SiteSlow(sites=("grid",), at_minute=0.5, delay_ms=1900),
+        LoadStep(sites=("works",), market="heat", delta_kw=300, at_minute=1),
+    )
+    district = start_district((create_grid_site(500, 100), works, create_boiler_site(1000)), events)
+    district.run_until(2.01)
+    assert [end.is_retried for end in district.solve_ends[2:]] == [True, False]
+    assert district.time_ms % 60_000 > 30_000
+    assert district.solve_ends[-1].failure is None
+    assert district.state.schedule.plan.rounds.all()

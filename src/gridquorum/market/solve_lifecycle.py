@@ -179,7 +179,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
     if lost_sites := list_lost_suppliers(solve):
         cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
         failure = _describe_failure(state, structs.replace(solve, failure_cause=cause))
-        state = _await_lost_sites(state, block, structs.replace(task, lost_sites=lost_sites))
+        # A restarted agent can answer only a solve with a new number.
+        state = _open_solve(state, block, structs.replace(task, lost_sites=lost_sites))
     elif is_harmful.any():
         failure = describe_harmful_shift(task, is_harmful)
         state = _open_solve(state, block, structs.replace(task, shift_w=task.shift_w * ~is_harmful))
@@ -197,6 +198,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         failure = _describe_failure(state, solve)
         if failure is not None and failure.cause in (FailureCause.INFEASIBLE, FailureCause.UNCONVERGED):
             state = _retry_infeasible(state, solve, failure, block)
+    state = _pace_retry(state, solve, lost_sites)
     # A correction that fails, or that plans one interval, does not make up for the solve before it.
     if state.solve is None and (
         solve.correction is None or not (failure or solve.correction.is_single_interval)
@@ -222,15 +224,15 @@ def _describe_failure(state: State, solve: Solve) -> SolveFailure | None:
     return structs.replace(failure, feeder_name=state.roster.members.feeders[failure.feeder].feeder)
 
 
-def _await_lost_sites(state: State, block: BlockInput, task: Task) -> State:
-    """A restarted agent can answer only a solve with a new number."""
-    is_expected = state.is_site_expected.copy()
-    is_expected[list(task.lost_sites)] = True
-    state = _open_solve(structs.replace(state, is_site_expected=is_expected), block, task)
-    if (solve := state.solve) is None:
+def _pace_retry(state: State, ended: Solve, lost_sites: tuple[int, ...]) -> State:
+    """A retry shares its deadlines, so it has no time to find the slow sites again."""
+    end_ms = ended.task.pacing_deadline_ms if lost_sites else ended.pacing.end_ms
+    if (retry := state.solve) is None or end_ms is None or retry.task.deadline_ms != ended.task.deadline_ms:
         return state
-    pacing = solve.pacing.await_sites(task.lost_sites, task.pacing_deadline_ms)
-    return structs.replace(state, solve=structs.replace(solve, pacing=pacing))
+    pacing = retry.pacing.await_sites([*lost_sites, *np.flatnonzero(ended.is_slow).tolist()], end_ms)
+    is_expected = retry.participation.is_expected | pacing.is_slow
+    retry = structs.replace(retry, pacing=pacing, participation=Participation.create(is_expected))
+    return structs.replace(state, solve=retry)
 
 
 def _withdraw_claim(state: State, plan: Plan) -> State:

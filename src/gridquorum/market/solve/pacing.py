@@ -5,7 +5,8 @@
    round in half of that time, or when it has not been heard for LATE_BID_TIMEOUT_MS.
 3. A *paced* round awaits only the slow sites, so it lasts until they answer, or for the longest window.
    `phases.py` decides when pacing begins. It ends at a deadline, so that a slow site cannot fail a solve.
-4. The retry of a solve that has lost a large supplier begins paced by that site, for RETURN_TIMEOUT_MS.
+4. The retry of a paced solve, or of one that has lost a large supplier, begins paced by those sites. It
+   awaits their first bids for RETURN_TIMEOUT_MS.
 """
 
 from bisect import bisect_left
