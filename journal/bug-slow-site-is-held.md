@@ -19,3 +19,8 @@ adds 2 to 7 s. A site can use this to prolong a solve to half its timeout, or to
 whose first bid takes longer than `grace_ms` is still held.
 
 **Test:** `tests/market/test_slow_sites.py`.
+
+**Further checks:** A retry past the closing deadline still held the slow site, so a retry now begins paced. In 42 random
+districts of 12 to 29 sites, with up to four sites 0.3 to 1.5 s late, every roll was published and held no site. In 38 of
+them every price was within 3% of the punctual solve's. The other four need 50 to 100 rounds even without a delay, became
+overdue, and had prices that were 11 to 180% off.

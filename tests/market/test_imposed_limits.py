@@ -1,6 +1,7 @@
 """What the market imposes never stops an honest district's planning, sets its prices or passes a limit."""
 
 import copy
+from itertools import product
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS
+from gridquorum.simulation import founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.specification import CurtailableLoad, Pv, Storage
 from tests.market.plant_district import (
@@ -99,7 +101,16 @@ def test_credit_does_not_keep_the_only_supplier_from_ending_a_shortage(adder_mic
     assert not district.flags
 
 
-def test_demand_charge_is_below_the_infeasible_price():
+@pytest.mark.parametrize(
+    "is_simulated",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a charter's default is 256 units")),
+    ],
+)
+def test_demand_charge_is_below_the_infeasible_price(monkeypatch, is_simulated):
+    if not is_simulated:  # A real district's founders do not see the sites' costs.
+        monkeypatch.setattr(founding, "find_highest_price", lambda _: 0.0)
     grid = create_grid_site(2000, 0, import_price=0.055, peak_charge_per_kw=15, base_peak_kw=500)
     works = create_site("works", create_load(600, profile="load"), electricity=(1000, 0))
     district = start_district((grid, works), columns={"load": np.where(np.arange(HORIZON) == 40, 1, 0.5)})
@@ -139,8 +150,15 @@ def test_roll_delay_does_not_delay_drift():
     assert district.state.schedule.plan.shift_w[ELECTRICITY, 0] < 0
 
 
-@pytest.mark.parametrize("change_kw", [-5, 0, 5])
-@pytest.mark.parametrize("shed_kw", [0, 200])
+HELD_MARGINAL_SITE = pytest.mark.xfail(
+    strict=True, reason="beyond the tolerance, the others balance around a held site at their own costs"
+)
+
+
+@pytest.mark.parametrize(
+    ("change_kw", "shed_kw"),
+    [*product((-5, 0, 5), (0, 200)), pytest.param(50, 200, marks=HELD_MARGINAL_SITE)],
+)
 def test_held_grid_connection_does_not_turn_a_residual_into_a_scarcity_price(change_kw, shed_kw):
     line = CurtailableLoad(
         market="electricity", profile=1.0, scale_kw=shed_kw, min_fraction=0, cost_per_kwh=20
