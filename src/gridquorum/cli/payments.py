@@ -29,7 +29,7 @@ if TYPE_CHECKING:
     from gridquorum.protocol.payments import Payment
 
 _NUMBER_USED: Final = (
-    "other records have completed the batch with this --number, and their amounts may differ; "
+    "the batch with this --number has taken effect already, by records whose amounts may differ; "
     "check `gridquorum account` before you transfer a payout"
 )
 _CAUSE_BY_REASON: Final = {

@@ -105,7 +105,7 @@ class Header:
 
     @cached_property
     def rejections(self):
-        reasons = {entry_index: reason for entry_index, _, reason in self.outcome[4]}
+        reasons = {entry_index: reason for entry_index, _, reason, *_ in self.outcome[4]}
         # Many for one reason are a bitmap, or the lengths of runs that are in turn accepted and rejected.
         for reason, packed in self.outcome[15] if len(self.outcome) > 15 else ():
             if isinstance(packed, bytes):
