@@ -9,7 +9,7 @@ import pytest
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS
-from gridquorum.simulation import founding
+from gridquorum.simulation import account_unit, founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.specification import CurtailableLoad, Pv, Storage
 from tests.market.plant_district import (
@@ -110,7 +110,8 @@ def test_credit_does_not_keep_the_only_supplier_from_ending_a_shortage(adder_mic
 )
 def test_demand_charge_is_below_the_infeasible_price(monkeypatch, is_simulated):
     if not is_simulated:  # A real district's founders do not see the sites' costs.
-        monkeypatch.setattr(founding, "find_highest_price", lambda _: 0.0)
+        for module in (account_unit, founding):
+            monkeypatch.setattr(module, "find_highest_price", lambda _: 0.0)
     grid = create_grid_site(2000, 0, import_price=0.055, peak_charge_per_kw=15, base_peak_kw=500)
     works = create_site("works", create_load(600, profile="load"), electricity=(1000, 0))
     district = start_district((grid, works), columns={"load": np.where(np.arange(HORIZON) == 40, 1, 0.5)})
