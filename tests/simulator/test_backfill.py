@@ -185,17 +185,32 @@ def test_peer_that_answers_with_useless_blocks_cannot_keep_a_validator_unhealthy
     wait_until(cluster, "health", 60_000, lambda: is_healthy(host))
 
 
-def test_start_without_the_log_executes_no_block_and_catches_up(create_cluster):
+def lose_logs(create_cluster, host_count):
     cluster = create_cluster(checkpoint_block_count=12, store_limits=StoreLimits(1 << 15, 32))
     run_to_height(cluster, 100)
     wait_until(cluster, "the solve's end", SOLVE_TIMEOUT_MS, lambda: cluster.is_idle)
     cluster.scheduler.run_for(5000)
-    host = cluster.hosts[3]
-    host.crash(restart_delay_ms=FOREVER_MS)
-    for segment in list_segments(host.disk.device):
-        host.disk.device.remove(segment.name)
-    cluster.votes.record_damage(host, may_go_unnoticed=False)
-    host.boot()
+    for host in cluster.hosts[:host_count]:
+        host.crash(restart_delay_ms=FOREVER_MS)
+        for segment in list_segments(host.disk.device):
+            host.disk.device.remove(segment.name)
+        cluster.votes.record_damage(host, may_go_unnoticed=False)
+    for host in cluster.hosts[:host_count]:
+        host.boot()
+    return cluster
+
+
+def test_validators_that_all_lost_their_logs_stand_at_their_last_stored_block(create_cluster):
+    cluster = lose_logs(create_cluster, 4)
+    cluster.network.connect_all()
+    cluster.scheduler.run_for(3000)
+    for node in (host.node for host in cluster.hosts):
+        assert (node.chain.height, node.store.height, node.store.get_gap()) == (96, 96, None)
+        assert node.simplex.finalized == node.chain.tip_id
+
+
+def test_start_without_the_log_executes_no_block_and_catches_up(create_cluster):
+    host = (cluster := lose_logs(create_cluster, 1)).hosts[0]
     assert host.node.chain.height == host.node.store.read_snapshot()[0] > 32
     cluster.network.connect_all()
     wait_until(cluster, "health", 60_000, lambda: is_healthy(host))

@@ -68,6 +68,13 @@ class History:
             if not (self.archive.has_segment(run.start) or self.archive.is_moved(run.start)):
                 self.gaps.add(run.start, run.stop)
 
+    def drop_missing_end(self) -> bool:
+        """Lower the height to the last block that is not missing. Return whether that has changed it."""
+        if gap := self.gaps.get_run(self.height):
+            self.gaps.discard(gap.start, gap.stop)
+            self.height = gap.start - 1
+        return gap is not None
+
     def is_sealed(self, height: int) -> bool:
         return height <= self.height and height not in self.logged and height not in self.gaps
 

@@ -80,6 +80,8 @@ class Store:
         replay = Replay(self._disk, fingerprint, limits.archive_block_count)
         self._manifest, self._history, self._voting = replay.manifest, replay.history, replay.voting
         self._history.mark_absent_segments()
+        # If no peer has those blocks either, the ledger can go on only from the last one that is left.
+        self.has_lost_last_blocks = self._history.drop_missing_end()
         self._make_replay_durable(replay)
         self._log = Log(self._disk, fingerprint, replay.segments, replay.log_end, limits.log_segment_bytes)
         self._staged: tuple[tuple[Batch, ...], Location] | None = None

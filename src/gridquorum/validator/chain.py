@@ -53,9 +53,10 @@ class Chain:
         }
         self._logged_digests = set(self._blocks)
         self._executed: dict[Digest, ExecutedBlock] = {}
-        # Without the last blocks, as after a lost log, only the peers can take the tip to the ledger's end.
-        if store.get_gap(store.height) is None:
-            self._replay_store()
+        # After a lost log the replay could not reach the ledger's end, and a peer's snapshot is faster.
+        self.is_replay_deferred = store.has_lost_last_blocks
+        if not self.is_replay_deferred:
+            self.replay_store()
 
     @property
     def tip_id(self) -> BlockId:
@@ -160,7 +161,7 @@ class Chain:
         self.tip = self._restore(blocks[0].block, state_bytes)
         if self.height > self._store.height:
             self._store.install_snapshot(blocks, state_bytes)
-        self._replay_store()
+        self.replay_store()
 
     def discard_abandoned(self, notarized_views: Collection[int]) -> None:
         views = {digest: block.header.context.view for digest, block in self._blocks.items()}
@@ -201,7 +202,9 @@ class Chain:
         stored = self._store.read_block(snapshot[0]) if snapshot else None
         return self._restore(stored.block, snapshot[1]) if snapshot and stored else None
 
-    def _replay_store(self) -> None:
+    def replay_store(self) -> None:
+        """Execute the stored blocks above the tip, as far as they are readable."""
+        self.is_replay_deferred = False
         self._replay_earlier_blocks()
         self._prune()
         saved_height = self.height

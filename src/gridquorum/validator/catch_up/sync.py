@@ -89,6 +89,8 @@ class CatchUp:
         return compute_max_peer_frame_bytes(max(site_counts[-1 - max_faulty], own_count))
 
     def step(self, is_lacking_ancestry: bool, has_proposal: bool, timer: Timer) -> None:
+        if self._chain.is_replay_deferred:
+            self._finish_deferred_replay()
         simplex, pacemaker, down_peers = self._simplex, self._pacemaker, self._peers.down_indexes
         ahead = self._peers.list_ahead(self._chain.height, simplex.view)
         # Blocks that an honest peer finalized before its latest one are no longer on their way.
@@ -189,13 +191,26 @@ class CatchUp:
                 raise VerificationError(f"a document from height {first_height} on is invalid")
             self._check_link(response.link, epochs)
             self._chain.install_snapshot(blocks, decompress_state(snapshot, self.get_max_response_bytes()))
-            # The own log may have taken the tip past these blocks, and restarted peers send no finalization.
-            if self._chain.height > first_height and (proof := self._store.read_proof(self._chain.height)):
-                self._finalize(proof.headers[-1], proof.certificate)
+            if self._chain.height > first_height:
+                self._finalize_stored_tip()
         for finalized in blocks:
             self._chain.add_block(finalized.block)
             if finalized.certificate:
                 self._finalize(finalized.block.header, finalized.certificate)
+
+    def _finish_deferred_replay(self) -> None:
+        """Once a quorum is heard and none of it is ahead, the own blocks may be the latest."""
+        heard_count = sum(peer.status is not None for peer in self._peers.by_index.values())
+        if heard_count + 1 >= self._simplex.committee.quorum and not self._peers.list_ahead(
+            self._chain.height
+        ):
+            self._chain.replay_store()
+            self._finalize_stored_tip()
+
+    def _finalize_stored_tip(self) -> None:
+        """The own store has moved the tip, and restarted peers send no finalization of it."""
+        if proof := self._store.read_proof(self._chain.height):
+            self._finalize(proof.headers[-1], proof.certificate)
 
     def _finalize(self, header: Header, certificate: Certificate) -> None:
         # A snapshot of a later epoch is installed before Simplex enters that epoch.

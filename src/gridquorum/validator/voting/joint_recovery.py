@@ -78,7 +78,7 @@ class JointRecovery:
         is_ahead = any(
             item.height > self._chain.height or item.view > self._simplex.view for item in statuses
         )
-        return is_ahead or not self._chain.is_extendable
+        return is_ahead or self._chain.is_replay_deferred or not self._chain.is_extendable
 
     def _has_nullified_term(self, peer: int) -> bool:
         simplex = self._simplex
