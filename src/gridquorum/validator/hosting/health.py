@@ -49,8 +49,6 @@ class HealthTracker:
     def __init__(self, node: Node) -> None:
         # Whether another process with this validator's keys answers at its card's address.
         self.is_displaced = False
-        # Whether a handover has replaced this validator, even if its chain has not reached that block.
-        self.is_replaced = False
         self._node = node
         # The height at which a block is overdue, and the monotonic time since which it is.
         self._stall: tuple[int, float] | None = None
@@ -93,9 +91,6 @@ class HealthTracker:
         return None if median_ms is None else self._node.clock.local.get_time_ms() - median_ms
 
     def list_problems(self, free_bytes: int) -> list[Problem]:
-        if self.is_replaced:
-            # Its peers refuse it, so it cannot judge the ledger.
-            return [Problem(ProblemCode.NO_SEAT, "this validator has been replaced")]
         problems = self._diagnose_connections() + self._diagnose_voting()
         if (lag := self._get_lag()) > MAX_HEALTHY_LAG_BLOCK_COUNT:
             cause = f"this validator is fetching the {lag:,} blocks that it lacks"

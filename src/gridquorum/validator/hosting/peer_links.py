@@ -89,10 +89,10 @@ class PeerLinks:
     def authorize(self, peer: int) -> tuple[network.ConnectionLimits, network.Handler]:
         return self._limits, _PeerHandler(self, peer)
 
-    def connect_committee(self) -> None:
-        """Dial the peers, and disconnect those that have been replaced."""
+    def connect_committee(self, proved: Committee | None = None) -> None:
+        """Dial the peers, and disconnect those that have been replaced. `proved` is ahead of the chain."""
         previous, node = self._committee, self._node
-        committee = self._committee = max(previous, node.committee, key=lambda item: item.epoch)
+        committee = self._committee = max(previous, proved or node.committee, key=lambda item: item.epoch)
         for peer, card in enumerate(committee.cards):
             if card != previous.cards[peer]:
                 if dialer := self._dialers.pop(peer, None):
@@ -171,13 +171,16 @@ class PeerLinks:
             self._receive(peer, frame)
             return
         node, is_owing = self._node, self._owed_response_counts[peer]
-        position, start_cpu_s = is_owing and (node.chain.height, node.store.get_gap()), measure_cpu_s(node)
+        position, start_cpu_s = is_owing and self._get_progress(), measure_cpu_s(node)
         try:
             self._receive(peer, frame)
         finally:
             # Executing the blocks that this validator asked for is not the peer's cost.
-            if not is_owing or position == (node.chain.height, node.store.get_gap()):
+            if not is_owing or position == self._get_progress():
                 self._throttles[peer].charge(connection, frame, measure_cpu_s(node) - start_cpu_s)
+
+    def _get_progress(self) -> tuple[int, ...]:
+        return (self._node.chain.height, *self._node.store.gaps.boundaries)
 
     def _set_owed_count(self, peer: int, count: int) -> None:
         self._owed_response_counts[peer] = count

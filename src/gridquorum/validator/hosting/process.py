@@ -10,23 +10,24 @@ from typing import Final, cast
 
 from gridquorum import network
 from gridquorum.common.runtime import tune_runtime
-from gridquorum.health.problems import Problem
+from gridquorum.health.problems import Problem, ProblemCode
 from gridquorum.kernels import load_kernels, set_thread_count
 from gridquorum.network import Clock, Connection
 from gridquorum.network.connection import INPUT_ERRORS
 from gridquorum.protocol.client_messages import ClientMessage, ServerMessage, StatusReport, StatusRequest
 from gridquorum.protocol.encoding import DIGEST_SIZE, PublicKey, encode, get_decoder
+from gridquorum.protocol.epochs import Epochs
 from gridquorum.protocol.errors import DecodeError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.signature_library import check_signature_library
-from gridquorum.protocol.votes import Committee
 from gridquorum.storage.disk import FileDisk
 from gridquorum.storage.store import Store, compute_store_limits
 from gridquorum.validator.effects import Effects, Job
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
 from gridquorum.validator.hosting.client_links import ClientLinks
+from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.hosting.peer_links import PeerLinks
 from gridquorum.validator.hosting.port_probe import PortProbe
@@ -74,7 +75,8 @@ class ValidatorProcess:
     ) -> None:
         """`members` has this validator's card, and is needed unless the genesis has it."""
         check_signature_library()
-        committee = members.epochs.committee if members else Committee.from_genesis(genesis)
+        epochs = members.epochs if members else Epochs.from_genesis(genesis)
+        committee = epochs.committee
         self._data_directory = data_directory
         self._disk = FileDisk(data_directory)
         store = Store.open(self._disk, genesis.fingerprint, compute_store_limits(len(genesis.sites)))
@@ -95,6 +97,7 @@ class ValidatorProcess:
         self.health = HealthTracker(node)
         self.is_listening = asyncio.Event()
         self.port_probe = PortProbe(node, signing_key, self.health)
+        self._handovers = HandoverExchange(node, epochs, tls_key, self.peer_links.connect_committee)
 
     async def run(self) -> None:
         """Run until cancelled. Any error, such as a failed sync, ends the run before another vote."""
@@ -106,6 +109,7 @@ class ValidatorProcess:
         self._stepper.queue_step()
         self.is_listening.set()
         probe = asyncio.create_task(self.port_probe.run())
+        exchange = asyncio.create_task(self._handovers.run())
         try:
             while not (await asyncio.wait([failure], timeout=MAINTENANCE_POLL_SECONDS))[0]:
                 self.health.track_progress()
@@ -114,6 +118,7 @@ class ValidatorProcess:
         finally:
             self._stepper.stop()
             probe.cancel()
+            exchange.cancel()
             listener.close()
             self.peer_links.close()
             if self.workers:
@@ -124,7 +129,10 @@ class ValidatorProcess:
         return self.node.get_status()
 
     def list_problems(self) -> list[Problem]:
-        free_bytes = shutil.disk_usage(self._data_directory).free
+        if self._handovers.is_replaced:
+            # Its peers refuse it, so it cannot judge the ledger.
+            return [Problem(ProblemCode.NO_SEAT, "this validator has been replaced")]
+        free_bytes = self._disk.measure_free_bytes()
         return self.health.list_problems(free_bytes) + self.client_links.list_problems()
 
     def get_statistics(self) -> Statistics:
@@ -180,7 +188,7 @@ class ValidatorProcess:
     def _authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
         peer = self.peer_links.find_peer(key)
         if peer is None:
-            return self.client_links.authorize(key)
+            return self._handovers.authorize(key) or self.client_links.authorize(key)
         # Each pair shares one connection, which the higher index opens.
         return (self.peer_links if peer > self.node.index else self.port_probe).authorize(peer)
 

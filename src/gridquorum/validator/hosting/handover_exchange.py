@@ -1,0 +1,129 @@
+"""Tells a validator of the handovers that keep it from connecting to its peers.
+
+Peers connect only to the keys of the latest committee that each of them knows. A validator that has lost its
+disk may know none of the successors, and one that missed its own replacement is refused by all. So:
+
+- A validator sends its handovers to each seat that is not connected. The receiver may not know the sender,
+  which therefore uses a key that anyone can derive. Only a receiver without a quorum accepts that key.
+- A validator without a quorum asks its peers for theirs. It uses its TLS key, which displaces no peer link.
+
+Each frame is one handover's proof, which the receiver checks from the genesis on.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Final
+
+from gridquorum import network
+from gridquorum.network import Connection, HandshakeError
+from gridquorum.protocol.encoding import PublicKey, decode, encode, hash_record
+from gridquorum.protocol.epochs import MAX_HANDOVER_COUNT, Epochs
+from gridquorum.protocol.errors import VerificationError
+from gridquorum.protocol.genesis import ValidatorCard
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.proofs import Proof
+from gridquorum.protocol.votes import Committee
+from gridquorum.validator.node import Node
+from gridquorum.validator.reads import read_handovers
+
+# A handover has a certificate of its own, so its proof has one header.
+MAX_PROOF_BYTES: Final = 256 << 10
+EXCHANGE_LIMITS: Final = network.ConnectionLimits(
+    MAX_PROOF_BYTES,
+    bytes_per_second=4 << 20,
+    frames_per_second=2 * MAX_HANDOVER_COUNT,
+    max_send_buffer_size=8 << 20,
+)
+EXCHANGE_INTERVAL_S: Final = 2.0
+CONNECT_TIMEOUT_S: Final = 3.0
+# Both ends close the connection after this long.
+EXCHANGE_DURATION_S: Final = 1.5
+
+
+class HandoverExchange:
+    def __init__(
+        self, node: Node, epochs: Epochs, tls_key: SigningKey, adopt_committee: Callable[[Committee], None]
+    ) -> None:
+        """`adopt_committee` gets each committee that is later than those of `epochs` and of the chain."""
+        self._node, self._epochs, self._tls_key = node, epochs, tls_key
+        self._adopt_committee = adopt_committee
+        self._shared_key = SigningKey(hash_record(b"handover exchange", node.committee.district))
+        self._frames: list[bytes] = []
+
+    @property
+    def epochs(self) -> Epochs:
+        return max(self._epochs, self._node.chain.epochs, key=lambda epochs: epochs.committee.epoch)
+
+    @property
+    def is_replaced(self) -> bool:
+        return self.epochs.committee.cards[self._node.index].tls_key != self._tls_key.public_key
+
+    def authorize(self, key: PublicKey) -> tuple[network.ConnectionLimits, network.Handler] | None:
+        if key == self._shared_key.public_key:
+            return None if self._has_quorum() else (EXCHANGE_LIMITS, _Handler([], self._receive_frame))
+        for committee in reversed(self._node.chain.epochs.committees):
+            if any(card.tls_key == key for card in committee.cards):
+                # A replaced validator learns nothing after its own handover.
+                frames = self._read_frames()[: committee.epoch + 1]
+                return EXCHANGE_LIMITS, _Handler(frames, lambda connection, _: connection.close())
+        return None
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        node = self._node
+        while True:
+            await asyncio.sleep(EXCHANGE_INTERVAL_S)
+            cards, peers = self.epochs.committee.cards, node.peers.by_index.items()
+            absent = [cards[index] for index, peer in peers if not (peer.is_connected or self.is_replaced)]
+            attempts = []
+            if absent and not self._has_quorum():
+                attempts += [self._exchange(card, self._tls_key, []) for card in absent]
+            if absent and node.committee.cards != node.genesis.validators and (frames := self._read_frames()):
+                attempts += [self._exchange(card, self._shared_key, frames) for card in absent]
+            await asyncio.gather(*attempts)
+
+    def _has_quorum(self) -> bool:
+        return len(self._node.peers.list_connected()) + 1 >= self._node.committee.quorum
+
+    def _read_frames(self) -> list[bytes]:
+        epochs = self._node.chain.epochs
+        if len(self._frames) < epochs.committee.epoch and (
+            proofs := read_handovers(self._node.store, epochs)
+        ):
+            self._frames = list(map(encode, proofs))
+        return self._frames
+
+    async def _exchange(self, card: ValidatorCard, key: SigningKey, frames: list[bytes]) -> None:
+        handler, district = _Handler(frames, self._receive_frame), self._node.committee.district
+        with suppress(HandshakeError, OSError):
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                await network.connect(card, key, district, EXCHANGE_LIMITS, handler)
+
+    def _receive_frame(self, connection: Connection, frame: bytes) -> None:
+        known = self.epochs
+        try:
+            epochs = known.follow_handovers([decode(frame, Proof)])
+        except VerificationError:
+            connection.close()
+            return
+        if epochs is not known:
+            self._epochs = epochs
+            self._adopt_committee(epochs.committee)
+
+
+class _Handler:
+    def __init__(self, frames: list[bytes], receive: Callable[[Connection, bytes], None]) -> None:
+        self._frames = frames
+        self._receive = receive
+
+    def handle_connect(self, connection: Connection) -> None:
+        for frame in self._frames:
+            connection.send(frame)
+        asyncio.get_running_loop().call_later(EXCHANGE_DURATION_S, connection.close)
+
+    def handle_frame(self, connection: Connection, frame: bytes) -> None:
+        self._receive(connection, frame)
+
+    def handle_disconnect(self, connection: Connection) -> None:
+        pass
