@@ -324,3 +324,10 @@ def test_wrong_inputs_are_refused(ledger, directory, tmp_path):
         (run_audit(ledger, tmp_path / "empty"), "not a validator's data directory"),
     ):
         assert result.exit_code == 2 and message in result.output
+
+
+def test_fork_is_named_at_its_first_height_on_either_branch(ledger, intact_directory, tmp_path):
+    contents = alter(list_contents(ledger.blocks[:9]), (6, 0), change_value)
+    fork = write_copy(tmp_path / "fork", seal_blocks(ledger.district, contents))
+    for audited, other in ((fork, intact_directory), (intact_directory, fork)):
+        assert "INVALID: first bad height 7:" in run_audit(ledger, audited, "--compare", other).output

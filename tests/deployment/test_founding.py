@@ -272,3 +272,12 @@ def test_path_mistakes_are_explained(root):
 def test_name_that_no_file_can_have_is_refused(tmp_path):
     assert "244 bytes" in run_command("card", "auditor", tmp_path, "--name", "ж" * 122, exit_code=2)
     run_command("card", "auditor", tmp_path, "--name", "ж" * 100)
+
+
+def test_card_is_not_signed_with_a_new_key_once_the_owner_has_taken_its_own_away(tmp_path):
+    command = ("card", "validator", tmp_path, "--host", "127.0.0.1", "--port", 7400, "--name")
+    run_command(*command, "north")
+    (tmp_path / "owner.key").unlink()
+    for name in ("north", "south"):
+        assert "put the key back" in run_command(*command, name, exit_code=2)
+    assert not (tmp_path / "owner.key").exists()

@@ -178,6 +178,10 @@ def test_members_change_while_solves_go_on(tmp_path):
         run_command("validator", "init", successor.config, "--owner-key", card.parent / "owner.key")
         successor.start()
         run_command("validator", "status", successor.config, "--wait", TIMEOUT_S)
+        assert "from validator 1" in run_command("read", "prices", bakery.config, "--validator", 1)
+        assert validators[1].stop() == 0
+        assert "from validator 1" in run_command("read", "prices", bakery.config, "--validator", 1)
+        validators[1].start()
         assert validators[3].stop() == 0
 
         apply_change(root, "leave", "--site", "cold-store", owners=(0, 2, 3))

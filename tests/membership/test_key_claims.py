@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.cli.member import _find_meter_number
 from gridquorum.protocol.access import get_own_keys
 from gridquorum.protocol.cases import MeterService
-from gridquorum.protocol.changes import FeederAddition, GridReplacement, KeyReplacement, SiteJoin
+from gridquorum.protocol.changes import FeederAddition, GridReplacement, KeyReplacement, SiteExit, SiteJoin
+from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.members import list_new_keys
 from gridquorum.protocol.outcome import Reason
 from tests.membership.changing_district import (
@@ -69,3 +71,35 @@ def test_change_cannot_take_the_key_of_a_meter_that_has_signed_with_it():
     district.install_meter("new")
     join = SiteJoin(create_site_card(3, meter=create_meter_card("new")))
     assert district.list_reasons(district.sign_approvals(join)) == [Reason.INVALID_CHANGE] * 3
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a reading proves who holds a meter's key, but not where it is installed"
+)
+def test_feeder_owner_cannot_veto_a_join_whose_meter_already_signs():
+    district = start_district()
+    exchange_meter(district, CHECK_METER, JOIN.card.meter.key)
+    district.install_meter(FOUNDER_COUNT)
+    assert district.list_reasons(district.sign_approvals(JOIN)) == []
+
+
+@pytest.mark.parametrize("serial", ["m0", "M1", "a\nHeight 9: site mill leaves", "=1+1", ""])
+def test_feeder_owner_cannot_give_its_meter_an_unsafe_or_taken_serial(serial):
+    district = start_district()
+    service = MeterService(
+        1, CHECK_METER, 0, replace(create_meter_card("check"), serial=serial), district.time_ms
+    )
+    assert district.list_reasons([district.sign_with(service, "feeder", 0)]) == [Reason.INVALID_CHANGE]
+    reasons = district.list_reasons([district.sign_with(service, "holder", owner) for owner in range(3)])
+    assert reasons == ([] if serial in ("m0", "M1") else [Reason.INVALID_CHANGE] * 3)
+
+
+def test_every_meter_with_a_repeated_serial_can_be_named():
+    district = start_district()
+    join = SiteJoin(create_site_card(3, meter=replace(create_meter_card(3), serial="m1")))
+    district.commit(district.sign_approvals(join))
+    with pytest.raises(InputError, match="'site-1' and 'site-3'; pass one of those as --holder"):
+        _find_meter_number(district.members, "m1", None)
+    district.commit(district.sign_approvals(SiteExit(1)))
+    numbers = [_find_meter_number(district.members, "m1", holder) for holder in (None, "site-1")]
+    assert numbers == [CHECK_METER + 1, 1]

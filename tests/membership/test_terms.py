@@ -17,18 +17,20 @@ from gridquorum.protocol.changes import (
     FeederAddition,
     FeederLimits,
     GridReplacement,
+    KeyReplacement,
     ParameterChange,
     SiteJoin,
     Upgrade,
 )
 from gridquorum.protocol.genesis import Bounds, FeederCard, sign_card
 from gridquorum.protocol.outcome import Reason, Trigger
-from gridquorum.protocol.payloads import BoundsChange
+from gridquorum.protocol.payloads import BoundsChange, FeederRestriction
 from gridquorum.protocol.rules import RULES_VERSION
-from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from tests.audit.ledgers import write_copy
 from tests.market.district import LIMIT_W, create_key
 from tests.membership.changing_district import DRAWN_WH, create_meter_card, create_site_card, start_district
+from tests.membership.test_changes import create_replacement, get_key
 
 ADDER = "metering.deviation_adder_micros_per_kwh"
 HIGHER_BOUNDS = (Bounds(2 * LIMIT_W, LIMIT_W), Bounds(LIMIT_W, LIMIT_W))
@@ -193,3 +195,28 @@ def test_upgrade_waits_for_its_start_and_precedes_a_due_solve():
     outcome = district.commit(elapsed_ms=INTERVAL_MS)
     assert (outcome.handover, outcome.open_solve, district.transition.is_checkpoint) == (upgrade, None, True)
     assert district.state.roster.committee.epoch == 1
+
+
+@pytest.mark.parametrize(
+    "change",
+    [create_replacement(1, owner="new"), KeyReplacement(get_key("holder", 1), get_key("holder", "new"))],
+)
+def test_approved_upgrade_outlasts_an_approver(change):
+    district = start_district()
+    upgrade = Upgrade(RULES_VERSION + 1, "next", district.time_ms + 5000)
+    district.commit(district.sign_approvals(upgrade))
+    district.commit(district.sign_approvals(change))
+    assert district.members.changes[-1].change == change
+    assert market.get_due_time_ms(district.state) == upgrade.start_ms
+    assert district.commit(elapsed_ms=5000).handover == upgrade
+
+
+def test_one_restriction_covers_eight_days():
+    district, bounds = start_district(), Bounds(60_000, 0)
+    district.commit(district.sign_approvals(FeederLimits(0, 0, (Bounds(900_000, 0), None), (bounds, None))))
+    first_interval = district.get_interval() + 1
+    for repeat_count, expected in ((8 * HORIZON - 1, [Reason.OUT_OF_BOUNDS]), (8 * HORIZON - 2, [])):
+        payload = FeederRestriction(0, district.height, 0, first_interval, (bounds,), repeat_count)
+        assert district.list_reasons([district.sign_with(payload, "feeder", 0)]) == expected
+    expected = dict.fromkeys(range(first_interval, first_interval + 8 * HORIZON - 1), bounds)
+    assert district.state.restrictions[0][0].bounds_by_interval == expected

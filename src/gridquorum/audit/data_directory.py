@@ -1,6 +1,8 @@
 """Audits one validator's data directory against what the auditor knows of the district."""
 
+from bisect import bisect_left
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from gridquorum.audit.findings import FaultError, Findings
@@ -28,6 +30,8 @@ def audit_data_directory(
         copy = LedgerCopy(directory, genesis.fingerprint)
     except FaultError as error:
         return AuditResult(genesis, Findings([error.fault]))
+    forks = (_find_fork(genesis, copy, Path(item.source)) for item in references if item.is_directory)
+    references = [*references, *filter(None, forks)]
     return audit_ledger(genesis, [copy], references, job_count, on_progress, (), from_height, earlier)
 
 
@@ -43,7 +47,28 @@ def load_reference(genesis: Genesis, path: Path) -> Reference:
         header = epochs.verify_proof(proof)
     except (FaultError, DecodeError, VerificationError) as error:
         raise InputError(f"{path}: {error}") from error
-    return Reference(str(path), header.context.height, header.digest)
+    return Reference(str(path), header.context.height, header.digest, path.is_dir())
+
+
+def _find_fork(genesis: Genesis, copy: LedgerCopy, directory: Path) -> Reference | None:
+    """Return the other directory's first finalized header that differs. All later ones then differ too."""
+    other = LedgerCopy(directory, genesis.fingerprint)
+
+    def is_different(height: int) -> bool:
+        # An old height may have been moved or not fetched yet.
+        with suppress(FaultError):
+            return copy.read_block(height).block.header != other.read_block(height).block.header
+        return False
+
+    heights = range(1, min(copy.height, other.height) + 1)
+    first_index, headers = bisect_left(heights, True, key=is_different), []
+    with suppress(FaultError, DecodeError, VerificationError):
+        for height in range(heights[first_index], other.height + 1) if first_index < len(heights) else ():
+            headers.append((stored := other.read_block(height)).block.header)
+            if stored.certificate is not None:
+                header = find_epochs(genesis, other).verify_proof(Proof(tuple(headers), stored.certificate))
+                return Reference(str(directory), header.context.height, header.digest)
+    return None
 
 
 def _read_highest_proof(copy: LedgerCopy, directory: Path) -> Proof:

@@ -41,6 +41,8 @@ class Reference(NamedTuple):
     source: str
     height: int
     header_digest: Digest | None = None
+    # Whether `source` is another data directory.
+    is_directory: bool = False
 
 
 @dataclass(frozen=True)
@@ -171,7 +173,7 @@ def _check_snapshot(
 def _check_end(
     copy: LedgerCopy, references: Sequence[Reference], monitor: Monitor, findings: Findings
 ) -> None:
-    for source, height, header_digest in sorted(references, key=lambda reference: reference.height):
+    for source, height, header_digest, _ in sorted(references, key=lambda reference: reference.height):
         if header_digest and 0 < height <= copy.height:  # noqa: SIM102
             if copy.read_block(height).block.header.digest != header_digest:
                 raise FaultError(FaultKind.INVALID, height, copy, f"{source} has another header")

@@ -36,6 +36,7 @@ def run_validator_card(
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.protocol.genesis import ValidatorCard, sign_card
 
+    _check_owner_key(directory, "validator", name)
     keys = [ensure_key_file(directory, role) for role in (KeyRole.OWNER, KeyRole.SIGNING, KeyRole.TLS)]
     owner, signing, tls = (key.public_key for key in keys)
     _write_card(directory, sign_card(ValidatorCard(name, owner, signing, tls, host, port), keys[0]))
@@ -85,6 +86,7 @@ def run_site_card(
     config_path = directory / "site.toml"
     if timezone is not None:
         load_timezone(config_path, timezone)
+    _check_owner_key(directory, "site", site.id)
     owner, bidding = ensure_key_file(directory, KeyRole.OWNER), ensure_key_file(directory, KeyRole.BIDDING)
     _write_card(directory, create_site_card(site, owner, bidding.public_key, meter))
     if timezone is not None:
@@ -100,6 +102,7 @@ def run_feeder_card(directory: Directory, name: Name, meter_card_path: MeterCard
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.protocol.genesis import FeederCard, sign_card
 
+    _check_owner_key(directory, "feeder", name)
     meter, owner = read_meter_card(meter_card_path), ensure_key_file(directory, KeyRole.OWNER)
     _write_card(directory, sign_card(FeederCard(name, owner.public_key, meter), owner))
 
@@ -113,6 +116,20 @@ def run_auditor_card(directory: Directory, name: Name) -> None:
     key = ensure_key_file(directory, KeyRole.AUDITOR)
     _write_card(directory, sign_card(AuditorCard(name, key.public_key), key))
     _write_config(directory / "auditor.toml", KeyRole.AUDITOR, "")
+
+
+def _check_owner_key(directory: Path, role: str, name: str) -> None:
+    """Owners keep that key elsewhere, and a new one would make their copy worthless."""
+    from gridquorum.config.cards import CARD_SUFFIX
+    from gridquorum.config.key_files import KeyRole
+
+    signs = (f"{name}.{role}{CARD_SUFFIX}", KeyRole.SIGNING.file_name, KeyRole.BIDDING.file_name)
+    path, names = directory / KeyRole.OWNER.file_name, {item.name for item in directory.glob("*")}
+    if path.name not in names and (found := names.intersection(signs)):
+        raise InputError(
+            f"{path}: no such file, although the directory has {min(found)}; "
+            "put the key back, or use an empty directory for a party with new keys"
+        )
 
 
 def _write_card(directory: Path, card: "Card") -> None:

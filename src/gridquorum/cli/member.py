@@ -1,7 +1,7 @@
 """`gridquorum member`: approve and list changes of membership."""
 
 from pathlib import Path
-from typing import Annotated, Final, Literal
+from typing import TYPE_CHECKING, Annotated, Final, Literal
 
 import typer
 
@@ -18,6 +18,9 @@ from gridquorum.cli.submission import submit_payload
 from gridquorum.cli.times import get_time_ms, parse_past_time_ms
 from gridquorum.protocol.errors import InputError
 
+if TYPE_CHECKING:
+    from gridquorum.protocol.members import Members
+
 _APPROVAL_CAUSES: Final = {
     "WRONG_KEY": "an approval needs a validator's owner key",
     "OUT_OF_BOUNDS": "the proposal has expired, or its expiry is too far ahead",
@@ -28,6 +31,7 @@ _SERVICE_CAUSES: Final = {
     "WRONG_KEY": "--key is not an owner's of the meter or of a validator, or the card's key was used before",
     "REPLAY": "another record for this meter has just taken effect",
     "OUT_OF_BOUNDS": "the rating exceeds the approved one, or --time is in the future",
+    "INVALID_CHANGE": "another meter has the card's serial, so only the validators' owners can install it",
 }
 
 app = typer.Typer(help="Change a running district's members, terms and release.", no_args_is_help=True)
@@ -98,25 +102,39 @@ def run_exchange_meter(
     card_path: Annotated[Path, typer.Option("--meter-card", help="The new meter's; its own to rebase it.")],
     timestamp: Annotated[str, typer.Option("--time", help="Of the exchange: ISO 8601 with an offset.")],
     key_path: Annotated[Path, typer.Option("--key", help="A site's, feeder's or validator's owner key.")],
+    holder: Annotated[
+        str | None, typer.Option(help="The meter's site or feeder, if several meters have the serial.")
+    ] = None,
     fingerprint: Fingerprint = None,
 ) -> None:
     """Sign a meter's exchange. The site's and the feeder's owner, or a quorum, must sign equal records."""
     from gridquorum.config.cards import read_meter_card
-    from gridquorum.config.validation import suggest_name
     from gridquorum.protocol.cases import MeterService
 
     card, time_ms = read_meter_card(card_path), parse_past_time_ms(timestamp)
     credentials = load_credentials(district_path, fingerprint, key_path)
     members = read_members(district_path, credentials)
-    meters = members.list_meters()
-    numbers = [n for n in range(len(meters)) if meters[members.get_meter_index(n)].serial == serial]
-    if len(numbers) != 1:
-        hint = "" if numbers else suggest_name(serial, (meter.serial for meter in meters))
-        raise InputError(f"--serial {serial!r} names {len(numbers)} installed meters; expected 1{hint}")
-    if card.serial != serial and any(meter.serial.casefold() == card.serial.casefold() for meter in meters):
-        raise InputError(f"{card_path}: a meter with serial {card.serial!r} is installed already")
-    service_count = members.service_counts.get(numbers[0], 0)
+    number = _find_meter_number(members, serial, holder)
+    service_count = members.service_counts.get(number, 0)
     # The clock orders one owner's records, so that the latest counts.
-    service = MeterService(get_time_ms(), numbers[0], service_count, card, time_ms)
+    service = MeterService(get_time_ms(), number, service_count, card, time_ms)
     header = submit_payload(district_path, credentials, service, _SERVICE_CAUSES).header
     typer.echo(f"The record is saved at height {header.context.height}; `member list` shows applied changes")
+
+
+def _find_meter_number(members: "Members", serial: str, holder: str | None) -> int:
+    """A site that has left may have passed its meter on, so it counts only if no other has the serial."""
+    from gridquorum.config.validation import suggest_name
+
+    meters = members.list_meters()
+    holders = [*(card.site_id for card in members.sites), *(card.feeder for card in members.feeders)]
+    number_by_index = {members.get_meter_index(number): number for number in range(len(meters))}
+    indexes = [i for i in number_by_index if meters[i].serial == serial and holder in (None, holders[i])]
+    indexes = [index for index in indexes if index not in members.final_intervals] or indexes
+    if not indexes:
+        hint = f" of {holder!r}" if holder else suggest_name(serial, (meter.serial for meter in meters))
+        raise InputError(f"--serial {serial!r} names no installed meter{hint}")
+    if len(indexes) > 1:
+        names = " and ".join(repr(holders[index]) for index in indexes)
+        raise InputError(f"--serial {serial!r} names the meters of {names}; pass one of those as --holder")
+    return number_by_index[indexes[0]]

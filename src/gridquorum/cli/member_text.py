@@ -34,7 +34,7 @@ def describe_card(card: Card) -> str:
         parts.append(_describe_bounds(card.bounds))
     if meter := get_meter(card):
         if isinstance(card, SiteCard | FeederCard):
-            parts.append(f"meter {meter.serial} with key {format_fingerprint(meter.key)}")
+            parts.append(f"meter {_escape_text(meter.serial)} with key {format_fingerprint(meter.key)}")
         ratings = zip(MARKETS, meter.rating_w, strict=True)
         parts.append("rated " + " and ".join(f"{w / 1000:.0f} kW of {market}" for market, w in ratings))
     return f"{get_card_role(card)} {get_card_name(card)}: {', '.join(parts)}"
@@ -90,7 +90,8 @@ def describe_change(members: Members, change: Change) -> str:
         case ConnectionIncrease():
             return f"raise the connection limits of {describe_card(change.card)}"
         case MeterExchange():
-            return f"meter {change.card.serial} with key {format_fingerprint(change.card.key)} is installed"
+            serial = _escape_text(change.card.serial)
+            return f"meter {serial} with key {format_fingerprint(change.card.key)} is installed"
 
 
 def _describe_limits(limits: FeederLimits) -> str:
@@ -122,3 +123,8 @@ def describe_members(members: Members) -> list[str]:
     return lines + [
         f"Height {applied.height}: {describe_change(members, applied.change)}" for applied in members.changes
     ]
+
+
+def _escape_text(text: str) -> str:
+    """Earlier rules accepted any serial in an exchange."""
+    return text if text.isprintable() else repr(text)

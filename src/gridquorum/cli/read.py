@@ -62,7 +62,8 @@ def run_read(
 
     async def read_subject() -> "Verified[Any]":
         try:
-            await reader.read_members(None, validator)
+            # From any validator, since the answer brings the handovers that lead to a successor.
+            await reader.read_members()
             read_table = reader.read_schedule_summary if subject == "prices" else reader.read_schedule
             result = await methods.get(subject, read_table)(height, validator)
         except ValueError as error:

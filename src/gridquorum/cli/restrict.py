@@ -33,11 +33,7 @@ def run_restrict(
     """Set a feeder's limits for each interval that overlaps a period, and so open a solve."""
     from gridquorum.config.times import format_time
     from gridquorum.protocol.genesis import Bounds
-    from gridquorum.protocol.payloads import (
-        MAX_RESTRICTION_LEAD_COUNT,
-        MAX_RESTRICTION_LENGTH,
-        FeederRestriction,
-    )
+    from gridquorum.protocol.payloads import MAX_RESTRICTION_LEAD_COUNT, FeederRestriction
     from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKETS, MAX_POWER_W
 
     if is_lifted == (limits_kw is not None):
@@ -63,10 +59,9 @@ def run_restrict(
             f"--limits-kw is below the firm limits of feeder {name!r}, "
             f"{firm_bounds.max_draw_w / 1000:g} and {firm_bounds.max_supply_w / 1000:g} kW"
         )
-    for interval in range(first_interval, end_interval, MAX_RESTRICTION_LENGTH):
-        count = min(end_interval - interval, MAX_RESTRICTION_LENGTH)
-        # The clock orders one owner's entries, so that the latest counts.
-        payload = FeederRestriction(feeder, get_time_ms(), market, interval, (bounds,) * count)
-        header = submit_payload(district_path, credentials, payload, _CAUSE_BY_REASON).header
-        period = " to ".join(format_time(item * INTERVAL_MS) for item in (interval, interval + count))
-        typer.echo(f"The limits from {period} are saved at height {header.context.height}")
+    # The clock orders one owner's entries, so that the latest counts.
+    repeat_count = end_interval - first_interval - 1
+    payload = FeederRestriction(feeder, get_time_ms(), market, first_interval, (bounds,), repeat_count)
+    header = submit_payload(district_path, credentials, payload, _CAUSE_BY_REASON).header
+    period = " to ".join(format_time(item * INTERVAL_MS) for item in (first_interval, end_interval))
+    typer.echo(f"The limits from {period} are saved at height {header.context.height}")

@@ -86,8 +86,12 @@ class Reader(VerifyingReader):
         genesis, session = self._verifier.genesis, self._sessions[validator]
         async with asyncio.timeout(self._timeout_s):
             async with session.connect_lock:
+                card = self._verifier.committee.cards[validator]
+                # A replaced validator may still run.
+                if session.connection is not None and session.connection.remote_key != card.tls_key:
+                    session.close()
+                    session = self._sessions[validator] = ReadSession()
                 if session.connection is None:
-                    card = self._verifier.committee.cards[validator]
                     await connect(card, self._key, genesis.fingerprint, READ_LIMITS, session)
             answer = await session.request(create_request, max_answer_bytes)
         if not isinstance(answer, answer_type):

@@ -5,10 +5,10 @@ import re
 from typing import Final
 
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.identifiers import is_identifier_safe
 
 DEMAND_RESPONSE_SITE_ID: Final = "demand-response"
 MAX_IDENTIFIER_LENGTH: Final = 128
-_UNSAFE_IDENTIFIER: Final = re.compile(r"^[=+\-@.\s]|\s$|[/\\\x00-\x1f\x7f-\x9f]")
 # With a numeric last label it is a mistyped address, and resolvers read 10.0.5 as 10.0.0.5.
 _HOST_NAME: Final = re.compile(r"([\w-]{1,63}\.)*(?!\d+\.?\Z)[\w-]{1,63}\.?", re.ASCII)
 
@@ -23,7 +23,7 @@ def is_host_valid(host: str) -> bool:
 def check_identifier(location: str, key: str, identifier: str) -> None:
     if not 0 < len(identifier) <= MAX_IDENTIFIER_LENGTH:
         raise InputError(f"{location}: `{key}` must have 1 to {MAX_IDENTIFIER_LENGTH} characters")
-    if _UNSAFE_IDENTIFIER.search(identifier):
+    if not is_identifier_safe(identifier):
         raise InputError(
             f"{location}: `{key}` must not begin with one of = + - @ . or a space, end with a space, "
             "or contain a slash or a control character"

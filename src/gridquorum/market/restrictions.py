@@ -43,7 +43,7 @@ def apply_restriction(
         return restrictions, Reason.OUT_OF_BOUNDS
     if debt_end_ms > time_ms + MAX_BURST_COUNT * RATE_PERIOD_MS:
         return restrictions, Reason.RATE_LIMITED
-    merged = last.bounds_by_interval | dict(enumerate(payload.bounds, payload.first_interval))
+    merged = last.bounds_by_interval | dict(enumerate(payload.list_bounds(), payload.first_interval))
     restriction = Restriction(debt_end_ms, {key: bounds for key, bounds in merged.items() if key >= interval})
     return tuple(
         restrictions[market] | ({payload.feeder: restriction} if market == payload.market else {})
@@ -56,6 +56,6 @@ def _is_permitted(members: Members, payload: FeederRestriction, interval: int) -
     firm_bounds = revisions[-1].firm_bounds[payload.market] if revisions else None
     return (
         firm_bounds is not None
-        and payload.first_interval + len(payload.bounds) <= interval + MAX_RESTRICTION_LEAD_COUNT
+        and payload.first_interval + len(payload.list_bounds()) <= interval + MAX_RESTRICTION_LEAD_COUNT
         and all(bounds.covers(firm_bounds) for bounds in payload.bounds)
     )

@@ -93,6 +93,11 @@ class FeederRestriction(Record, frozen=True, tag=8):
     first_interval: Counter
     # At least the feeder's firm limits. The approved limits apply where they are lower.
     bounds: Annotated[tuple[Bounds, ...], Meta(max_length=MAX_RESTRICTION_LENGTH)]
+    # For how many further intervals the last bounds hold.
+    repeat_count: Annotated[int, Meta(ge=0, le=MAX_RESTRICTION_LEAD_COUNT)] = 0
+
+    def list_bounds(self) -> tuple[Bounds, ...]:
+        return self.bounds + self.bounds[-1:] * self.repeat_count
 
 
 class ProposalApproval(Record, frozen=True, tag=24):

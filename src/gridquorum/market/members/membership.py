@@ -42,7 +42,11 @@ def apply_changes(state: State, block: BlockInput, findings: Findings) -> State:
     if not state.accounts.proposals:
         return state
     remaining = {}
-    for digest, item in state.accounts.proposals.items():
+    proposals = {
+        digest: replace(item, has_had_quorum=_is_approved(state, item))
+        for digest, item in state.accounts.proposals.items()
+    }
+    for digest, item in proposals.items():
         change = item.proposal.change
         # A block ends one epoch at most.
         if findings.handover or not _is_approved(state, item) or block.time_ms < _get_start_ms(change):
@@ -66,7 +70,7 @@ def list_change_times_ms(state: State) -> list[int]:
 
 
 def _is_approved(state: State, item: OpenProposal) -> bool:
-    return is_quorum(state.roster.topology, item.supporters)
+    return item.has_had_quorum or is_quorum(state.roster.topology, item.supporters)
 
 
 def _is_valid(state: State, change: ProposedChange) -> bool:

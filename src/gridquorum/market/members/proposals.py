@@ -3,6 +3,8 @@
 from collections.abc import Collection
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridquorum.market.members.topology import Topology
 from gridquorum.protocol.change_rules import find_change_error
 from gridquorum.protocol.changes import Proposal
@@ -18,6 +20,8 @@ MAX_OPEN_APPROVALS_PER_OWNER: Final = 64
 class OpenProposal(Record, frozen=True):
     proposal: Proposal
     supporters: tuple[PublicKey, ...]
+    # A quorum is final, although owners may be replaced before the change is due.
+    has_had_quorum: bool = False
 
 
 OpenProposals = dict[Digest, OpenProposal]
@@ -35,11 +39,11 @@ def approve_proposal(
         return Reason.WRONG_KEY
     if not time_ms < proposal.expiry_ms <= time_ms + MAX_PROPOSAL_DAYS * DAY_MS:
         return Reason.OUT_OF_BOUNDS
-    supporters = proposals[proposal.digest].supporters if proposal.digest in proposals else ()
-    if signer in supporters:
+    pending = proposals.get(proposal.digest, OpenProposal(proposal, ()))
+    if signer in pending.supporters:
         return Reason.DUPLICATE
     if sum(signer in item.supporters for item in proposals.values()) >= MAX_OPEN_APPROVALS_PER_OWNER:
         return Reason.RATE_LIMITED
     if find_change_error(topology.members, proposal.change, unproven_keys) is not None:
         return Reason.INVALID_CHANGE
-    return {**proposals, proposal.digest: OpenProposal(proposal, (*supporters, signer))}
+    return {**proposals, proposal.digest: replace(pending, supporters=(*pending.supporters, signer))}

@@ -24,6 +24,7 @@ from gridquorum.protocol.changes import Proposal
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
+from gridquorum.protocol.identifiers import is_identifier_safe
 from gridquorum.protocol.outcome import Reason, Rejection
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, ProposalApproval, Reading
 from gridquorum.protocol.payments import PaymentBatch, Tariff
@@ -184,6 +185,13 @@ def _apply_service(
         or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS
     ):
         return Reason.OUT_OF_BOUNDS
+    serial = service.card.serial
+    if serial != meter.card.serial:
+        serials = (other.card.serial.casefold() for other in accounts.metering.meters)
+        # A quorum may repeat a serial, so that nobody can block an exchange by taking it first.
+        is_taken = signer not in topology.validator_owner_keys and serial.casefold() in serials
+        if is_taken or not is_identifier_safe(serial):
+            return Reason.INVALID_CHANGE
     approvals = case_rules.add_approval(accounts.services.get(number, {}), signer, service)
     supporters = case_rules.list_supporters(approvals, signer)
     is_agreed = owners <= supporters and meter.service_count < MAX_OWNER_SERVICE_COUNT
