@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from gridquorum.network.compression import MAX_CONTENT_SIZE, Compressor
 from gridquorum.network.deltas import MAX_SEGMENT_COUNT, DeltaCompressor, Segment
-from gridquorum.network.framing import FrameDecoder, FrameEncoder
+from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
 from gridquorum.protocol.blocks import Batch
 from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.errors import DecodeError
@@ -110,8 +110,9 @@ def test_sender_cannot_grow_the_history_of_deltas_without_bound():
         (wrap_chunk(zstandard.compress(bytes(2000))), {"max_size": 1000}, "expands to 2000"),
         (wrap_chunk(zstandard.compress(b"x")), {"accepts_compression": False}, "accepts_compression"),
         (struct.pack(">I", 1 | 1 << 31) + b"x", {}, "no chunk header"),
+        (2 * FILLER, {}, "no chunk header"),
     ],
-    ids=["size", "window", "many streams", "frame size", "not accepted", "truncated"],
+    ids=["size", "window", "many streams", "frame size", "not accepted", "truncated", "two fillers"],
 )
 def test_invalid_compressed_frame_is_refused(data, options, expected_message):
     with pytest.raises(DecodeError, match=expected_message):

@@ -12,9 +12,9 @@ from typing import Final, cast
 
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.network.compression import StreamCompressor
-from gridquorum.network.framing import FrameDecoder, FrameEncoder
+from gridquorum.network.framing import FILLER, FrameDecoder, FrameEncoder
 from gridquorum.network.interfaces import ConnectionLimits, Handler, Traffic
-from gridquorum.network.tcp import configure_socket
+from gridquorum.network.tcp import LossMonitor, configure_socket
 from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import DecodeError
 
@@ -54,6 +54,7 @@ class TlsConnection(asyncio.Protocol):
     """
 
     _transport: asyncio.Transport
+    _loss_monitor: LossMonitor
 
     def __init__(self, context: ssl.SSLContext, is_server: bool, handshake: Handler) -> None:
         self.remote_key: PublicKey = b""
@@ -137,6 +138,10 @@ class TlsConnection(asyncio.Protocol):
                 transport.writelines(
                     [self._encrypt(view[offset : offset + _SEND_CHUNK_SIZE]) for offset in offsets]
                 )
+            # Only a timeout repairs the loss of a last segment. A later one makes the receiver report it.
+            is_sent = not (transport.get_write_buffer_size() or transport.is_closing())
+            if is_sent and self.remote_key and self._loss_monitor.is_lossy(time.monotonic()):
+                transport.write(self._encrypt(FILLER))
         except ssl.SSLError as error:
             # The session's state depends on what the remote end has sent.
             self.close(f"the TLS session refuses to send: {error}")
@@ -152,6 +157,7 @@ class TlsConnection(asyncio.Protocol):
         # Above the high-water mark uvloop writes at once, not at the end of the loop's iteration.
         self._transport.set_write_buffer_limits(high=0)
         configure_socket(transport.get_extra_info("socket"), HANDSHAKE_LIMITS.keepalive_s)
+        self._loss_monitor = LossMonitor(transport.get_extra_info("socket"))
         self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close, "the handshake timed out")
         self.data_received(b"")
 

@@ -2,6 +2,7 @@
 
 A frame is its 4-byte size and its bytes. If the size has the top bit set, those bytes are flags for the start
 of a stream and for deltas, a chunk's size, that compressed chunk, and the rest of the frame as it is.
+One filler, which is that bit alone, may precede a frame.
 """
 
 from struct import Struct
@@ -16,6 +17,7 @@ _CHUNK_HEADER: Final = Struct(">BI")
 _START_FLAG: Final = 1
 _DELTA_FLAG: Final = 2
 _COMPRESSED_FLAG: Final = 1 << 31
+FILLER: Final = _SIZE.pack(_COMPRESSED_FLAG)
 
 
 class FrameEncoder:
@@ -42,6 +44,8 @@ class FrameDecoder:
     def take_frame(self, max_size: int, accepts_compression: bool) -> bytes | None:
         """Remove the first frame from `buffer`, if it is complete. Raises DecodeError."""
         buffer = self.buffer
+        if buffer.startswith(FILLER):
+            del buffer[: len(FILLER)]
         if len(buffer) < _SIZE.size:
             return None
         is_compressed, size = divmod(_SIZE.unpack_from(buffer)[0], _COMPRESSED_FLAG)

@@ -1,0 +1,35 @@
+# 200 rounds time out with ten validators paused and 2% loss
+
+**Found by** the project's own records; see [slow-validators.md](slow-validators.md). It is mitigated, and still open.
+
+**How it showed.** With a 20 ms round trip, 2% loss and ten validators paused, 204 forced rounds took the whole 60 s. Healthy, 200 took 40 s.
+
+**Cause.** Each of the 21 validators needs the batch and both votes of every other, so a phase waits for the slowest of 420 links. One of them nearly always loses a segment. That segment is its write's last, so only a timeout repairs it.
+
+**What was tried.** A model sent only those messages, over real TCP through a TUN device that delays and drops packets. The machine was overloaded, so all times were stretched fivefold, and are scaled back here. Each is one run of 50 rounds.
+
+| Transport | ms per round |
+| --- | --- |
+| Without loss | 69 |
+| As it was | 258 |
+| A floor of 8 ms for the timeout, which does not back off | 225 |
+| Each certificate forwarded to three peers | 207 |
+| **A filler segment after each write** | 204 |
+| Fillers, and timeouts that do not back off | 200 |
+| Fillers and forwarded certificates | 176 |
+| Each message between validators on two connections | 155 |
+
+**Change.** A connection that the kernel's counters show to be distant and lossy sends a filler after each write (`LossMonitor` in `network/tcp.py`). The receiver's acknowledgement of the filler reveals a loss after one round trip. Other connections send none.
+
+Real processes ran through the same device in real time: 31 validators, 62 sites and about 62 rounds, with and without fillers side by side, twice, at a load of about 60 on 32 cores. Seconds:
+
+| | Without fillers | With them |
+| --- | --- | --- |
+| Two solves with ten validators paused | 27.8, 31.2; 25.2, 30.2 | 23.4, 24.9; 19.6, 26.2 |
+| The healthy cold solve before them | 28.7; 44.0 | 32.5; 51.2 |
+
+**Cost.** On lossy links a validator used 8 to 15% more CPU time. On that overloaded machine the healthy solve was slower by as much.
+
+**Why it stays open.** No run has shown 200 rounds of 400 sites within 60 s on such links: one shared machine is too slow for that. A sixth off the 294 ms that were measured on separate machines would give 50 s, which is an estimate. The run that took 57.6 s at 20 Mbit/s under mixed faults had no loss, and gains nothing. Forwarded certificates and a second connection are the next steps.
+
+**Tests.** `test_each_write_on_a_lossy_link_has_a_second_segment` in `tests/network/test_connections.py`. `tests/simulator/test_lossy_links.py` is expected to fail; its model of loss has no fillers.
