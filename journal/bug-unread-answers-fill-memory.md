@@ -6,7 +6,7 @@
 
 **Cause.** Only each connection had a limit, of 16 MiB. A paused connection also kept up to 256 kB of received frames, with no total either.
 
-**Fix.** The unsent and the undelivered bytes of all client connections count against one limit of 48 MiB and two full blocks (`network/buffer_limit.py`). Beyond it, the connections with the oldest backlog are closed. Closing the largest was rejected: that is an honest auditor once enough keys hold a little each.
+**Fix.** The unsent and the undelivered bytes of all client connections count against one limit of 48 MiB and two full blocks (`network/buffer_limit.py`). Beyond it, the connections with the oldest backlog are closed. Closing the largest was rejected: that is an honest auditor once enough keys hold a little each. The peers' connections had no total either, and now share one of three times the largest frame.
 
 **Cost.** Under such an attack, a client on a slow link can lose its connection in the middle of a large answer.
 

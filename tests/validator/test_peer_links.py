@@ -54,6 +54,15 @@ async def test_peer_cannot_escape_its_pause_by_reconnecting(process, monkeypatch
     assert len(frames) <= 1 + (time.monotonic() - start_s) / (2 * cost_s)
 
 
+def test_peers_that_read_slowly_share_one_limit_on_their_buffers(process):
+    max_size, links = process.node.limits.max_peer_frame_bytes, process.peer_links
+    connections = [Mock(get_buffered_size=lambda: max_size) for _ in range(10)]
+    for peer, connection in enumerate(connections):
+        links.connections[peer] = connection
+        links.send_frame(peer, b"")
+    assert 0 < sum(not connection.close.called for connection in connections) <= 3
+
+
 def test_error_while_a_response_changes_the_chain_is_fatal(process):
     process.node.catch_up.receive = Mock(side_effect=IndexError)
     with pytest.raises(RuntimeError, match="SyncResponse of validator 1"):

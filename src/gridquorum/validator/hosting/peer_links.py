@@ -8,6 +8,7 @@ from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection
+from gridquorum.network.buffer_limit import BufferLimit
 from gridquorum.network.connection import INPUT_ERRORS
 from gridquorum.network.deltas import DeltaCompressor
 from gridquorum.protocol.encoding import PublicKey, encode, get_decoder
@@ -31,6 +32,8 @@ PEER_FRAMES_PER_SECOND: Final = 1000
 MAX_UNREQUESTED_FRAME_BYTES: Final = 2 << 20
 # A peer's requests are ignored while this much is waiting to be sent to it.
 MAX_BACKLOG_BYTES: Final = 2 << 20
+# The buffers of all peers' connections together hold this many of the largest frame.
+MAX_BUFFERED_FRAME_COUNT: Final = 3
 VOTE_CPU_S: Final = 100e-6
 # A peer that is paused for longer gets no new connection, whose greeting would cost more time.
 MAX_ADMITTED_PAUSE_S: Final = 1.0
@@ -71,6 +74,7 @@ class PeerLinks:
         self._receive = receive
         self._dialers: dict[int, network.Dialer] = {}
         self._compressor = DeltaCompressor(split_batch_prefix)
+        self._buffer_limit = BufferLimit()
         self._owed_response_counts: Counter[int] = Counter()
         cpu_share, site_count = ALL_PEERS_CPU_SHARE / committee.size, len(node.roster.sites) // committee.size
         self._throttles = [Throttle(cpu_share, site_count) for _ in committee.cards]
@@ -117,6 +121,7 @@ class PeerLinks:
         if connection := self.connections.get(peer):
             connection.max_send_buffer_size = self._node.limits.max_peer_frame_bytes
             connection.send(frame, self._compressor, messages.get_batch_end(frame))
+            self._buffer_limit.track(connection, MAX_BUFFERED_FRAME_COUNT * connection.max_send_buffer_size)
 
     def deliver_frame(self, peer: int, frame: bytes) -> None:
         message = _decode_message(frame)
@@ -156,6 +161,7 @@ class PeerLinks:
         throttle.charge(connection, b"", HANDSHAKE_CPU_S + measure_cpu_s(self._node) - start_cpu_s)
 
     def remove_connection(self, peer: int, connection: Connection) -> None:
+        self._buffer_limit.remove(connection)
         if self.connections.get(peer) is connection:
             del self.connections[peer]
             self._node.disconnect_peer(peer)
