@@ -41,6 +41,8 @@ class EvidenceSpammer(Adversary):
 class Padder(EvidenceSpammer):
     """Pads each block half as much again as the one before, so that none exceeds an adaptive timeout."""
 
+    first_padding_count = 40
+
     def create_node(self):
         super().create_node()
         dissemination = self.node.dissemination
@@ -48,7 +50,7 @@ class Padder(EvidenceSpammer):
 
         def select_with_padding():
             if (height := self.node.chain.height) not in paddings:
-                count = min(int(40 * 1.5**height), MAX_PADDING_ENTRY_COUNT)
+                count = min(int(self.first_padding_count * 1.5**height), MAX_PADDING_ENTRY_COUNT)
                 paddings[height] = [
                     dissemination._add(self.create_evidence_batch(40), None, True, {}, 0)
                     for _ in range(count // 40)
@@ -56,6 +58,10 @@ class Padder(EvidenceSpammer):
             return [item for item in select_batches() if item.source is not None] + paddings[height]
 
         dissemination.select_batches = select_with_padding
+
+
+class SuddenPadder(Padder):
+    first_padding_count = MAX_PADDING_ENTRY_COUNT
 
 
 class ForgingPadder(Padder):
@@ -86,6 +92,12 @@ def test_leader_cannot_raise_its_timeout_by_padding_its_blocks(create_cluster):
     cluster = run_solve(create_cluster, {0: [Padder]})
     assert {host.node.simplex.term for host in cluster.honest_hosts} == {1}
     assert all(host.max_evidence_count < MAX_PADDING_ENTRY_COUNT / 2 for host in cluster.honest_hosts)
+
+
+def test_block_that_would_stall_the_followers_is_never_executed(create_cluster):
+    cluster = run_solve(create_cluster, {0: [SuddenPadder]})
+    assert {host.node.simplex.term for host in cluster.honest_hosts} == {1}
+    assert all(EVIDENCE_MS * host.max_evidence_count < 150 for host in cluster.honest_hosts)
 
 
 def test_forged_entries_other_than_bids_are_never_executed(create_cluster):

@@ -13,7 +13,7 @@ from gridquorum.protocol.units import DAY_MS
 from gridquorum.protocol.votes import Committee
 from gridquorum.validator.batches.pool import BatchPool, PooledBatch
 from gridquorum.validator.batches.relay import Relay
-from gridquorum.validator.limits import TICK_MS, Limits
+from gridquorum.validator.limits import TICK_MS, Limits, compute_charged_batch_size
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
 from tests.market.district import District, create_key
@@ -44,7 +44,7 @@ class RelayDriver:
         timer = Timer(SimpleNamespace(get_monotonic_ms=lambda: self.now_ms, get_time_ms=lambda: 0))
         if relayed := self.relay.take_batch(None, timer, self.now_ms / TICK_MS):
             self.batches.append(batch := relayed.batch)
-            self.pool.add(PooledBatch(batch, 0, batch.size, True, {}, 0))
+            self.pool.add(PooledBatch(batch, 0, compute_charged_batch_size(batch), True, {}, 0))
 
     def finalize_block(self, **options):
         """Return the block's entries."""

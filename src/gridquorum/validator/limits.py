@@ -25,6 +25,8 @@ _BID_BYTES: Final = 1024
 _COSTLY_PAYLOAD_TYPES: Final = (VoteEvidence, Proposal)
 _COSTLY_KINDS: Final = tuple(item.__struct_config__.tag for item in _COSTLY_PAYLOAD_TYPES)
 _COSTLY_ENTRY_WEIGHT: Final = 16
+# In pools and blocks a unit of weight counts as at least this, so their sizes also bound the execution time.
+_MIN_BYTES_PER_WEIGHT: Final = 512
 
 
 def get_entry_weight(entry: Entry) -> int:
@@ -34,6 +36,15 @@ def get_entry_weight(entry: Entry) -> int:
 def _sum_entry_weights(batch: Batch) -> int:
     kinds = batch.table.rows[:, KIND].tolist()
     return len(kinds) + (_COSTLY_ENTRY_WEIGHT - 1) * sum(map(kinds.count, _COSTLY_KINDS))
+
+
+def compute_charged_size(size: int, weight: int) -> int:
+    """Return what a batch with this `size` and `weight` takes of a pool's quota and of a block."""
+    return max(size, _MIN_BYTES_PER_WEIGHT * weight)
+
+
+def compute_charged_batch_size(batch: Batch) -> int:
+    return compute_charged_size(batch.size, _sum_entry_weights(batch))
 
 
 def compute_max_peer_frame_bytes(site_count: int) -> int:

@@ -33,7 +33,7 @@ from gridquorum.validator.batches.pool import (
 from gridquorum.validator.batches.relay import RelayedBatch
 from gridquorum.validator.batches.selection import fill_block
 from gridquorum.validator.effects import Outbox
-from gridquorum.validator.limits import Limits
+from gridquorum.validator.limits import Limits, compute_charged_batch_size
 from gridquorum.validator.messages import Acknowledgement, BatchMessage, BatchRequest, Omission
 from gridquorum.validator.peers import list_peers
 from gridquorum.validator.timer import Timer
@@ -342,7 +342,7 @@ class Dissemination:
         bidders: dict[RoundId, set[int]],
         now_ms: float,
     ) -> PooledBatch:
-        pooled = PooledBatch(batch, source, batch.size, is_authentic, bidders, now_ms)
+        pooled = PooledBatch(batch, source, compute_charged_batch_size(batch), is_authentic, bidders, now_ms)
         if not self.pool.unacknowledged:
             self._acknowledgement_deadline_ms = now_ms + ACKNOWLEDGEMENT_DELAY_MS
         self.pool.add(pooled)

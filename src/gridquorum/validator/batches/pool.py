@@ -24,6 +24,7 @@ class PooledBatch:
     batch: Batch
     # The relay whose quota this batch uses. None for a fetched one: those share the quota of a whole block.
     source: int | None
+    # As `compute_charged_size` counts it.
     size: int
     is_authentic: bool
     bidders: dict[RoundId, set[int]]
