@@ -1,6 +1,7 @@
 """A live site under bursts of inputs, slow disks, edited device files and missed schedules."""
 
 import asyncio
+import dataclasses
 import json
 import os
 import threading
@@ -16,12 +17,14 @@ from gridquorum.client import ReadError, VerifiedRow
 from gridquorum.local_io.config import HttpConfig
 from gridquorum.local_io.http import serve_application
 from gridquorum.protocol.errors import InputError, ServiceError
+from gridquorum.protocol.keys import SigningKey
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.live import inbox as inbox_module
 from gridquorum.site.live import ledger_reads
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.messages import InputKind
+from gridquorum.site.live.service import initialize_site
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeLedger, create_genesis
 from tests.deployment import founders
 from tests.deployment.founders import create_forecast, format_time
@@ -218,6 +221,38 @@ def test_agent_starts_within_its_card_while_a_higher_limit_awaits_approval(setup
         _load_setup(setup.config_path)
 
 
+@pytest.mark.parametrize(("cell", "expected_kw"), [("0.5", 120), ("9999", 60), ("n/a", 60)])
+def test_first_forecast_applies_to_the_current_interval_if_its_value_is_valid(setup, cell, expected_kw):
+    def check(site):
+        data = create_forecast(START, 0.25).replace(b"0.25", cell.encode(), 1)
+        site.accept_input(InputKind.FORECAST, "test", data)
+        assert get_current(site, "lights") == ("local", {"power_kw": expected_kw})
+
+    run_with_site(setup, check)
+
+
+def test_small_changes_of_the_forecast_add_up_to_a_solve(setup):
+    def check(site):
+        send_forecast(site)
+        site._controller.freeze_inputs()
+        for value, needs_solve in ((0.52, False), (0.54, True)):
+            send_forecast(site, value)
+            assert site._controller.record.needs_solve == needs_solve
+
+    run_with_site(setup, check)
+
+
+def test_init_with_a_new_bidding_key_keeps_the_inputs(setup):
+    run_with_site(setup, lambda site: (send_forecast(site), send(site, "override", **OVERRIDE)))
+    key = SigningKey(bytes(32))
+    setup.members.site_signers[setup.index].add(key.public_key)
+    initialize_site(new_setup := dataclasses.replace(setup, key=key))
+    assert run_with_site(setup, lambda site: get_current(site, "freezer")[0]) == "override"
+    for other in (new_setup, dataclasses.replace(setup, index=1 - setup.index, key=SigningKey(b"1" * 32))):
+        with pytest.raises(InputError, match="already initialized"):
+            initialize_site(other)
+
+
 def test_site_that_stays_held_is_not_healthy(setup, monkeypatch):
     def check(site):
         send_forecast(site)
@@ -247,7 +282,7 @@ async def test_tls_key_that_others_can_read_is_refused(tmp_path):
 
 
 class FakeReader:
-    """It has the rows of `publish_row`, and a roster of 100 sites once that is read."""
+    """It has the rows of `publish_row`."""
 
     def __init__(self):
         self.rows, self.is_reachable = [], True
@@ -258,15 +293,12 @@ class FakeReader:
         header, row = [item for item in self.rows if item[0].outcome.schedule.height <= height][-1]
         return SimpleNamespace(value=(None, row), proof=SimpleNamespace(header=header))
 
-    async def read_members(self):
-        self.members = SimpleNamespace(sites=range(100), is_outdated=lambda _: False)
-
     def close(self):
         pass
 
 
 @run_in_loop
-async def test_agent_reads_the_schedule_that_it_has_missed_and_the_grown_roster(monkeypatch):
+async def test_agent_reads_the_schedule_that_it_has_missed(monkeypatch):
     ledger, reader, changed = FakeLedger(create_genesis([1] * 4)), FakeReader(), asyncio.Event()
     core = create_core(ledger)
     for offset in (0, 0, 1, 1):
@@ -277,13 +309,12 @@ async def test_agent_reads_the_schedule_that_it_has_missed_and_the_grown_roster(
         core.adopt_row(*reader.rows[index])
     monkeypatch.setattr(ledger_reads, "Reader", lambda *_: reader)
     monkeypatch.setattr(ledger_reads, "RETRY_DELAY_S", 0.01)
-    reads = ledger_reads.LedgerReads(SimpleNamespace(sites=range(98), is_outdated=lambda _: True), 0)
-    agent = SimpleNamespace(core=core, client=SimpleNamespace(verifier=None, header=reader.rows[3][0]))
+    reads = ledger_reads.LedgerReads(None, 0)
+    agent = SimpleNamespace(core=core, client=SimpleNamespace(verifier=None))
     reader.is_reachable = False
     changed.set()
     with closing(SimpleNamespace(close=asyncio.create_task(reads.run(agent, changed)).cancel)):
         await wait_until(lambda: reads.problems)
-        assert core.planner.demand_cost_factor == 1
         reader.is_reachable = True
-        await wait_until(lambda: core.planner.demand_cost_factor != 1)
+        await wait_until(lambda: not reads.problems)
     assert ([item.solve for item in core.controller.record.commitments], reads.problems) == ([2, 4], [])

@@ -377,3 +377,14 @@ async def test_agent_signs_only_its_latest_entry_again_if_the_ledger_has_a_highe
     await wait_until(lambda: len(entries) > 2)
     assert [entry.payload for entry in entries[2:]] == [structs.replace(latest, sequence=next_sequence + 1)]
     assert core.take_sequence() == next_sequence + 2
+
+
+def test_mask_begins_when_the_district_has_grown(ledger):
+    core, factors = create_core(ledger), []
+    for site_count in (99, 100, 99):
+        header, request = open_round(ledger)
+        outcome = structs.replace(header.outcome, site_count=site_count)
+        core.answer_request(SimpleNamespace(outcome=outcome, context=header.context), request)
+        core.adopt_row(*publish_row(ledger))
+        factors.append(core.planner.demand_cost_factor)
+    assert factors[0] == 1 != factors[1] == factors[2]

@@ -1,5 +1,6 @@
 """Set-points under overrides, hard limits, wrong clocks and missed schedules."""
 
+import contextlib
 import datetime
 
 import msgspec
@@ -20,6 +21,7 @@ from tests.site.builders import answer_prices, create_planner, create_vector
 from tests.site.random_sites import START_INTERVAL as START
 from tests.site.random_sites import UTC
 from tests.site.test_control import BATTERY, FREEZER, GENERATOR, Site
+from tests.site.test_member_devices import create_session
 
 LOAD = spec.CurtailableLoad("electricity", 1.0, 500, 0.0, 0.2)
 
@@ -122,9 +124,8 @@ def test_restart_changes_no_set_point_after_any_inputs(seed):
     ]
     for _ in range(15):
         site.set_minute(minute := max(minute + int(generator.integers(-4, 10)), 0))
-        for record in site.controller.record.devices.values():
-            record.measured_ms = min(record.measured_ms, site.time_ms)
-        actions[generator.integers(len(actions))]()
+        with contextlib.suppress(InputError):  # After a step back, a later measurement can be in use.
+            actions[generator.integers(len(actions))]()
         before, controller = site.compute_set_points(), site.controller
         site.restart()
         assert site.compute_set_points() == before
@@ -242,3 +243,95 @@ def test_cost_mask_scales_the_whole_cost_of_a_load(device):
     assert plans[1].power_w == pytest.approx(plans[0].power_w, abs=500)
     assert plans[1].compute_cost() == pytest.approx(1.5 * plans[0].compute_cost(), rel=1e-2)
     assert plans[0].compute_cost() > 1
+
+
+@pytest.mark.parametrize("is_overridden", [False, True])
+def test_correction_counts_a_device_that_has_left_its_plan_once(is_overridden):
+    site = Site(FREEZER, prices=1000)
+    site.set_minute(5)
+    site.measure("thermal_zone", temperature_c=-17)
+    if is_overridden:
+        set_override(site, "thermal_zone", {"power_kw": 120})
+    # The meters expect the set-point in force for the last 10 minutes.
+    expected_w = np.array([80_000 if is_overridden else 200_000, 0])
+    problem = site.controller.planner.create_problem(START, remainder=Remainder(2 / 3, expected_w))
+    assert answer_prices(problem, 0.2).power_w[0, 0] == pytest.approx(expected_w[0], abs=100)
+
+
+@pytest.mark.parametrize(("start_minute", "end_minute"), [(1, 14), (14, 14.5), (12, 18)])
+def test_outage_stops_the_modelled_state_only_while_it_lasts(start_minute, end_minute):
+    site = Site(BATTERY)
+    for minute, is_in_service in ((start_minute, False), (end_minute, True)):
+        site.set_minute(minute)
+        site.measure("storage", in_service=is_in_service)
+    site.set_minute(30)
+    expected_kwh = 200 - 200 / 0.95 * (30 - end_minute + start_minute) / 60
+    assert site.controller.planner.project_states(START + 2) == pytest.approx([expected_kwh], abs=0.01)
+
+
+def test_late_return_applies_although_a_later_temperature_is_in_use():
+    site = Site(FREEZER)
+    site.measure("thermal_zone", in_service=False)
+    site.set_minute(2)
+    site.measure("thermal_zone", temperature_c=-17)
+    site.measure("thermal_zone", age_minutes=1, temperature_c=-22, in_service=True)
+    assert site.list_set_points("thermal_zone")[0] == 300
+
+
+def test_late_measurement_replaces_the_states_that_were_projected_since():
+    site = Site(BATTERY)
+    site.set_minute(15.5)
+    site.controller.planner.timelines[0].record_state(START + 1, 140, 0.01)  # As a correction does.
+    site.measure("storage", age_minutes=0.7, stored_kwh=0)
+    assert site.list_set_points("storage", "discharge_kw")[0] == 0
+
+
+def test_sensor_that_resets_to_a_value_near_the_band_is_a_spike():
+    site = Site(FREEZER)
+    site.measure("thermal_zone", temperature_c=-24)
+    with pytest.raises(InputError, match="jumped from -24 to 0"):
+        site.measure("thermal_zone", temperature_c=0)
+
+
+@pytest.mark.parametrize(("values", "expected_kwh"), [({}, 0), ({"delivered_kwh": 15}, 5)])
+def test_session_that_is_extended_in_its_partial_last_interval_keeps_its_energy(values, expected_kwh):
+    site = Site(spec.EvCharger(100, (create_session(0, 40, 20),)))
+    site.set_minute(31)
+    if values:
+        site.measure("ev_charger", **values)
+    site.measure("ev_charger", sessions=(create_session(0, 180, 20),))
+    site.publish(START + 3)
+    assert sum(site.list_set_points("ev_charger")) / 4 == pytest.approx(expected_kwh, abs=0.01)
+
+
+def test_vehicle_under_local_control_gets_its_energy_while_it_reports_each_minute():
+    start_minute, delivered_kwh = 15 * 100, 0.0
+    site = Site(spec.EvCharger(100, (create_session(start_minute, start_minute + 30, 20),)))
+    site.set_minute(15 * 96)
+    for minute in range(start_minute, start_minute + 30):
+        site.set_minute(minute)
+        site.measure("ev_charger", delivered_kwh=delivered_kwh)
+        delivered_kwh += site.list_set_points("ev_charger")[0] / 60
+    assert delivered_kwh == pytest.approx(20, abs=0.05)
+
+
+def test_enforced_hard_limit_follows_an_edit_of_the_rating():
+    site = Site(FREEZER)
+    site.measure("thermal_zone", temperature_c=-17)
+    site._devices = (msgspec.structs.replace(FREEZER, max_kw=250),)
+    site.restart()
+    set_points = site.compute_set_points().devices["thermal_zone"][:4]
+    assert [(item.source, item.controls_kw["power_kw"]) for item in set_points] == [("hard_limit", 250)] * 4
+
+
+def test_override_that_ends_after_a_correction_gives_way_to_the_earlier_plan():
+    site = Site(LOAD, prices=0.1)
+    site.set_minute(5)
+    set_override(site, "curtailable_load", {"power_kw": 120})
+    planner = site.controller.planner
+    plan = answer_prices(
+        planner.create_problem(START, remainder=Remainder(2 / 3, np.array([246_667, 0]))), 0.1
+    )
+    planner.adopt_plan(START, plan)
+    set_override(site, "curtailable_load", None)
+    assert site.list_set_points("curtailable_load")[:2] == pytest.approx([500, 500], abs=0.01)

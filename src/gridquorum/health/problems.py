@@ -89,7 +89,7 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.SITE_HELD: (
         "the schedule in force has no bid of this site",
-        "see the agent's log and `gridquorum read flags`; its bids may be late or rejected",
+        "see the agent's log, and the flags on the dashboard; its bids may be late or rejected",
     ),
     ProblemCode.SCHEDULE_MISSED: (
         "a schedule that this site may have missed cannot be read",

@@ -136,6 +136,7 @@ class AgentCore:
         if history is None:
             limits = request.limits
             self._unannounced_w = None if limits is None else stack_bounds([limits.unannounced])
+            self.record_site_count(header.outcome.site_count)
             problem = self._create_problem(solve, request, header)
             self._history = history = SolveHistory(solve.solve, problem, solve.round)
             self.controller.freeze_inputs()

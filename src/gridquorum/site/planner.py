@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -60,6 +61,11 @@ class SitePlanner:
         self.is_schedule_outdated = False
         # If set, no interval from this one on is discarded, and states are projected at most one day past it.
         self.present_interval = sys.maxsize
+        # Gets a correction's input of the device at an index, its interval and its elapsed fraction. It
+        # returns the input that holds if an override or a hard limit has replaced the device's plan.
+        self.apply_exceptions: Callable[[int, DeviceInput, int, float], DeviceInput] = lambda _, item, *__: (
+            item
+        )
         self._trading_limits_w: Int64Array | None = None
         self.reset(start_interval, start_interval)
 
@@ -247,10 +253,11 @@ class SitePlanner:
             self.cover_intervals(interval + 1)
             for index, timeline in enumerate(self.timelines):
                 state = timeline.project_within(self.forecast, interval, 1 - fraction)
-                devices[index] = devices[index]._replace(
+                device = devices[index]._replace(
                     state=devices[index].state if state is None else state,
                     controls_kw=timeline.get_controls(self.forecast, interval),
                 )
+                devices[index] = self.apply_exceptions(index, device, interval, 1 - fraction)
         return devices
 
     def _limit_interval(self, interval: int) -> int:
@@ -289,6 +296,10 @@ class SitePlanner:
             )
             if state is not None:
                 timeline.record_state(first_interval, state, 1 - fraction)
+            is_overridden = frozen.outage_length and not timeline.is_out_of_service(first_interval)
+            if plan.problem.remainder is not None and is_overridden:
+                # The correction left the device out. Its override may end before the interval does.
+                controls_kw[:, :1] = timeline.get_plan(first_interval, first_interval + 1)
             is_beyond_ramp = plan.problem.is_ramp_relaxed and not frozen.outage_length
             planned_kw = (
                 timeline.model.apply_ramp(current.state, controls_kw) if is_beyond_ramp else controls_kw

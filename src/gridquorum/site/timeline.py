@@ -71,14 +71,12 @@ class DeviceTimeline:
         self._states[interval], self._elapsed_fractions[interval] = state, elapsed_fraction
         self.reset_projections(interval)
 
-    def discard_later_states(self, interval: int) -> State:
-        """Forget the states that were recorded after `interval`, and return the latest of them."""
-        state = None
-        for later in sorted(item for item in self._elapsed_fractions if item > interval):
-            del self._elapsed_fractions[later]
-            state = self._states[later]
+    def discard_later_states(self, interval: int) -> None:
+        """Forget the states that were recorded after `interval`."""
+        self._elapsed_fractions = {
+            key: item for key, item in self._elapsed_fractions.items() if key <= interval
+        }
         self._discard_projections(interval)
-        return state
 
     def reset_projections(self, interval: int) -> None:
         """Call when an input of the projection has changed from `interval` on."""

@@ -4,8 +4,7 @@ It has no clock, socket or file. A real site stores its record after each change
 """
 
 import logging
-from collections.abc import Callable, Iterator, Sequence
-from functools import lru_cache
+from collections.abc import Callable, Sequence
 from typing import Final
 
 import msgspec
@@ -13,27 +12,25 @@ import numpy as np
 
 from gridquorum.config.times import convert_to_ms, format_time
 from gridquorum.config.validation import suggest_name
-from gridquorum.protocol.encoding import decode_power_vector, hash_record
+from gridquorum.protocol.encoding import hash_record
 from gridquorum.protocol.errors import InputError
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
 from gridquorum.site.control import device_inputs
-from gridquorum.site.control.messages import Measurement, NetPower, Override, SetPoints, Source, TimedSetPoint
+from gridquorum.site.control.exception_tracker import ExceptionTracker
+from gridquorum.site.control.messages import Measurement, Override, SetPoints
 from gridquorum.site.control.records import FILE_NAME, Commitment, DeviceRecord, SiteRecord, TimedControls
-from gridquorum.site.control.segments import Segment, has_exceptions, project_segments
+from gridquorum.site.control.set_points import MATERIAL_CUT_FRACTION, describe_shedding, list_set_points
 from gridquorum.site.devices.ev_charger import EvChargerModel, describe_unreachable_session
 from gridquorum.site.devices.model import require_state
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, SitePlanner
-from gridquorum.site.problem import W_PER_KW
-from gridquorum.site.specification import CurtailableLoad, Sessions, SiteSpecification, ThermalZone
-from gridquorum.site.timeline import DeviceTimeline
+from gridquorum.site.specification import Device, Sessions, SiteSpecification, ThermalZone
 
 # Replaced schedules are kept this long, since the clock may be set back.
 KEPT_INTERVAL_COUNT: Final = 4
-# Of a device's rating. A smaller cut in its set-points for this interval and the next waits for the roll.
-MATERIAL_CUT_FRACTION: Final = 0.05
-MIN_SHED_KW: Final = 0.01
 MAX_REMOVED_NAME_COUNT: Final = 256
+# A local plan takes its first interval as whole, so after this much of one it is replaced from the next.
+MAX_REPLANNING_DELAY_MS: Final = 10_000
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -52,7 +49,10 @@ class Controller:
         """It plans no interval before `min_interval`, whatever time it is told."""
         self.planner, self.record = planner, record
         self.on_change: Callable[[], object] = lambda: None
-        self._min_interval = min_interval
+        self._min_interval, self._exceptions = min_interval, ExceptionTracker(planner, record)
+        planner.apply_exceptions = self._exceptions.apply_exceptions
+        # The forecast on which the site's latest bids were based, as far as this run knows.
+        self.frozen_forecast = planner.forecast
         self._load_devices(device_names, interval)
 
     @property
@@ -98,7 +98,7 @@ class Controller:
 
     def freeze_inputs(self) -> None:
         """Call when a solve's problem is built, which then reflects every input so far."""
-        self.record.needs_solve = False
+        self.record.needs_solve, self.frozen_forecast = False, self.planner.forecast
         self._surprises.clear()
 
     def adopt_commitment(self, commitment: Commitment, plan: LocalPlan | None = None) -> None:
@@ -108,7 +108,7 @@ class Controller:
             # A correction records the states at its start.
             start_ms = round((self.interval + 1 - plan.problem.first_fraction) * INTERVAL_MS)
             for index in range(len(record.devices)):
-                self._record_exceptions(index, self.interval, start_ms)
+                self._exceptions.record_exceptions(index, self.interval, start_ms)
         self._plan_commitment(commitment, plan)
         is_consecutive = record.commitments and commitment.solve == record.commitments[-1].solve + 1
         if is_consecutive and record.height == record.complete_height:
@@ -140,32 +140,41 @@ class Controller:
         state = device_inputs.check_measurement(location, device, measurement, time_ms)
         measured_ms = convert_to_ms(measurement.time)
         # A recorded time that is further ahead is from before a step of the agent's clock.
-        if measured_ms < record.measured_ms <= time_ms + device_inputs.MAX_MEASUREMENT_LEAD_MS:
-            raise InputError(
-                f"{location}: a later measurement, of {format_time(record.measured_ms)}, is in use"
-            )
-        if measurement.sessions is not None:
-            self._replace_sessions(location, index, record, measurement.sessions)
+        max_time_ms = time_ms + device_inputs.MAX_MEASUREMENT_LEAD_MS
+        is_state_old, is_service_old, are_sessions_old = (
+            measured_ms < item <= max_time_ms for item in record.report_times_ms
+        )
+        state = None if is_state_old else state
+        is_in_service = None if is_service_old else measurement.in_service
+        sessions = None if are_sessions_old else measurement.sessions
+        if state is None and is_in_service is None and sessions is None:
+            later_time = format_time(max(record.report_times_ms))
+            raise InputError(f"{location}: a later measurement, of {later_time}, is in use")
+        if sessions is not None:
+            self._replace_sessions(location, index, record, sessions)
+            record.sessions_ms = measured_ms
         if state is not None and isinstance(device, ThermalZone):
             self._check_temperature_step(location, index, record, state, measured_ms)
-            self._update_protection(measurement.device, device, state, measured_ms, time_ms)
-        record.measured_ms = measured_ms
+            self._exceptions.update_protection(measurement.device, device, state, measured_ms, time_ms)
         if state is not None:
             record.measured_state = state, measured_ms
             self._record_state(index, state, min(measured_ms, time_ms))
-        if measurement.in_service is not None:
-            return_time = measurement.expected_return
+        if is_in_service is not None:
+            return_time, record.measured_ms = measurement.expected_return, measured_ms
             return_interval = None if return_time is None else -(-convert_to_ms(return_time) // INTERVAL_MS)
-            self._set_service(index, record, measurement.in_service, return_interval)
+            # A device stops at its trip, but restarts only when it gets a set-point.
+            change_ms = time_ms if is_in_service else min(measured_ms, time_ms)
+            self._set_service(index, record, is_in_service, return_interval, change_ms)
         if not self.has_schedule:
-            self.planner.discard_plan(self.interval)
+            has_begun = time_ms - self.interval * INTERVAL_MS > MAX_REPLANNING_DELAY_MS
+            self.planner.discard_plan(self.interval + has_begun)
         self.on_change()
 
     def apply_override(self, source: str, override: Override, time_ms: int) -> None:
         index, record = self.find_device(source, override.device)
         location = f"{source}, device {override.device!r}"
         controls = device_inputs.check_override(location, self._site.devices[index], override, time_ms)
-        self._record_exceptions(index, self.interval, time_ms)
+        self._exceptions.record_exceptions(index, self.interval, time_ms)
         record.override = controls
         if record.override is None:
             _logger.info("the override of %s has ended", override.device)
@@ -183,71 +192,14 @@ class Controller:
     def compute_set_points(self, time_ms: int) -> SetPoints:
         """Cover the intervals for which there is a schedule, and at least the current one and the next."""
         end_interval = max(self._get_schedule_end(), self.interval + 2)
-        intervals = range(self.interval, end_interval)
         self.planner.cover_intervals(end_interval)
         for timeline in self.planner.timelines:
             timeline.enforce_limits(self.interval)
-        commitments = list(map(self.record.find_commitment, intervals))
-        starts = [_format_interval(interval) for interval in range(intervals.start, intervals.stop + 1)]
-        ends, heights = starts[1:], [None if item is None else item.height for item in commitments]
-        sources = [Source.LOCAL if item is None else Source.SCHEDULE for item in commitments]
-        rows_kw = {
-            item.height: (decode_power_vector(item.power_w).T / W_PER_KW).tolist()
-            for item in set(commitments)
-            if item is not None
-        }
-        schedule = [
-            NetPower(start, end, item.height, *rows_kw[item.height][interval - item.first_interval])
-            for interval, item, start, end in zip(intervals, commitments, starts, ends, strict=False)
-            if item is not None
-        ]
-        devices = {}
-        for (name, record), timeline, controls_kw in zip(
-            self.record.devices.items(),
-            self.planner.timelines,
-            self.planner.list_controls(intervals),
-            strict=True,
-        ):
-            # Filling them by control is much faster than one `dict(zip(...))` per interval.
-            controls: list[dict[str, float]] = [{} for _ in intervals]
-            for control, values_kw in zip(
-                timeline.model.control_names, controls_kw.round(3) + 0.0, strict=True
-            ):
-                for by_name, value_kw in zip(controls, values_kw.tolist(), strict=True):
-                    by_name[control] = value_kw
-            planned = list(map(TimedSetPoint, starts, ends, sources, heights, controls))
-            if has_exceptions(record, self.interval):
-                segments = project_segments(record, timeline, self.planner.forecast, intervals, time_ms)
-                planned = list(_split_set_points(planned, segments, self.interval, time_ms))
-            devices[name] = planned
-        return SetPoints(self._site.id, devices, schedule)
+        return list_set_points(self.record, self.planner, range(self.interval, end_interval), time_ms)
 
     def describe_shedding(self) -> list[str]:
         """Return a warning for each load of which the plan in force serves less than the forecast."""
-        intervals = range(self.interval, max(self.planner.end_interval, self.interval + 1))
-        warnings = []
-        for (name, record), device, controls_kw in zip(
-            self.record.devices.items(),
-            self._site.devices,
-            self.planner.list_controls(intervals),
-            strict=True,
-        ):
-            if isinstance(device, CurtailableLoad) and record.is_in_service:
-                demand_kw = device.scale_kw * self.planner.forecast.get_series(
-                    device.profile, self.interval, len(intervals)
-                )
-                shed_kw = demand_kw - controls_kw[0]
-                if (
-                    offsets := np.flatnonzero(shed_kw > MATERIAL_CUT_FRACTION * demand_kw + MIN_SHED_KW)
-                ).size:
-                    start, end = (
-                        format_time((self.interval + item) * INTERVAL_MS)
-                        for item in (offsets[0], offsets[-1] + 1)
-                    )
-                    warnings.append(
-                        f"the plan sheds up to {shed_kw.max():,.1f} kW of {name!r} between {start} and {end}"
-                    )
-        return warnings
+        return describe_shedding(self.record, self.planner, self.interval)
 
     def get_next_change_ms(self, time_ms: int) -> int:
         """Return when the current set-points expire."""
@@ -278,7 +230,7 @@ class Controller:
         record.devices = {}
         for name, device in zip(device_names, self._site.devices, strict=True):
             record.devices[name] = stored.get((name, device.type_name), DeviceRecord(device.type_name))
-            record.devices[name].definition = device
+            _set_definition(record.devices[name], device)
         self._devices_digest = hash_record(b"devices", msgspec.json.encode(self._site))
         record.needs_solve |= record.devices_digest not in (b"", self._devices_digest)
         self._unconfirmed_states: dict[int, tuple[float, int]] = {}
@@ -340,7 +292,7 @@ class Controller:
         self.planner.project_states(interval)
         self._set_present(interval)
         for index, record in enumerate(self.record.devices.values()):
-            self._record_exceptions(index, previous_interval, interval * INTERVAL_MS)
+            self._exceptions.record_exceptions(index, previous_interval, interval * INTERVAL_MS)
             if record.return_interval is not None and record.return_interval <= interval:
                 record.is_in_service, record.return_interval = True, None
         self._plan_commitments(previous_interval + HORIZON + 1)
@@ -351,69 +303,28 @@ class Controller:
         """The plans stay. What was reported before the clock's step back describes the present."""
         self._set_present(interval)
         for timeline, record in zip(self.planner.timelines, self.record.devices.values(), strict=True):
-            if (state := timeline.discard_later_states(interval)) is not None:
-                timeline.record_state(interval, state)
+            timeline.discard_later_states(interval)
+            if record.measured_state is not None and record.measured_state[1] // INTERVAL_MS > interval:
+                timeline.record_state(interval, record.measured_state[0])
             timeline.set_service(interval, record.is_in_service, record.return_interval)
 
     def _set_service(
-        self, index: int, record: DeviceRecord, is_in_service: bool, return_interval: int | None
+        self, index: int, record: DeviceRecord, is_in_service: bool, return_interval: int | None, time_ms: int
     ) -> None:
         if return_interval is not None and return_interval <= self.interval:
             is_in_service, return_interval = True, None
         if (is_in_service, return_interval) != (record.is_in_service, record.return_interval):
+            if is_in_service != record.is_in_service:
+                # The timeline has outages in whole intervals, so the elapsed part of this one is recorded.
+                known_fraction = self.planner.timelines[index].get_elapsed_fraction(self.interval)
+                if time_ms > (self.interval + known_fraction) * INTERVAL_MS:
+                    self._exceptions.record_projection(index, self.interval, time_ms)
             record.is_in_service, record.return_interval = is_in_service, return_interval
             self.planner.timelines[index].set_service(self.interval, is_in_service, return_interval)
             self.record.needs_solve = True
 
-    def _get_timeline(self, index: int) -> DeviceTimeline:
-        """Its plan covers this interval and the next. A discarded one will do, which saves a solve."""
-        if self.planner.timelines[index].end_interval < self.interval + 2:
-            self.planner.cover_intervals(self.interval + 2)
-        return self.planner.timelines[index]
-
-    def _find_segment(self, index: int, first_interval: int, time_ms: int) -> Segment | None:
-        """Return the one that covers `time_ms`, or None if only the plan applies from `first_interval` on."""
-        record = list(self.record.devices.values())[index]
-        if not has_exceptions(record, first_interval):
-            return None
-        intervals = range(first_interval, self.interval + 1)
-        segments = project_segments(
-            record, self._get_timeline(index), self.planner.forecast, intervals, time_ms
-        )
-        return next((item for item in segments if item.start_ms <= time_ms < item.end_ms), None)
-
-    def _record_exceptions(self, index: int, first_interval: int, time_ms: int) -> None:
-        """Record the state at `time_ms` to which an override or a hard limit has led."""
-        if (segment := self._find_segment(index, first_interval, time_ms)) is None:
-            return
-        timeline, (interval, elapsed_ms) = self.planner.timelines[index], divmod(time_ms, INTERVAL_MS)
-        if not segment.is_protected:
-            list(self.record.devices.values())[index].protection = None
-        if segment.state is not None:
-            fraction = (time_ms - segment.start_ms) / INTERVAL_MS
-            state = timeline.model.advance_within(
-                self.planner.forecast, interval, segment.state, segment.controls_kw, fraction
-            )
-            timeline.record_state(interval, require_state(state), elapsed_ms / INTERVAL_MS)
-
-    def _update_protection(
-        self, name: str, zone: ThermalZone, temperature_c: float, measured_ms: int, time_ms: int
-    ) -> None:
-        index, record = self.find_device(name, name)
-        segment = self._find_segment(index, self.interval, time_ms)
-        active = record.protection if segment is not None and segment.is_protected else None
-        power_kw = device_inputs.compute_protection_kw(zone, temperature_c, is_active=active is not None)
-        record.protection = None
-        if power_kw is not None:
-            expiry_ms = min(measured_ms, time_ms) + device_inputs.MAX_MEASUREMENT_AGE_MS
-            start_ms = time_ms if active is None else active.start_ms
-            record.protection = TimedControls({"power_kw": power_kw}, expiry_ms, start_ms)
-            if active is None:
-                _logger.warning("%s is at %g C, past a hard limit", name, temperature_c)
-                self.record.needs_solve = True
-
     def _replace_sessions(self, location: str, index: int, record: DeviceRecord, sessions: Sessions) -> None:
-        timeline, forecast = self.planner.timelines[index], self.planner.forecast
+        timeline = self.planner.timelines[index]
         previous = timeline.model
         charger = device_inputs.replace_sessions(location, previous.device, sessions)
         record.sessions = sessions
@@ -423,12 +334,18 @@ class Controller:
             _logger.warning("%s: %s", location, problem)
         delivered_kwh = require_state(self.planner.project_states(self.interval)[index])
         timeline.model = model = EvChargerModel(charger, previous.start_interval)
-        is_same_stay = model.get_arrival(forecast, self.interval) == previous.get_arrival(
-            forecast, self.interval
-        )
-        timeline.record_state(
-            self.interval, delivered_kwh * is_same_stay, timeline.get_elapsed_fraction(self.interval)
-        )
+        old, new = previous.find_stay(self.interval), model.find_stay(self.interval)
+        if old is None or new is None or old.intervals.start != new.intervals.start:
+            delivered_kwh = 0.0
+        elif self.interval not in old.intervals:
+            # The model's state was reset after the last whole interval of the stay, which now goes on.
+            delivered_kwh = min(old.energy_kwh, charger.max_kw * INTERVAL_HOURS * len(old.intervals))
+            if (
+                record.measured_state is not None
+                and record.measured_state[1] >= old.intervals.stop * INTERVAL_MS
+            ):
+                delivered_kwh = record.measured_state[0]
+        timeline.record_state(self.interval, delivered_kwh, timeline.get_elapsed_fraction(self.interval))
         self.record.needs_solve = True
 
     def _check_temperature_step(
@@ -447,7 +364,11 @@ class Controller:
 
     def _record_state(self, index: int, state: float, measured_ms: int) -> None:
         """Ask for a solve if the state is far from the plan's, or rules out much of the next set-points."""
-        planner, forecast, timeline = self.planner, self.planner.forecast, self._get_timeline(index)
+        planner, forecast, timeline = (
+            self.planner,
+            self.planner.forecast,
+            self._exceptions.get_timeline(index),
+        )
         interval, elapsed_ms = divmod(max(measured_ms, planner.first_interval * INTERVAL_MS), INTERVAL_MS)
         fraction, known_fraction = elapsed_ms / INTERVAL_MS, timeline.get_elapsed_fraction(interval)
         start, end = (require_state(timeline.project_state(forecast, interval + n)) for n in (0, 1))
@@ -456,7 +377,7 @@ class Controller:
         timeline.discard_later_states(interval)
         timeline.record_state(interval, state, fraction)
         if interval < self.interval:
-            self._record_exceptions(index, interval, self.interval * INTERVAL_MS)
+            self._exceptions.record_exceptions(index, interval, self.interval * INTERVAL_MS)
         after_kw = timeline.list_controls(forecast, self.interval, self.interval + 2)
         weights = [1 - fraction if interval == self.interval else 1, 1]
         cut_kw = float((before_kw - after_kw).sum(axis=0) @ weights)
@@ -467,9 +388,16 @@ class Controller:
             self.record.needs_solve = True
 
 
-@lru_cache(4 * HORIZON)
-def _format_interval(interval: int) -> str:
-    return format_time(interval * INTERVAL_MS)
+def _set_definition(record: DeviceRecord, device: Device) -> None:
+    """An enforced hard limit follows an edit of the zone's limits or rating."""
+    if isinstance(device, ThermalZone) and record.definition != device and record.protection is not None:
+        power_kw = device_inputs.compute_protection_kw(device, require_state(record.state), is_active=True)
+        protection, record.protection = record.protection, None
+        if power_kw is not None:
+            record.protection = TimedControls(
+                {"power_kw": power_kw}, protection.expiry_ms, protection.start_ms
+            )
+    record.definition = device
 
 
 def _append_commitment(commitments: list[Commitment], commitment: Commitment) -> list[Commitment]:
@@ -477,19 +405,3 @@ def _append_commitment(commitments: list[Commitment], commitment: Commitment) ->
     return [item for item in commitments if item.binding_interval < commitment.binding_interval] + [
         commitment
     ]
-
-
-def _split_set_points(
-    planned: list[TimedSetPoint], segments: Iterator[Segment], first_interval: int, time_ms: int
-) -> Iterator[TimedSetPoint]:
-    """Return one set-point for each segment that has not ended."""
-    start = planned[0].start
-    for segment in segments:
-        if segment.end_ms > time_ms:
-            item, end = planned[segment.start_ms // INTERVAL_MS - first_interval], format_time(segment.end_ms)
-            controls_kw = dict(
-                zip(item.controls_kw, (round(kw, 3) + 0.0 for kw in segment.controls_kw), strict=True)
-            )
-            source, height = (item.source, item.height) if segment.source is None else (segment.source, None)
-            yield TimedSetPoint(start, end, source, height, controls_kw)
-            start = end

@@ -105,7 +105,9 @@ def is_spike(
 ) -> bool:
     """A jump needs a second measurement that agrees, unless it leads back to the comfort band."""
     previous_c, previous_ms = previous
-    plausible_c = [previous_c, min(max(temperature_c, min(band_c)), max(band_c))]
+    plausible_c, nearest_c = [previous_c], min(max(temperature_c, min(band_c)), max(band_c))
+    if abs(temperature_c - nearest_c) < max(min(band_c) - previous_c, previous_c - max(band_c)):
+        plausible_c.append(nearest_c)
     if unconfirmed is not None and unconfirmed[1] < time_ms:  # A second delivery confirms nothing.
         plausible_c.append(unconfirmed[0])
     is_jump = all(abs(temperature_c - value_c) > SPIKE_K for value_c in plausible_c)

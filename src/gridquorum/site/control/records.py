@@ -55,7 +55,7 @@ class DeviceRecord(msgspec.Struct):
     elapsed_fraction: float = 0.0
     # By control, and by interval from the site record's on.
     planned_kw: list[list[float]] = []
-    # Here and in `measured_state`, by the sender's clock.
+    # Of the latest report of `in_service`. Each report has the time of the sender's clock.
     measured_ms: int = 0
     # The latest measurement that had a state, and its time.
     measured_state: tuple[float, int] | None = None
@@ -69,6 +69,17 @@ class DeviceRecord(msgspec.Struct):
     protection: TimedControls | None = None
     # It stays in use while the forecast lacks a column of the device file's newer one.
     definition: Device | None = None
+    # Of the latest report of `sessions`.
+    sessions_ms: int = 0
+
+    @property
+    def report_times_ms(self) -> tuple[int, int, int]:
+        """Of the latest state, `in_service` and `sessions`, which may have different senders."""
+        return (
+            0 if self.measured_state is None else self.measured_state[1],
+            self.measured_ms,
+            self.sessions_ms,
+        )
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -130,7 +141,7 @@ class SiteRecord(msgspec.Struct):
         for name, current in self.devices.items():
             if (old := checkpoint.devices.get(name)) is None or old.type_name != current.type_name:
                 continue
-            if old.measured_ms == current.measured_ms:
+            if old.report_times_ms == current.report_times_ms:
                 self.devices[name] = replace(old, override=current.override, definition=current.definition)
             else:
                 current.planned_kw = old.planned_kw

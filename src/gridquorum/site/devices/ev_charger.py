@@ -27,10 +27,10 @@ class EvChargerModel(WindowedLoadModel[EvCharger]):
             if max(intervals.start, first, self.start_interval) < min(intervals.stop, end)
         ]
 
-    def get_arrival(self, forecast: Forecast, interval: int) -> int | None:
-        """Return the first interval of the session that `interval` belongs to."""
-        windows = self.find_windows(forecast.timezone, interval, interval + 1)
-        return windows[0].intervals.start if windows else None
+    def find_stay(self, interval: int) -> Window | None:
+        """Return the window of the latest session whose first interval is not after `interval`."""
+        begun = [item for item in self._windows if item.intervals.start <= interval]
+        return max(begun, key=lambda item: item.intervals.start, default=None)
 
     def limit_controls(
         self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float

@@ -111,7 +111,7 @@ class ForecastStore:
         self.end_interval: int | None = None
         if not self._column_names:
             self.forecast = Forecast(interval, {}, setup.timezone)
-            self._check_devices(Profiles({}, {}, []), self.forecast)
+            _log_warnings(self._check_devices(Profiles({}, {}, []), self.forecast))
         elif self._path.exists():
             self._use(read_versioned_file(self._path, _KIND).decode_content(_StoredForecast))
 
@@ -135,10 +135,11 @@ class ForecastStore:
                     devices.setdefault(name, item)
         return msgspec.structs.replace(site, devices=tuple(devices.values())), list(devices)
 
-    def accept(self, source: str, data: bytes, interval: int) -> bool:
+    def accept(self, source: str, data: bytes, interval: int, baseline: Forecast | None = None) -> bool:
         """Replace what `data` covers after `interval`, and its limits. Return whether that calls for a solve.
 
-        An InputError leaves the previous forecast in force.
+        `baseline` is the forecast of the latest solve, by default the previous one. An InputError leaves the
+        previous forecast in force.
         """
         if not self._column_names:
             raise InputError(f"{source}: no device of this site uses a forecast column")
@@ -158,6 +159,10 @@ class ForecastStore:
         for name, values in new.columns.items():
             old = None if name in missing_names else self.forecast
             current, upcoming = values[[0, 0]] if old is None else old.get_series(name, interval, 2)
+            if old is None and np.isfinite(current_values[name]):
+                current = current_values[name]
+            if baseline is not None and name in baseline.columns:
+                upcoming = baseline.get_series(name, interval + 1, 1)[0]
             is_material |= bool(abs(values[0] - upcoming) > MATERIAL_CHANGE_FRACTION * np.abs(values).max())
             if old is not None and name in self._limit_names:
                 is_material |= not np.array_equal(
@@ -206,7 +211,7 @@ class ForecastStore:
             name: self._complete_column(name, column, count) for name, column in profiles.columns.items()
         }
         forecast = Forecast(first_interval, columns, setup.timezone)
-        self._check_devices(profiles, forecast)
+        _log_warnings(self._check_devices(profiles, forecast))
         current_values = {
             name: float(column.values[HORIZON - 1]) for name, column in profiles.columns.items()
         }
@@ -214,11 +219,27 @@ class ForecastStore:
             if (limit_kw := current_values[name]) < 0:
                 cell = profiles.describe_cell(name, first_interval - 1)
                 raise InputError(f"{cell}: the limit is {limit_kw:g}, but must not be negative")
+        if missing_names and not self._accepts_values(profiles, forecast, current_values):
+            current_values |= dict.fromkeys(missing_names, np.nan)
         column = next(iter(profiles.columns.values()))
         is_regular = self._row_spacing is None or len(set(column.line_numbers)) > MIN_REGULAR_ROW_COUNT
         return _Update(
             forecast, min(ends), current_values, column.row_spacing if is_regular else self._row_spacing
         )
+
+    def _accepts_values(
+        self, profiles: Profiles, forecast: Forecast, current_values: dict[str, float]
+    ) -> bool:
+        """Whether the values of the interval before `forecast` are valid, which a file need not have."""
+        columns = {
+            name: np.insert(values, 0, np.nan_to_num(current_values[name], nan=values[0]))
+            for name, values in forecast.columns.items()
+        }
+        try:
+            self._check_devices(profiles, Forecast(forecast.first_interval - 1, columns, forecast.timezone))
+        except InputError:
+            return False
+        return True
 
     def _complete_column(self, name: str, column: Column, count: int) -> FloatArray:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
@@ -242,14 +263,14 @@ class ForecastStore:
             values[index] = values[index - 1 if np.isnan(values[source]) else source]
         return values[HORIZON:]
 
-    def _check_devices(self, profiles: Profiles, forecast: Forecast) -> None:
+    def _check_devices(self, profiles: Profiles, forecast: Forecast) -> list[str]:
+        """Return the warnings."""
         setup = self._setup
         checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles, forecast)
         checker.check_site(setup.specification)
         _check_grid_prices(setup, profiles, forecast)
         _check_temperatures(setup.specification, profiles, forecast)
-        for warning in checker.warnings:
-            _logger.warning("%s", warning)
+        return checker.warnings
 
     def _use(self, stored: _StoredForecast) -> None:
         columns = {name: np.array(values) for name, values in stored.columns.items()}
@@ -272,6 +293,11 @@ def _check_grid_prices(setup: SiteSetup, profiles: Profiles, forecast: Forecast)
                     f"{forecast.columns[name][index]:g} per kWh, since `infeasible_price` is {limit:g}; "
                     "correct the cell, or declare the column's `units`"
                 )
+
+
+def _log_warnings(warnings: list[str]) -> None:
+    for warning in warnings:
+        _logger.warning("%s", warning)
 
 
 def _check_temperatures(site: SiteSpecification, profiles: Profiles, forecast: Forecast) -> None:

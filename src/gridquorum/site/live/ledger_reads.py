@@ -1,4 +1,4 @@
-"""Reads what the relays do not push to a site: the schedules that it has missed, and the number of sites."""
+"""Reads the schedules that a site has missed, since relays push only the latest."""
 
 import asyncio
 from contextlib import closing
@@ -10,7 +10,6 @@ from gridquorum.protocol.members import Members
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import create_commitment
 from gridquorum.site.control.controller import Controller
-from gridquorum.site.cost_mask import MIN_MASKING_SITE_COUNT
 
 RETRY_DELAY_S: Final = 2.0
 
@@ -41,35 +40,21 @@ class LedgerReads:
         self.problems: list[Problem] = []
 
     async def run(self, agent: SiteAgent, changed: asyncio.Event) -> None:
-        """`changed` must be set when the agent has a new header or row."""
+        """`changed` must be set when the agent has a new row."""
         while await changed.wait():
             changed.clear()
-            with closing(Reader(agent.client.verifier, agent.core.key)) as reader:
-                reader.members = self._members
-                try:
-                    await self._read_schedules(reader, agent.core.controller)
-                    await self._read_site_count(reader, agent)
-                except ReadError:
-                    await asyncio.sleep(RETRY_DELAY_S)
-                    changed.set()
-                self._members = reader.members
+            try:
+                if agent.core.controller.may_lack_schedule:
+                    await self._read_schedules(agent)
+                self.problems = []
+            except ReadError as error:
+                cause = f"a schedule that this site may have missed cannot be read ({error})"
+                self.problems = [Problem(ProblemCode.SCHEDULE_MISSED, cause)]
+                await asyncio.sleep(RETRY_DELAY_S)
+                changed.set()
 
-    async def _read_schedules(self, reader: Reader, controller: Controller) -> None:
-        try:
-            if controller.may_lack_schedule:
-                await fetch_missed_schedules(reader, controller, self._join_height)
-        except ReadError as error:
-            cause = f"a schedule that this site may have missed cannot be read ({error})"
-            self.problems = [Problem(ProblemCode.SCHEDULE_MISSED, cause)]
-            raise
-        self.problems = []
-
-    async def _read_site_count(self, reader: Reader, agent: SiteAgent) -> None:
-        core, header = agent.core, agent.client.header
-        if core.controller.record.site_count >= MIN_MASKING_SITE_COUNT:
-            return
-        if header is not None and reader.members.is_outdated(header.outcome.roster):
-            await reader.read_members()
-        if len(reader.members.sites) > core.controller.record.site_count:
-            core.record_site_count(len(reader.members.sites))
-            core.controller.on_change()
+    async def _read_schedules(self, agent: SiteAgent) -> None:
+        with closing(Reader(agent.client.verifier, agent.core.key)) as reader:
+            reader.members = self._members
+            await fetch_missed_schedules(reader, agent.core.controller, self._join_height)
+            self._members = reader.members

@@ -14,6 +14,7 @@ from gridquorum.kernels import load_kernels
 from gridquorum.local_io.http import TOKEN_FILE_NAME
 from gridquorum.local_io.tasks import convert_disk_errors, run_tasks
 from gridquorum.network import Clock
+from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.errors import InputError
 from gridquorum.site.agent_store import FileSolveStore
 from gridquorum.site.control.records import SiteRecord, write_site_record
@@ -28,21 +29,26 @@ def initialize_site(setup: SiteSetup) -> None:
     directory = setup.state_directory
     directory.mkdir(0o700, parents=True, exist_ok=True)
     sync_directory(directory.parent)
-    if any(directory.glob("solve-*")):
+    solve_name = _get_solve_file_name(setup, setup.key.public_key)
+    own_names = {_get_solve_file_name(setup, key) for key in setup.members.site_signers[setup.index]}
+    names = {path.name for path in directory.glob("solve-*")}
+    if solve_name in names or not names <= own_names:
         raise InputError(
-            f"{directory}: already initialized; use `gridquorum site run` or, for a new bidding key, "
+            f"{directory}: already initialized; use `gridquorum site run` or, for another site or district, "
             "a new `state_directory`"
         )
     ensure_token(directory / TOKEN_FILE_NAME)
-    write_site_record(directory, SiteRecord())
+    # With a new bidding key, the site keeps its readings, forecast, overrides and outages.
+    if not names:
+        write_site_record(directory, SiteRecord())
     write_roster_file(directory, setup.members)
-    FileSolveStore.create(directory / _get_solve_file_name(setup)).close()
+    FileSolveStore.create(directory / solve_name).close()
 
 
 async def run_site(setup: SiteSetup, clock: Clock) -> None:
     """Run until cancelled. Any error that is not an input's ends the run."""
     directory = setup.state_directory
-    solve_path = directory / _get_solve_file_name(setup)
+    solve_path = directory / _get_solve_file_name(setup, setup.key.public_key)
     if not solve_path.exists():
         raise InputError(
             f"{directory}: not initialized for this site and genesis; run `gridquorum site init`"
@@ -83,6 +89,6 @@ async def _run_tasks(site: LiveSite, monitor: DistrictMonitor) -> None:
     await run_tasks(tasks)
 
 
-def _get_solve_file_name(setup: SiteSetup) -> str:
+def _get_solve_file_name(setup: SiteSetup, key: PublicKey) -> str:
     """The name keeps one site or district from running on the state of another."""
-    return f"solve-{setup.genesis.fingerprint[:8].hex()}-{setup.key.public_key[:8].hex()}"
+    return f"solve-{setup.genesis.fingerprint[:8].hex()}-{key[:8].hex()}"

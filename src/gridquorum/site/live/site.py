@@ -223,8 +223,9 @@ class LiveSite:
             self._readings.check_capacity(source, len(readings))
             self._readings.add_readings(readings)
         elif kind is InputKind.FORECAST:
+            baseline = self._controller.frozen_forecast if self._controller else None
             had_all_columns = not self._forecasts.missing_names
-            is_material = self._forecasts.accept(source, data, time_ms // INTERVAL_MS)
+            is_material = self._forecasts.accept(source, data, time_ms // INTERVAL_MS, baseline)
             if self._controller is None:
                 self._start_planning()
             elif self._forecasts.forecast is not None:
@@ -259,7 +260,6 @@ class LiveSite:
             self._clock,
             self._join_height,
         )
-        core.record_site_count(len(setup.members.sites))
         verifier = self._monitor.verifier if self._monitor else Verifier(setup.genesis)
         on_adoption = partial(self._record_adoption, planner)
         self._agent = SiteAgent(core, verifier, on_adoption=on_adoption, may_have_signed=True)

@@ -1,0 +1,14 @@
+# A step of the clock across a boundary counted an interval twice
+
+**Found by:** a second clients tester, a model.
+
+**Symptom:** A window got 60 of 100 kWh.
+
+**Cause:** On the way back, the later interval's states became those of the earlier one.
+
+**Fix:** A step back keeps the plans and the history, and drops the later projections; see [the clock that is
+behind](bug-clock-behind-hangs-agent.md).
+
+**Cost:** If the agent also restarts between the two steps, it has no history, and still counts the interval twice.
+
+**Test:** `tests/site/test_control_faults.py`, `test_wrong_clock_changes_no_set_point_once_it_is_corrected`.

@@ -1,0 +1,14 @@
+# A return was refused because a later temperature had come first
+
+**Found by:** a second clients tester, a model.
+
+**Symptom:** A freezer kept 0 kW past its hard limit.
+
+**Cause:** A device had one time for all its reports.
+
+**Fix:** The state, `in_service` and `sessions` each have their own. A key is ignored if a later report has set it, and a
+message is refused only if all its keys are.
+
+**Cost:** None.
+
+**Test:** `tests/site/test_control_faults.py`, `test_late_return_applies_although_a_later_temperature_is_in_use`.
