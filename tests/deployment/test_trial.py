@@ -17,6 +17,7 @@ from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.scenario_events import add_events, create_load_step
 from gridquorum.simulation.trial.founding import found_trial, load_trial
+from gridquorum.site.control.records import read_site_record
 from gridquorum.site.planner import SitePlanner
 from tests.deployment.founders import run_command
 from tests.deployment.processes import TIMEOUT_S, is_listening, wait_until
@@ -72,6 +73,10 @@ def test_invalid_arguments_are_explained(tmp_path):
     assert "no site-*.log" in run_command("trial", "report", tmp_path / "trial", tmp_path, exit_code=2)
 
 
+def is_outage_planned(record):
+    return not record.needs_solve and not all(device.is_in_service for device in record.devices.values())
+
+
 @pytest.mark.district
 def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
     generate_scenario(tmp_path, SITE_COUNT)
@@ -87,15 +92,14 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         (tmp_path / "offset.tmp").symlink_to(str(offset_ns))
         (tmp_path / "offset.tmp").replace(tmp_path / "offset")
 
-    def wait_for_set_points(trigger, minute):
+    def wait_for_set_points(minute, *triggers):
         def read_report():
             report = json.loads(run_command("trial", "report", directory, tmp_path, "--json"))
             start_ms = trial.scenario.convert_minute_to_ms(minute)
             solves = (item for item in report["solves"] if item["start_ms"] >= start_ms)
             results = [(item["trigger"], item["site_count"] - item["held_site_count"]) for item in solves]
-            return (
-                any(count == SITE_COUNT and trigger in (None, cause) for cause, count in results) and report
-            )
+            causes = {cause for cause, count in results if count == SITE_COUNT}
+            return causes.intersection(triggers or causes) and report
 
         return wait_until(read_report)
 
@@ -121,13 +125,16 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
             )
             stack.callback(shares[-1].kill)
         wait_until(lambda: len(list(tmp_path.rglob("site-*.log"))) == SITE_COUNT)
-        wait_for_set_points(None, -15)
+        wait_for_set_points(-15)
         set_minute(0)
         # The step takes the import past the contract.
-        [step] = wait_for_set_points("correction", 0.2)["load_steps"]
+        [step] = wait_for_set_points(0.2, "correction")["load_steps"]
         assert (step["delta_kw"], step["duration_seconds"] > 0) == (400, True)
         set_minute(5)
-        wait_for_set_points("request", 5)
+        # A correction that is open at the clock's step restarts as a roll, which serves the request too.
+        wait_for_set_points(5, "request", "roll")
+        state_directory = tmp_path / "b" / "site-0003" / "state"
+        wait_until(lambda: is_outage_planned(read_site_record(state_directory)))
         for share in shares:
             share.terminate()
             assert share.wait(TIMEOUT_S) == 0
