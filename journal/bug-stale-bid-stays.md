@@ -22,3 +22,5 @@ traded, until the second is published.
 that has lost a large supplier, and whose prices have changed, is now retried once instead of published, and the retry
 awaits that site for 10 s (`list_lost_suppliers`). That delays the first solve without such a site by about 12 s. The
 test is `test_no_plan_is_published_without_a_large_supplier_that_returns_within_seconds`.
+A supplier that has not bid at all is awaited within the same solve. Retrying there too reported a failed solve whenever
+such a site fell silent, which two fault tests of `tests/district` refused.

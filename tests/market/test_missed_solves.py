@@ -84,7 +84,7 @@ def test_no_plan_is_published_without_a_large_supplier_that_returns_within_secon
     district.run_until(2)
     district.solve_ends.clear()
     district.run_until(2.01)
-    assert [end.is_retried for end in district.solve_ends] == [True, False]
+    assert [end.is_retried for end in district.solve_ends] == [True] * (event.at_round is not None) + [False]
     check_grid_covers_outage(district)
 
 

@@ -102,7 +102,7 @@ def describe_missed_solve(solve: Solve) -> MissedSolve | None:
 
 
 def list_lost_suppliers(solve: Solve) -> tuple[int, ...]:
-    """Return the large suppliers that have just fallen silent, if an ended solve is to be retried for them.
+    """Return the large suppliers that have just fallen silent, if `solve` is to await them.
 
     That is so once, unless the solve is a correction, is late, or has kept the prices of their markets.
     """

@@ -5,8 +5,8 @@
    round in half of that time, or when it has not been heard for LATE_BID_TIMEOUT_MS.
 3. A *paced* round awaits only the slow sites, so it lasts until they answer, or for the longest window.
    `phases.py` decides when pacing begins. It ends at a deadline, so that a slow site cannot fail a solve.
-4. The retry of a paced solve, or of one that has lost a large supplier, begins paced by those sites. It
-   awaits their first bids for RETURN_TIMEOUT_MS.
+4. A large supplier that has just fallen silent counts as slow for RETURN_TIMEOUT_MS: in the same solve if it
+   has not bid there, and otherwise in a retry. So do the slow sites of a paced solve in its retry.
 """
 
 from bisect import bisect_left
@@ -43,10 +43,12 @@ class Pacing(Struct, frozen=True):
         return cls((time_ms,), zeros, zeros)
 
     def await_sites(self, sites: Sequence[int], end_ms: int) -> "Pacing":
-        """Apply rule 4, before round 1."""
+        """Apply rule 4, from the open round on."""
         is_lost = np.isin(np.arange(len(self.latencies_ms)), sites)
-        arrival_ms = self.start_times_ms[0] + RETURN_TIMEOUT_MS - LATE_BID_TIMEOUT_MS
-        return Pacing(self.start_times_ms, is_lost * LOST_SITE_LATENCY_MS, is_lost * arrival_ms, end_ms)
+        arrival_ms = self.start_times_ms[-1] + RETURN_TIMEOUT_MS - LATE_BID_TIMEOUT_MS
+        latencies_ms = np.where(is_lost, LOST_SITE_LATENCY_MS, self.latencies_ms)
+        arrival_times_ms = np.where(is_lost, arrival_ms, self.arrival_times_ms)
+        return Pacing(self.start_times_ms, latencies_ms, arrival_times_ms, end_ms)
 
     @property
     def is_slow(self) -> Mask:

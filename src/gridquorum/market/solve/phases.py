@@ -36,6 +36,8 @@ Each block that closes a round admits its bids, measures the error of the standi
 9. Slow sites (see `pacing.py`) set the pace at once if they have over 1/8 of a market's first steps. If the
    search so far has lacked them, it begins again. Smaller ones set it from when the search would end or fail,
    or becomes long. So no solve ends before they have answered its last prices.
+10. If the grace period ends without a large supplier, and its market's prices change, the search begins again
+    and awaits that site once more.
 
 The error covers the last answer of every responsive site, whether or not the block has a new one. So whoever
 is heard, published prices agree with the marginal costs that those sites had signed when the search ended.
@@ -56,6 +58,7 @@ from gridquorum.market.exchange.accuracy import (
     select_large_supplies,
 )
 from gridquorum.market.exchange.update import (
+    Exchange,
     Observation,
     Pace,
     adapt_exchange,
@@ -67,6 +70,8 @@ from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
 from gridquorum.market.solve.admission import Admission, find_forgers, reject_forgeries
+from gridquorum.market.solve.failures import list_lost_suppliers
+from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import (
     CONNECTING_GRACE_FACTOR,
     MAX_LATE_ROUND_COUNT,
@@ -153,9 +158,13 @@ def close_round(
     check: SignatureChecker,
     findings: Findings,
 ) -> Solve:
-    """Apply rules 1 to 6, 8 and 9."""
+    """Apply rules 1 to 6, and 8 to 10."""
     parameters, tolerance_w = roster.parameters, roster.parameters.balance_tolerance_w
     parent, solve = solve, _admit_bids(solve, submissions, roster, check, findings)
+    if absent_sites := _list_absent_suppliers(solve):
+        pacing = solve.pacing.await_sites(absent_sites, solve.task.pacing_deadline_ms)
+        full = replace(include_all_sites(solve), task=replace(solve.task, lost_sites=absent_sites))
+        return _restart_search(full, _create_first_exchange(full, parameters), pacing)
     is_newly_slow = solve.is_slow & ~parent.is_slow
     if is_newly_slow.any() and _may_begin_pacing(solve, parameters):
         solve = _await_large_sites(solve, is_newly_slow & (parent.bids.accepted_rounds == 0), parameters)
@@ -215,18 +224,31 @@ def _may_begin_pacing(solve: Solve, parameters: MarketParameters) -> bool:
 def _await_large_sites(solve: Solve, is_first_bid: Mask, parameters: MarketParameters) -> Solve:
     """Apply the first part of rule 9. If the search begins again, the result has the next round open."""
     full, task = include_all_sites(solve), solve.task
-    width_w, zones = full.bids.bounds_w.sum(2, keepdims=True), full.exchange.zones
-    first = start_exchange(parameters, width_w, solve.warm_start, task.first_interval, zones)
-    slow_step_w = zones.sum_steps(first.step_bits, solve.is_slow)
+    first = _create_first_exchange(full, parameters)
+    slow_step_w = first.zones.sum_steps(first.step_bits, solve.is_slow)
     if (MISSING_STEP_DIVISOR * slow_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
         return solve
     pacing = replace(solve.pacing, end_ms=task.pacing_deadline_ms)
-    if not is_first_bid.any():
-        return replace(solve, pacing=pacing)
-    progress = Progress(step_round=solve.round)
-    return replace(
-        full, exchange=first, pacing=pacing, progress=progress, slack_w=None, round=solve.round + 1
-    )
+    return _restart_search(full, first, pacing) if is_first_bid.any() else replace(solve, pacing=pacing)
+
+
+def _list_absent_suppliers(solve: Solve) -> tuple[int, ...]:
+    """Apply rule 10."""
+    is_absent = solve.participation.is_expected & (solve.participation.heard_rounds == 0)
+    if solve.is_waiting or solve.progress.phase == Phase.OVERDUE or not is_absent.any():
+        return ()
+    return tuple(site for site in list_lost_suppliers(solve) if is_absent[site])
+
+
+def _create_first_exchange(full: Solve, parameters: MarketParameters) -> Exchange:
+    width_w = full.bids.bounds_w.sum(2, keepdims=True)
+    return start_exchange(parameters, width_w, full.warm_start, full.task.first_interval, full.exchange.zones)
+
+
+def _restart_search(full: Solve, first: Exchange, pacing: Pacing) -> Solve:
+    """Open the next round, which asks all sites. Late answers to the abandoned search would mislead it."""
+    progress, full = Progress(step_round=full.round), replace(full, bids=replace(full.bids, rounds={}))
+    return replace(full, exchange=first, pacing=pacing, progress=progress, slack_w=None, round=full.round + 1)
 
 
 def _is_pacing_due(

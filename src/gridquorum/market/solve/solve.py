@@ -64,7 +64,7 @@ class Task(Struct, frozen=True):
     restored_markets: tuple[int, ...] = ()
     # What each retry so far has added to the sites' allowed ranges.
     range_extensions_w: tuple[Int64Array, ...] = ()
-    # In the retry of a solve that lacked a large supplier: those sites.
+    # The silent large suppliers that this solve, or an earlier attempt, has awaited beyond the grace period.
     lost_sites: tuple[int, ...] = ()
 
     @property
