@@ -8,7 +8,7 @@ from gridquorum.market.settlement.amounts import share_amount
 from gridquorum.market.settlement.billing import bill_interval, get_position
 from gridquorum.market.settlement.waterfall import allocate_default
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
-from gridquorum.protocol.units import QWH_PER_WH
+from gridquorum.protocol.units import INTERVAL_MS, QWH_PER_WH
 
 UNLIMITED_MICROS = 1 << 60
 
@@ -41,6 +41,9 @@ def deliver_positions(topology, accounts):
         net_wh = np.vstack((sites_wh, *(sites_wh[sites].sum(0) for sites in topology.feeder_sites)))
         zeros, falses = np.zeros_like(net_wh), np.zeros(len(net_wh), bool)
         deliveries = Deliveries(net_wh, np.abs(net_wh), zeros, zeros, falses, falses, zeros[:, 0], zeros)
-        accounts = bill_interval(topology, accounts, position, deliveries, (), [b""] * len(sites_wh))[0]
+        end_ms = (interval + 1) * INTERVAL_MS
+        accounts = bill_interval(topology, accounts, position, deliveries, (), [b""] * len(sites_wh), end_ms)[
+            0
+        ]
         accounts = replace(accounts, unsettled_interval=interval + 1)
     return accounts

@@ -27,9 +27,9 @@ SIX_DAYS = BillingParameters(period_day_count=6, payment_term_day_count=6, payme
 
 
 class ClearedDistrict(MeteredDistrict):
-    def __init__(self, billing=DAILY):
-        super().__init__(create_scenario([400, 100]), billing=billing)
-        self.bank_micros = sum(COLLATERAL_MICROS)
+    def __init__(self, billing=DAILY, loads_kw=(400, 100)):
+        super().__init__(create_scenario(loads_kw), billing=billing)
+        self.loads_kw, self.bank_micros = loads_kw, 2_000_000 * sum(loads_kw)
 
     def run_days(self, day_count):
         for _ in range(2 * day_count):
@@ -45,7 +45,7 @@ class ClearedDistrict(MeteredDistrict):
     def pay(self, amounts_micros, is_complete=False):
         """Return the rejections."""
         reasons = self.commit(self.sign_batch(amounts_micros, is_complete))
-        self.bank_micros += 0 if reasons else sum(amounts_micros.values())
+        self.bank_micros += 0 if reasons else sum(map(int, amounts_micros.values()))
         return reasons
 
     def check_bank_account(self):

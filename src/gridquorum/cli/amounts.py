@@ -1,12 +1,22 @@
 """The options that take an amount of money."""
 
+import re
 from decimal import Decimal
+from typing import Final
 
 from gridquorum.protocol.errors import InputError
+
+# Many locales write thousands this way.
+_AMBIGUOUS_PATTERN: Final = re.compile(r"\+?[1-9]\d{0,2}\.\d{3}")
 
 
 def parse_amount_micros(option: str, text: str, digit_count: int, max_micros: int) -> int:
     """`digit_count` is the number of decimals that the district's unit of account resolves."""
+    if _AMBIGUOUS_PATTERN.fullmatch(text := text.strip()):
+        raise InputError(
+            f"{option} is {text!r}, whose point may separate thousands or decimals; "
+            f"write {text.replace('.', '')} or {text}0"
+        )
     try:
         micros = Decimal(text).scaleb(digit_count)
         if 0 <= micros <= max_micros and micros == int(micros):

@@ -36,7 +36,10 @@ _CAUSE_BY_REASON: Final = {
     "WRONG_KEY": "a record of payments needs a validator's owner key",
     "REPLAY": _NUMBER_USED,
     "WRONG_BATCH": "the batch before this --number has not taken effect",
-    "NOT_PAYABLE": "a --payout exceeds what has been collected for its site; see `gridquorum account`",
+    "NOT_PAYABLE": (
+        "a --payout exceeds what has been collected for its site, or a --reverse its deposit; see "
+        "`gridquorum account`. To cancel a wrong receipt, use --reverse"
+    ),
     "OUT_OF_BOUNDS": "--complete-until is later than the ledger's time, or a deposit would exceed its limit",
 }
 
@@ -83,6 +86,12 @@ def run_payment(
         Transfers,
         typer.Option("--payout", metavar="SITE=AMOUNT", help="Transfer it once it takes effect. Repeatable."),
     ] = None,
+    reversals: Annotated[
+        Transfers,
+        typer.Option(
+            "--reverse", metavar="SITE=AMOUNT", help="A receipt that was recorded in error. Repeatable."
+        ),
+    ] = None,
     complete_until: Annotated[
         str | None,
         typer.Option(help="An ISO 8601 time before which all receipts are recorded. Allows defaults."),
@@ -96,13 +105,14 @@ def run_payment(
     members = read_members(district_path, credentials)
     payments = [_parse_payment(members, "--received", text, 1) for text in receipts or ()]
     payments += [_parse_payment(members, "--payout", text, -1) for text in payouts or ()]
+    payments += [_parse_payment(members, "--reverse", text, -1, is_reversal=True) for text in reversals or ()]
     if not payments and complete_until is None:
-        raise InputError("a batch needs --received, --payout or --complete-until")
+        raise InputError("a batch needs --received, --payout, --reverse or --complete-until")
     if len(payments) > MAX_PAYMENT_COUNT:
         raise InputError(f"the batch has {len(payments)} payments; the limit is {MAX_PAYMENT_COUNT}")
     until_ms = 0 if complete_until is None else parse_time_ms("--complete-until", complete_until)
     # Sorted, so that signers may list them in any order. The clock orders one signer's records.
-    payments.sort(key=lambda payment: (payment.site, payment.amount_micros))
+    payments.sort(key=lambda payment: (payment.site, payment.amount_micros, payment.is_reversal))
     batch = PaymentBatch(get_time_ms(), number, tuple(payments), until_ms)
     header, sequence = submit_payload(district_path, credentials, batch, _CAUSE_BY_REASON)
     height, outcome = header.context.height, header.outcome
@@ -115,7 +125,9 @@ def run_payment(
     typer.echo(f"The record is saved at height {height}; batch {number} {status}")
 
 
-def _parse_payment(members: "Members", option: str, text: str, sign: int) -> "Payment":
+def _parse_payment(
+    members: "Members", option: str, text: str, sign: int, is_reversal: bool = False
+) -> "Payment":
     from gridquorum.protocol.payments import MAX_PAYMENT_MICROS, Payment
 
     site_id, separator, amount = text.rpartition("=")
@@ -123,7 +135,9 @@ def _parse_payment(members: "Members", option: str, text: str, sign: int) -> "Pa
         raise InputError(f"{option} is {text!r}; expected SITE=AMOUNT, such as hospital=1250.40")
     site, digit_count = find_site(members.sites, site_id.strip()), members.parameters.account_unit.digit_count
     return Payment(
-        site, sign * parse_amount_micros(f"{option} {site_id}", amount, digit_count, MAX_PAYMENT_MICROS)
+        site,
+        sign * parse_amount_micros(f"{option} {site_id}", amount, digit_count, MAX_PAYMENT_MICROS),
+        is_reversal,
     )
 
 

@@ -106,6 +106,8 @@ class Bill(Record, frozen=True):
     account: Account | None = None
     # None unless the last plan congested the site's feeder in this interval.
     feeder_prices: FeederPrices | None = None
+    # If this bill shares a feeder's gap that was in doubt: the site's draw plus supply during that time.
+    released_weight_qwh: int = 0
 
     @property
     def total_micros(self) -> int:
@@ -139,7 +141,7 @@ class BillsSummary(Record, frozen=True):
     # By market: the demand response, as the shift of the interval's balance target.
     shift_w: tuple[int, ...]
     # Per kWh of a site's draw plus supply. By feeder: its gap in each market, then the earlier gap of both
-    # that is no longer in doubt.
+    # that is no longer in doubt, which applies to `Bill.released_weight_qwh`.
     loss_rates_micros_per_kwh: tuple[tuple[int, ...], ...]
     balancing_rate_micros_per_kwh: int
     # By market, and empty in the bills of release 0.1.0: the last plan's uncapped prices, and the largest

@@ -15,6 +15,8 @@ class Payment(Record, frozen=True):
     site: Index
     # Positive from the site to the district, negative for a payout.
     amount_micros: Annotated[int, Meta(ge=-MAX_PAYMENT_MICROS, le=MAX_PAYMENT_MICROS)]
+    # The negative amount cancels a receipt that was recorded in error, so it may take collateral.
+    is_reversal: bool = False
 
 
 class PaymentBatch(Record, frozen=True, tag=30):

@@ -15,7 +15,6 @@ from gridquorum.market.metering.usage import add_spans, create_usage, settle_usa
 from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.bills import (
-    LOSS_RATE_MARKETS,
     LineKey,
     compute_energy_lines,
     compute_weights,
@@ -89,6 +88,9 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         )
         if is_present:
             amounts |= _compute_shares(summary, feeder, is_member, deliveries.gross_wh)
+        if feeder is not None and height > records.earlier_rules_height:
+            rate = summary.loss_rates_micros_per_kwh[feeder][-1]
+            amounts[LineKind.FEEDER_LOSS, None] = compute_values(np.array([bill.released_weight_qwh]), rate)
         yield structs.replace(
             bill,
             scheduled_w=tuple(position.power_w[0].tolist()),
@@ -147,7 +149,7 @@ def _compute_shares(
         rates[LineKind.BALANCING, None] = summary.balancing_rate_micros_per_kwh
         rates[LineKind.RENT, None] = summary.rent_rate_micros_per_kwh
     if feeder is not None:
-        for market, rate in zip(LOSS_RATE_MARKETS, summary.loss_rates_micros_per_kwh[feeder], strict=True):
+        for market, rate in enumerate(summary.loss_rates_micros_per_kwh[feeder][:MARKET_COUNT]):
             rates[LineKind.FEEDER_LOSS, market] = rate
     return {key: compute_values(compute_weights(gross_wh, key[1]), rate) for key, rate in rates.items()}
 

@@ -137,8 +137,8 @@ def _create_rows(
             row["energy_kwh"] = format_decimal(25 * detail.energy_qwh, 5)
         if detail.price_micros_per_kwh is not None:
             row["price_per_kwh"] = unit.format_micros(detail.price_micros_per_kwh)
-        # The rent that a grid connection pays depends on its tariffs, which a statement does not read.
-        if kind in kinds and (kind != LineKind.RENT or market is None):
+        # A statement reads neither a grid connection's tariffs, nor the district's dismissed gap.
+        if kind in kinds and (kind not in (LineKind.RENT, LineKind.BALANCING) or market is None):
             expected_amount = expected_amounts.get((kind, market), 0)
             row["recomputed_amount"] = unit.format_micros(expected_amount)
             row["difference"] = unit.format_micros(detail.amount_micros - expected_amount)

@@ -132,19 +132,27 @@ def book_correction(
 def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interval: int) -> Accounts:
     old_positions, tariffs = accounts.positions, accounts.tariffs
     current_tariffs = [item for site, item in tariffs.items() if site not in topology.members.final_intervals]
+    intervals = np.arange(HORIZON) + plan.first_interval
+    is_traded = intervals >= binding_interval
+    if plan.amended_interval is not None:
+        is_traded &= intervals == plan.amended_interval
     price_history, caps = choose_caps(
         topology.members.parameters.billing,
         accounts.price_history,
         [feeder for feeder, _ in plan.premiums],
         plan.first_interval,
         stack_caps(old_positions, plan),
-        compute_shadow_prices(plan),
+        compute_shadow_prices(plan) * is_traded,
         get_import_prices(current_tariffs, range(plan.first_interval, plan.first_interval + HORIZON)),
     )
     positions = trade_plan(topology, old_positions, plan, binding_interval, caps, tariffs)
     if (interval := plan.amended_interval) is not None:
         # The other intervals keep the grid's terms under which they were planned.
         positions = old_positions | {interval: positions[interval]}
+    # An interval that is not traded has fixed no cap, but its price still becomes a clean one.
+    caps = np.where(
+        is_traded | (caps > 0), caps, topology.members.parameters.billing.price_cap_micros_per_kwh
+    )
     quarantined_sites, prices = get_quarantined_sites(accounts.cases), compute_billed_prices(plan, caps)
     losses_micros = compute_open_losses(topology, list(positions.values()))
     clearing = replace(accounts.clearing, open_losses_micros=losses_micros)
@@ -152,7 +160,9 @@ def book_plan(topology: Topology, accounts: Accounts, plan: Plan, binding_interv
     return replace(
         _set_drift(update_clearing(accounts, clearing), drift),
         positions=positions,
-        penalties=charge_plan(topology, accounts.penalties, quarantined_sites, old_positions, plan, prices),
+        penalties=charge_plan(
+            topology, accounts.penalties, quarantined_sites, old_positions, plan, prices, is_traded
+        ),
         price_history=price_history,
     )
 

@@ -1,5 +1,6 @@
 """Products and shares of amounts whose intermediate values would exceed int64."""
 
+from itertools import accumulate
 from typing import Final
 
 import numpy as np
@@ -36,6 +37,16 @@ def compute_rate(amount_micros: int, weight_qwh: int) -> int:
 
 def share_amount(amount_micros: int, weights_qwh: Int64Array) -> Int64Array:
     return compute_values(weights_qwh, compute_rate(amount_micros, sum_amounts(weights_qwh)))
+
+
+def split_amount(amount_micros: int, weights: Int64Array) -> Int64Array:
+    """Return parts that sum to exactly `amount_micros`, or zeros if the weights sum to 0."""
+    if not (total := sum_amounts(weights)):
+        return np.zeros_like(weights)
+    sums = np.array(
+        [amount_micros * item // total for item in accumulate(weights.tolist(), initial=0)], np.int64
+    )
+    return sums[1:] - sums[:-1]
 
 
 def scale_amounts(amounts: Int64Array, numerator: int, denominator: int) -> Int64Array:

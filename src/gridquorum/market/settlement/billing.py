@@ -7,7 +7,7 @@ from itertools import repeat
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.credit.claims import Liability, list_liabilities
+from gridquorum.market.credit.claims import Claim, Liability, list_liabilities
 from gridquorum.market.credit.ranges import record_deliveries, suspend_credit
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import Deliveries
@@ -20,7 +20,7 @@ from gridquorum.market.settlement.penalties import compute_fee_micros
 from gridquorum.market.settlement.positions import Position, create_empty_position
 from gridquorum.market.settlement.prices import get_reference_prices, get_usual_prices, record_prices
 from gridquorum.protocol.bills import Bill, BillsSummary, FeederPrices, LineKind
-from gridquorum.protocol.units import QWH_PER_KWH, QWH_PER_WH
+from gridquorum.protocol.units import HORIZON, QWH_PER_KWH, QWH_PER_WH
 
 
 def get_position(topology: Topology, accounts: Accounts) -> Position:
@@ -38,12 +38,16 @@ def bill_interval(
     deliveries: Deliveries,
     undecided_feeders: Collection[int | None],
     salts: Sequence[bytes],
+    time_ms: int,
 ) -> tuple[Accounts, BillsSummary, list[Bill]]:
     """Bill `accounts.unsettled_interval`. The gaps of `undecided_feeders` wait; None is the district."""
     interval, cases, sites = accounts.unsettled_interval, accounts.cases, slice(topology.site_count)
     parameters, is_planned = topology.members.parameters.billing, interval in accounts.positions
     metered_w, is_measured = QWH_PER_WH * deliveries.net_wh[sites], ~deliveries.is_estimated[sites]
-    import_prices = [rent.terms.import_price for rent in position.rents.values()]
+    departed_sites = topology.get_departed_sites(interval)
+    import_prices = [
+        rent.terms.import_price for site, rent in position.rents.items() if site not in departed_sites
+    ]
     reference_prices = get_reference_prices(
         topology.members.parameters,
         accounts.price_history,
@@ -53,7 +57,12 @@ def bill_interval(
     )
 
     claims = [claim for claim in accounts.claims if claim.interval == interval]
-    liabilities = [item for claim in claims for item in list_liabilities(topology, claim, metered_w)]
+    liabilities = [
+        item
+        for claim in claims
+        for item in list_liabilities(topology, claim, metered_w)
+        if not _was_stopped(topology, item.site, claim)
+    ]
     credit = suspend_credit(accounts.credit, [item.site for item in liabilities if item.is_false], interval)
 
     draft = Draft(topology, accounts.funds, interval, position, deliveries, reference_prices)
@@ -74,11 +83,12 @@ def bill_interval(
     clearing = replace(clearing, settled_losses_micros=losses_micros)
     clearing, recovery_micros = clearing_rules.recover_arrears(clearing)
     clearing, default_micros = clearing_rules.clear_period(
-        parameters, clearing, accounts.funds.default_fund_micros
+        parameters, clearing, accounts.funds.default_fund_micros + sum_amounts(recovery_micros)
     )
     draft.add_line(LineKind.DEFAULT, None, recovery_micros + default_micros)
+    is_released = draft.find_released_sites(cases, clearing.required_micros)
     clearing = clearing_rules.book_bills(
-        topology, clearing, interval, draft.sum_lines(), draft.weights_qwh, draft.find_released_sites(cases)
+        topology, clearing, interval, draft.sum_lines(), draft.weights_qwh, is_released, time_ms
     )
 
     old, funds = accounts.funds, draft.compute_funds()
@@ -123,6 +133,7 @@ def bill_interval(
         salts,
         clearing_rules.list_accounts(clearing),
         map(feeder_prices.get, topology.site_feeders),
+        draft.released_weights_qwh.tolist(),
     )
     has_failed_solve = any(claim.first_interval == interval for claim in accounts.claims)
     price_history = accounts.price_history
@@ -142,6 +153,12 @@ def bill_interval(
     )
     clearing = replace(clearing, payments_micros=np.zeros_like(clearing.payments_micros))
     return update_clearing(accounts, clearing), summary, list(bills)
+
+
+def _was_stopped(topology: Topology, site: int, claim: Claim) -> bool:
+    """Whether the site had left, so that the ledger itself held it at 0 in the failed solve."""
+    final_interval = topology.members.final_intervals.get(site)
+    return final_interval is not None and claim.first_interval >= final_interval - HORIZON
 
 
 def _charge_liabilities(topology: Topology, liabilities: Sequence[Liability]) -> Counter[int]:

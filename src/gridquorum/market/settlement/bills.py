@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Annotated, Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
@@ -21,26 +22,37 @@ from gridquorum.market.settlement.amounts import (
     compute_values,
     scale_amounts,
     share_amount,
+    split_amount,
     sum_amounts,
 )
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
-from gridquorum.market.settlement.rent import compute_rent_micros
+from gridquorum.market.settlement.rent import compute_rent_micros, compute_undue_rent
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record
-from gridquorum.protocol.units import ELECTRICITY, HORIZON, MARKET_COUNT, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 # The balancing account first has to buy back the drift that it was paid for, so it pays out gradually.
 BALANCING_PAYOUT_INTERVAL_COUNT: Final = 16
-# A refund within the congested hours would cancel the price that relieves them.
-RENT_PAYOUT_INTERVAL_COUNT: Final = HORIZON
 # Restitution alone would leave a site that disabled its meter the deviation adders that it avoided.
 MIN_PENALTIES_PER_DEPOSIT: Final = 128
 # The markets of a feeder's rates. None stands for both.
 LOSS_RATE_MARKETS: Final = (*range(MARKET_COUNT), None)
 
 LineKey = tuple[LineKind, int | None]
+
+
+class ProvisionalRuling(Record, frozen=True):
+    """A ruling on a gap that included estimates. Their late readings still change what it has settled."""
+
+    # None for the district.
+    feeder: int | None
+    # None if nobody pays for the gap.
+    liable_site: int | None
+    gap_micros: int
+    # What late readings have added to the gap since.
+    correction_micros: int = 0
 
 
 class Funds(Record, frozen=True):
@@ -51,6 +63,9 @@ class Funds(Record, frozen=True):
     unexplained_micros: Annotated[Int64Array, BY_FEEDER]
     # The part of that value, or of the district's gap, that arose while a site's energy was estimated.
     silent_premiums_micros: Annotated[Int64Array, BY_SITE]
+    # Each site's energy since its feeder's gap, and since the district's, came into doubt.
+    feeder_weights_qwh: Annotated[Int64Array, BY_SITE]
+    district_weights_qwh: Annotated[Int64Array, BY_SITE]
     balancing_micros: int = 0
     # The value of the district's gap that is in doubt. The balancing account has paid it, and does not share
     # it out yet.
@@ -58,12 +73,17 @@ class Funds(Record, frozen=True):
     # The part of the balancing account that is congestion rent.
     rent_micros: int = 0
     # The part that defaults have collected beyond their debts. It pays only for later defaults.
+    # It is negative while no member has borne a default.
     default_fund_micros: int = 0
+    # The rent of each interval that is not wholly paid out, newest first.
+    recent_rents_micros: tuple[int, ...] = ()
+    # At most one for each feeder, and one for the district.
+    provisional_rulings: tuple[ProvisionalRuling, ...] = ()
 
 
 def create_funds(topology: Topology) -> Funds:
     zeros = np.zeros(topology.site_count, np.int64)
-    return Funds(zeros, np.zeros(len(topology.feeder_sites), np.int64), zeros)
+    return Funds(zeros, np.zeros(len(topology.feeder_sites), np.int64), zeros, zeros, zeros)
 
 
 def compute_energy_lines(
@@ -131,6 +151,9 @@ class Draft:
         self._held, self._unexplained = funds.held_micros, funds.unexplained_micros.copy()
         self._silent_premiums = funds.silent_premiums_micros
         self._district_gap, self._rent = funds.district_gap_micros, funds.rent_micros
+        self._recent_rents, self._rulings = funds.recent_rents_micros, funds.provisional_rulings
+        self._feeder_weights, self._district_weights = funds.feeder_weights_qwh, funds.district_weights_qwh
+        self.released_weights_qwh = np.zeros(site_count, np.int64)
         self.weights_qwh = compute_weights(self._gross_wh, None) * (self._is_present & self._is_member)
         has_row = self._is_member & (np.arange(site_count) < position.row_count)
         adder = topology.parameters.deviation_adder_micros_per_kwh
@@ -220,7 +243,10 @@ class Draft:
         balance = funds.balancing_micros + funds.district_gap_micros
         balance -= funds.rent_micros + funds.default_fund_micros
         balancing_rate = compute_rate(-(balance // BALANCING_PAYOUT_INTERVAL_COUNT), weight_qwh)
-        rent_rate = compute_rate(-(self._rent // RENT_PAYOUT_INTERVAL_COUNT), weight_qwh)
+        undue_rent, self._recent_rents = compute_undue_rent(
+            (self._rent - funds.rent_micros, *self._recent_rents)
+        )
+        rent_rate = compute_rate(min(undue_rent - self._rent, 0), weight_qwh)
         refunds = compute_values(self.weights_qwh, rent_rate)
         self.add_line(LineKind.BALANCING, None, compute_values(self.weights_qwh, balancing_rate))
         self.add_line(LineKind.RENT, None, refunds)
@@ -235,6 +261,7 @@ class Draft:
         # A ruling also covers the interval that it is settled with.
         flags = [*list_flags(cases), *(resolution.flag for resolution in cases.resolutions)]
         in_doubt = {flag.feeder for flag in flags if has_gap_account(flag)} | set(undecided_feeders)
+        in_doubt.update(ruling.feeder for ruling in self._rulings)
         is_in_doubt = _create_mask(len(self._unexplained), (item for item in in_doubt if item is not None))
         is_in_doubt |= self._sum_by_feeder(self._is_present.astype(np.int64)) == 0
         prices = self._feeder_prices
@@ -264,24 +291,45 @@ class Draft:
         district_gaps = self._compute_district_gap(compute_values(self._metered_w, price) + corrections)
         district_gap = self._district_gap + int(district_gaps[ELECTRICITY])
         is_district_in_doubt = None in in_doubt
-        self._district_gap = district_gap * is_district_in_doubt
+        # A false check meter shows as a gap in its feeder, and as the opposite one in the district.
+        offset = min(
+            max(district_gap, -sum_amounts(self._unexplained.clip(0))),
+            sum_amounts((-self._unexplained).clip(0)),
+        )
+        self._district_gap = district_gap if is_district_in_doubt else offset
+        self._district_weights = (self._district_weights + self.weights_qwh) * is_district_in_doubt
+        self._record_corrections((gaps - charges).sum(1), int(district_gaps[ELECTRICITY]))
         # This interval's gaps have the corrections that the late readings bring.
         unpaid = np.append(released + (charges - losses).sum(1), district_gap)
         is_waiting = np.append(is_in_doubt, is_district_in_doubt)
         released -= self._charge_silent_sites(unpaid * ~is_waiting, expected_wh, is_waiting)
-        amounts = (*charges.T, released)
-        return tuple(zip(*map(self._share_by_feeder, LOSS_RATE_MARKETS, amounts), strict=True))
+        weights_qwh = [compute_weights(self._gross_wh, item) * self._is_present for item in LOSS_RATE_MARKETS]
+        doubt_weights_qwh = self._feeder_weights + weights_qwh[-1]
+        self._feeder_weights = doubt_weights_qwh * np.append(is_in_doubt, False)[self._feeders]
+        self.released_weights_qwh = doubt_weights_qwh * np.append(released != 0, False)[self._feeders]
+        weights_qwh[-1], amounts = self.released_weights_qwh, (*charges.T, released)
+        return tuple(zip(*map(self._share_by_feeder, LOSS_RATE_MARKETS, amounts, weights_qwh), strict=True))
 
     def apply_rulings(self, cases: Cases) -> None:
+        self._complete_rulings()
         for resolution in cases.resolutions:
             flag, ruling, site = resolution.flag, resolution.ruling, resolution.ruling.liable_site
             if has_gap_account(flag) and ruling.verdict != Verdict.DISMISSED:
-                if site is not None and ruling.verdict == Verdict.SITE_LIABLE:
-                    self.add_charges(LineKind.RESTITUTION, {site: self._get_unexplained(flag.feeder)})
+                payer, gap = (
+                    site if ruling.verdict == Verdict.SITE_LIABLE else None,
+                    self._get_unexplained(flag.feeder),
+                )
+                self._settle_gap(flag.feeder, payer, gap)
                 if flag.feeder is None:
-                    self._district_gap = 0
+                    self._district_weights = np.zeros_like(self._district_weights)
                 else:
-                    self._unexplained[flag.feeder] = 0
+                    self._feeder_weights = self._feeder_weights * (self._feeders != flag.feeder)
+                # A second ruling finds the estimates' gap settled by the first.
+                is_first = all(other.feeder != flag.feeder for other in self._rulings)
+                if is_first and self._has_estimate(flag.feeder):
+                    self._rulings += (ProvisionalRuling(flag.feeder, payer, gap),)
+            elif has_gap_account(flag) and flag.feeder is None:
+                self._share_district_gap(cases)
             if site is not None:
                 limit = self._topology.required_deposits_micros[site]
                 penalty = min(max(ruling.penalty_micros, limit // MIN_PENALTIES_PER_DEPOSIT), limit)
@@ -311,8 +359,8 @@ class Draft:
         self.add_line(LineKind.HELD, None, amounts)
         self._held = self._held + amounts
 
-    def find_released_sites(self, cases: Cases) -> Mask:
-        """Return the sites that have left, and whose collateral no open case can claim."""
+    def find_released_sites(self, cases: Cases, required_micros: Int64Array) -> Mask:
+        """Return the sites that have left, and whose collateral is released or no open case can claim."""
         is_released = ~self._is_present
         for flag in list_flags(cases) if is_released.any() else ():
             if flag.site is not None:
@@ -321,6 +369,7 @@ class Draft:
                 is_released[
                     self._feeders == (len(self._unexplained) if flag.feeder is None else flag.feeder)
                 ] = False
+        is_released |= ~self._is_present & (required_micros == 0)
         return is_released
 
     def compute_funds(self) -> Funds:
@@ -328,9 +377,19 @@ class Draft:
         old = self._funds
         surplus = sum_amounts(self.sum_lines()) - sum_amounts(self._held - old.held_micros)
         balancing = old.balancing_micros + surplus + sum_amounts(self._unexplained - old.unexplained_micros)
-        default_fund = max(old.default_fund_micros + sum_amounts(self.sum_lines(LineKind.DEFAULT)), 0)
-        parts = self._district_gap, self._rent, default_fund
-        return Funds(self._held, self._unexplained, self._silent_premiums, balancing, *parts)
+        return Funds(
+            held_micros=self._held,
+            unexplained_micros=self._unexplained,
+            silent_premiums_micros=self._silent_premiums,
+            feeder_weights_qwh=self._feeder_weights,
+            district_weights_qwh=self._district_weights,
+            balancing_micros=balancing,
+            district_gap_micros=self._district_gap,
+            rent_micros=self._rent,
+            default_fund_micros=old.default_fund_micros + sum_amounts(self.sum_lines(LineKind.DEFAULT)),
+            recent_rents_micros=self._recent_rents,
+            provisional_rulings=self._rulings,
+        )
 
     def list_lines(self) -> list[tuple[Line, ...]]:
         """Return each site's lines, without those of amount 0."""
@@ -340,6 +399,57 @@ class Draft:
         lines = tuple(map(Line, kinds, markets, amounts[is_billed].tolist()))
         ends = is_billed.sum(1).cumsum().tolist()
         return [lines[start:end] for start, end in zip([0, *ends], ends, strict=False)]
+
+    def _settle_gap(self, feeder: int | None, liable_site: int | None, amount: int) -> None:
+        """Take `amount` off the gap that is in doubt. Without `liable_site`, that energy never existed."""
+        if liable_site is not None:
+            self.add_charges(LineKind.RESTITUTION, {liable_site: amount})
+        if feeder is None:
+            self._district_gap -= amount
+            return
+        self._unexplained[feeder] -= amount
+        if liable_site is None:
+            self._district_gap += min(max(-self._district_gap, min(amount, 0)), max(amount, 0))
+
+    def _share_district_gap(self, cases: Cases) -> None:
+        """Charge a dismissed gap by the energy of its time, unless readings or a case may still change it."""
+        is_open = any(flag.feeder is None and has_gap_account(flag) for flag in list_flags(cases))
+        if not (is_open or self._has_estimate(None)):
+            shares = split_amount(self._district_gap, self._district_weights)
+            self.add_line(LineKind.BALANCING, ELECTRICITY, shares)
+            self._district_gap -= sum_amounts(shares)
+
+    def _record_corrections(self, feeder_gaps: Int64Array, district_gap: int) -> None:
+        """The gaps are this interval's. A late reading may have moved earlier energy into its deviation."""
+        rulings = []
+        for ruling in self._rulings:
+            gap = district_gap if ruling.feeder is None else int(feeder_gaps[ruling.feeder])
+            gap *= bool(self._deliveries.correction_wh[self._list_meters(ruling.feeder)].any())
+            rulings.append(replace(ruling, correction_micros=ruling.correction_micros + gap))
+        self._rulings = tuple(rulings)
+
+    def _complete_rulings(self) -> None:
+        """Once no estimate is left, the gap since a ruling is what that ruling has settled in error.
+
+        A gap that neither reverses the ruling nor came with late readings is a new one, and stays.
+        """
+        waiting = tuple(ruling for ruling in self._rulings if self._has_estimate(ruling.feeder))
+        for ruling in self._rulings:
+            if ruling not in waiting:
+                limits = (0, min(-ruling.gap_micros, 0), ruling.correction_micros)
+                amount = min(max(self._get_unexplained(ruling.feeder), min(limits)), max(limits))
+                self._settle_gap(ruling.feeder, ruling.liable_site, amount)
+        self._rulings = waiting
+
+    def _has_estimate(self, feeder: int | None) -> bool:
+        return bool(self._deliveries.is_estimated[self._list_meters(feeder)].any())
+
+    def _list_meters(self, feeder: int | None) -> list[int]:
+        """Return the meters whose difference is the gap of `feeder`, or of the district."""
+        topology = self._topology
+        if feeder is None:
+            return topology.district_meters + topology.grid_sites
+        return [*topology.feeder_sites[feeder], topology.site_count + feeder]
 
     def _charge_silent_sites(
         self, unpaid: Int64Array, losses_wh: Int64Array, is_in_doubt: Mask
@@ -383,8 +493,7 @@ class Draft:
         rents: Int64Array = compute_values(power_w, prices - np.array(district_prices)).sum(1)
         return rents
 
-    def _share_by_feeder(self, market: int | None, amounts: Int64Array) -> list[int]:
-        weights_qwh = compute_weights(self._gross_wh, market) * self._is_present
+    def _share_by_feeder(self, market: int | None, amounts: Int64Array, weights_qwh: Int64Array) -> list[int]:
         rates = list(map(compute_rate, amounts.tolist(), self._sum_by_feeder(weights_qwh).tolist()))
         site_rates = np.array([*rates, 0], np.int64)[self._feeders]
         self.add_line(LineKind.FEEDER_LOSS, market, compute_values(weights_qwh, site_rates))

@@ -9,19 +9,22 @@ from itertools import repeat
 from typing import Annotated, Final
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_SITE
 from gridquorum.market.credit.cases import Approvals, add_approval, list_supporters
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.settlement.amounts import scale_amounts, share_amount, sum_amounts
+from gridquorum.market.settlement.amounts import scale_amounts, sum_amounts
 from gridquorum.market.settlement.calls import Calls, advance_calls
 from gridquorum.market.settlement.waterfall import (
+    Allocation,
     Exposure,
     allocate_default,
     compute_charges,
     merge_exposures,
+    record_allocation,
+    reverse_allocations,
 )
 from gridquorum.protocol.bills import Account, Invoice
 from gridquorum.protocol.encoding import PublicKey, Record
@@ -67,6 +70,8 @@ class Clearing(Record, frozen=True):
     reserve_micros: int = 0
     batch_number: int = 0
     complete_until_ms: int = 0
+    # Who has borne the arrears, oldest first. Their write-offs sum to `arrears_micros`.
+    allocations: tuple[Allocation, ...] = ()
 
 
 def get_base_collateral(topology: Topology) -> Int64Array:
@@ -127,20 +132,24 @@ def apply_payment_batch(
         return Reason.WRONG_KEY
     if batch.number != clearing.batch_number + 1:
         return Reason.REPLAY if batch.number <= clearing.batch_number else Reason.WRONG_BATCH
-    amounts_micros = np.zeros_like(clearing.deposits_micros)
+    amounts_micros, reversals_micros = np.zeros((2, topology.site_count), np.int64)
     for payment in batch.payments:
-        if payment.site >= topology.site_count:
+        if payment.site >= topology.site_count or (payment.is_reversal and payment.amount_micros > 0):
             return Reason.OUT_OF_BOUNDS
         amounts_micros[payment.site] += payment.amount_micros
+        reversals_micros[payment.site] += payment.amount_micros * payment.is_reversal
     deposits_micros = clearing.deposits_micros + amounts_micros
     if batch.complete_until_ms > time_ms or (deposits_micros[amounts_micros > 0] > MAX_DEPOSIT_MICROS).any():
         return Reason.OUT_OF_BOUNDS
-    if (-amounts_micros > compute_payable(clearing)).any():
+    corrected = replace(clearing, deposits_micros=clearing.deposits_micros + reversals_micros)
+    if (deposits_micros < 0).any() or (reversals_micros - amounts_micros > compute_payable(corrected)).any():
         return Reason.NOT_PAYABLE
-    approvals = add_approval(clearing.approvals, signer, batch)
+    # Without the default of `is_reversal`, the digest equals that of an approval from before an upgrade.
+    fields = tuple(astuple(payment)[: 2 + payment.is_reversal] for payment in batch.payments)
+    approvals = add_approval(clearing.approvals, signer, replace(batch, payments=fields))
     supporters = list_supporters(approvals, signer)
     # A transfer is a fact and not a decision, so one honest witness suffices.
-    if sum(key in supporters for key in owner_keys) <= len(owner_keys) - topology.quorum:
+    if 3 * sum(key in supporters for key in owner_keys) <= len(owner_keys):
         return replace(clearing, approvals=approvals), []
     return replace(
         clearing,
@@ -174,24 +183,25 @@ def clear_period(
         clearing,
         deposits_micros=deposits_micros - debits_micros + credits_micros,
         arrears_micros=clearing.arrears_micros + allocation.write_offs_micros,
+        allocations=record_allocation(clearing.allocations, allocation),
         closed_periods=clearing.closed_periods[1:],
         reserve_micros=reserve_micros - sum_amounts(credits_micros),
     ), lines_micros
 
 
 def recover_arrears(clearing: Clearing) -> tuple[Clearing, Int64Array]:
-    """Take arrears from new deposits, and credit them to the other sites. Return the DEFAULT lines."""
+    """Take arrears from new deposits, and refund the sites that bore them. Return the DEFAULT lines."""
     recovered_micros = np.minimum(clearing.arrears_micros, clearing.deposits_micros)
     if not (total_micros := sum_amounts(recovered_micros)):
         return clearing, recovered_micros
-    periods = (*clearing.closed_periods, clearing.open_period)
-    weights_qwh = sum(period.energy_qwh for period in periods) * (clearing.arrears_micros == 0)
+    allocations, refunds_micros = reverse_allocations(clearing.allocations, recovered_micros)
     return replace(
         _add_amounts(clearing, -recovered_micros),
         deposits_micros=clearing.deposits_micros - recovered_micros,
         arrears_micros=clearing.arrears_micros - recovered_micros,
         reserve_micros=clearing.reserve_micros + total_micros,
-    ), recovered_micros - share_amount(total_micros, weights_qwh)
+        allocations=allocations,
+    ), recovered_micros - refunds_micros
 
 
 def book_bills(
@@ -201,20 +211,25 @@ def book_bills(
     totals_micros: Int64Array,
     energy_qwh: Int64Array,
     is_released: Mask,
+    time_ms: int,
 ) -> Clearing:
-    """Add an interval's bills to the open period, and close it if it ends. Released sites have left."""
+    """Add an interval's bills to the open period, and close it if it ends. Released sites have left.
+
+    After a halt the block's `time_ms` is far beyond `interval`, and the time to pay counts from it.
+    """
+    issue_ms = time_ms - time_ms % INTERVAL_MS
     parameters, clearing = topology.members.parameters.billing, _add_amounts(clearing, totals_micros)
     period = replace(clearing.open_period, energy_qwh=clearing.open_period.energy_qwh + energy_qwh)
     clearing = replace(clearing, open_period=period)
     if interval + 1 >= period.first_interval + parameters.period_day_count * HORIZON:
-        clearing = _close_period(parameters, clearing, interval + 1)
+        clearing = _close_period(topology, clearing, interval + 1, issue_ms)
     required_micros = np.maximum(get_base_collateral(topology), clearing.term_debts_micros) * ~is_released
     calls = advance_calls(
         parameters,
         clearing.calls,
         clearing.payments_micros,
         _compute_uncovered_debts(clearing),
-        (interval + 1) * INTERVAL_MS,
+        issue_ms,
         clearing.complete_until_ms,
     )
     return replace(clearing, required_micros=required_micros, calls=calls)
@@ -284,12 +299,28 @@ def _is_clearable(parameters: BillingParameters, clearing: Clearing, period: Per
     return bool((period.amounts_micros <= surplus_micros).all())
 
 
-def _close_period(parameters: BillingParameters, clearing: Clearing, end_interval: int) -> Clearing:
-    due_ms = end_interval * INTERVAL_MS + parameters.payment_term_day_count * DAY_MS
+def _compute_term_debts(topology: Topology, period: Period) -> Int64Array:
+    """A site goes on drawing until its default is known, so its collateral has to cover that time."""
+    members, parameters = topology.members, topology.members.parameters.billing
+    first_intervals = np.full(topology.site_count, period.first_interval)
+    times_ms = {applied.height: applied.time_ms for applied in members.changes}
+    for site, height in members.join_heights.items():
+        first_intervals[site] = max(times_ms[height] // INTERVAL_MS, period.first_interval)
+    billed_counts = (period.end_interval - first_intervals).clip(1).tolist()
+    term_count = (parameters.payment_term_day_count + parameters.payment_grace_day_count) * HORIZON
+    debts_micros = [
+        min(amount_micros * term_count // billed_count, MAX_DEPOSIT_MICROS)
+        for amount_micros, billed_count in zip(
+            period.amounts_micros.clip(0).tolist(), billed_counts, strict=True
+        )
+    ]
+    return np.array(debts_micros, np.int64)
+
+
+def _close_period(topology: Topology, clearing: Clearing, end_interval: int, issue_ms: int) -> Clearing:
+    due_ms = issue_ms + topology.members.parameters.billing.payment_term_day_count * DAY_MS
     period = replace(clearing.open_period, end_interval=end_interval, due_ms=due_ms)
-    # A site goes on drawing until its default is known, so its collateral has to cover that time.
-    term_day_count = parameters.payment_term_day_count + parameters.payment_grace_day_count
-    term_debts_micros = period.amounts_micros.clip(0) // parameters.period_day_count * term_day_count
+    term_debts_micros = _compute_term_debts(topology, period)
     periods, zeros = clearing.closed_periods, np.zeros_like(term_debts_micros)
     if len(periods) == MAX_CLOSED_PERIOD_COUNT:
         periods, last = periods[:-1], periods[-1]

@@ -45,10 +45,10 @@ def settle_due_interval(
         topology, accounts.metering, accounts.unsettled_interval
     ):
         return replace(accounts, settlement_deadline_ms=deadline_ms), None
-    return _settle(topology, accounts, height)
+    return _settle(topology, accounts, time_ms, height)
 
 
-def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accounts, Document]:
+def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -> tuple[Accounts, Document]:
     interval, position = accounts.unsettled_interval, get_position(topology, accounts)
     metering, measured = measure_interval(topology, accounts.metering, interval, position, height)
     cases = record_findings(topology, accounts.cases, metering, measured.findings, height)
@@ -58,7 +58,7 @@ def _settle(topology: Topology, accounts: Accounts, height: int) -> tuple[Accoun
     salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
     accounts = replace(accounts, metering=metering, cases=cases)
     accounts, summary, bills = bill_interval(
-        topology, accounts, position, measured.deliveries, measured.undecided_feeders, salts
+        topology, accounts, position, measured.deliveries, measured.undecided_feeders, salts, time_ms
     )
     overdue_sites = set(np.flatnonzero(accounts.clearing.calls.overdue_micros).tolist())
     overdue_sites.difference_update(topology.get_departed_sites(interval))

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import field
 from msgspec.structs import replace
 
+from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values, sum_amounts
@@ -67,11 +68,12 @@ def charge_plan(
     positions: Mapping[int, Position],
     plan: Plan,
     prices: Int64Array,
+    is_traded: Mask,
 ) -> Penalties:
     """Charge each flagged site what its trades at the billed `prices` gain it over the last clean ones.
 
-    `prices` is by price zone. A quarantined site commits no further violation but stays held, so it also
-    pays a fee for each plan.
+    `prices` is by price zone, and `is_traded` by interval. A quarantined site commits no further violation
+    but stays held, so it also pays a fee for each plan.
     """
     sites = sorted({*penalties.flagged_sites, *quarantined_sites})
     clean_prices, clean_feeder_prices = penalties.clean_prices, penalties.clean_feeder_prices
@@ -84,7 +86,7 @@ def charge_plan(
         if position := positions.get(plan.first_interval + column):
             change_w[:, :, column] -= position.power_w[sites]
     due_micros, zones = Counter(penalties.due_micros), find_price_zones(topology, plan)
-    for site, site_change_w in zip(sites, change_w, strict=True):
+    for site, site_change_w in zip(sites, change_w * is_traded, strict=True):
         site_prices = clean_feeder_prices.get(int(topology.meter_feeders[site]), clean_prices)
         discounts = np.roll(site_prices, -plan.first_interval % HORIZON, -1) - prices[zones[site]]
         due_micros[site] += max(sum_amounts(compute_values(site_change_w, discounts)), 0)

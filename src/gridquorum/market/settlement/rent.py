@@ -14,6 +14,8 @@ from gridquorum.protocol.units import HORIZON, MAX_POWER_W, QWH_PER_KWH, Int64Ar
 
 # A price within this fraction of the tariff differs from it only by the solve's accuracy.
 TARIFF_TOLERANCE_DIVISOR: Final = 64
+# A refund within the congested hours would cancel the price that relieves them.
+RENT_PAYOUT_INTERVAL_COUNT: Final = HORIZON
 
 # By grid connection: its latest.
 Tariffs = dict[int, Tariff]
@@ -64,6 +66,16 @@ def trade_rent(old: Rent | None, terms: GridTerms, price_micros_per_kwh: int, ol
     change_micros = compute_rent_micros(terms, price_micros_per_kwh, new_w)
     change_micros -= compute_rent_micros(old_terms, price_micros_per_kwh, old_w)
     return Rent(old.amount_micros + change_micros, terms)
+
+
+def compute_undue_rent(rents_micros: tuple[int, ...]) -> tuple[int, tuple[int, ...]]:
+    """Each interval's rent is paid out in equal installments. `rents_micros` begins with this interval's.
+
+    Return the sum of the later installments, and the rents that have any.
+    """
+    rents_micros = rents_micros[: RENT_PAYOUT_INTERVAL_COUNT - 1]
+    total = sum(rent * (RENT_PAYOUT_INTERVAL_COUNT - age) for age, rent in enumerate(rents_micros, 1))
+    return total // RENT_PAYOUT_INTERVAL_COUNT, rents_micros if any(rents_micros) else ()
 
 
 def compute_rent_micros(terms: GridTerms, price_micros_per_kwh: int, power_w: int) -> int:

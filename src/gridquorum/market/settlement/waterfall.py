@@ -9,12 +9,12 @@ price stayed high the shortage may be real, and a buyer could have a shell defau
 that surplus goes to nobody: it stays in a fund, which pays for later defaults before the members do.
 """
 
-from typing import Annotated, Final, NamedTuple
+from typing import Annotated, Final
 
 import numpy as np
 
 from gridquorum.market.columns import BY_SITE
-from gridquorum.market.settlement.amounts import scale_amounts, share_amount, sum_amounts
+from gridquorum.market.settlement.amounts import scale_amounts, split_amount, sum_amounts
 from gridquorum.market.settlement.positions import TradingResults
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.units import Int64Array
@@ -27,6 +27,8 @@ MAX_PASS_COUNT: Final = 64
 # Bounds what one interval's loss can take from each gainer. A partner's gain exceeds the loss in some of an
 # attack's intervals, but a negligible loss has not caused a large gain.
 MAX_GAIN_PER_LOSS: Final = 4
+# A further unrecovered allocation is merged into the newest one.
+MAX_ALLOCATION_COUNT: Final = 8
 
 
 class Unwind(Record, frozen=True):
@@ -44,11 +46,11 @@ class Exposure(Record, frozen=True):
     unwinds: dict[int, Unwind]
 
 
-class Allocation(NamedTuple):
-    """By site. The default fund receives the difference of their sums, or pays it."""
+class Allocation(Record, frozen=True):
+    """A period's defaults. The default fund receives the difference of the two sums, or pays it."""
 
-    write_offs_micros: Int64Array
-    charges_micros: Int64Array
+    write_offs_micros: Annotated[Int64Array, BY_SITE]
+    charges_micros: Annotated[Int64Array, BY_SITE]
 
 
 def record_results(exposure: Exposure, results: TradingResults, refundable_micros: Int64Array) -> Exposure:
@@ -104,8 +106,38 @@ def allocate_default(
     write_offs_micros = np.maximum((shortfalls_micros + charges_micros) * is_defaulter, unwound_micros)
     rest_micros = max(sum_amounts(write_offs_micros) - sum_amounts(charges_micros) - fund_micros, 0)
     return Allocation(
-        write_offs_micros, charges_micros + share_amount(rest_micros, energy_qwh * ~is_defaulter)
+        write_offs_micros, charges_micros + split_amount(rest_micros, energy_qwh * ~is_defaulter)
     )
+
+
+def record_allocation(allocations: tuple[Allocation, ...], new: Allocation) -> tuple[Allocation, ...]:
+    """Charges without a write-off cover the fund's deficit, which an earlier default has left."""
+    if new.write_offs_micros.any() and len(allocations) < MAX_ALLOCATION_COUNT:
+        return (*allocations, new)
+    if not allocations:
+        return allocations
+    last = allocations[-1]
+    merged = Allocation(
+        last.write_offs_micros + new.write_offs_micros, last.charges_micros + new.charges_micros
+    )
+    return (*allocations[:-1], merged)
+
+
+def reverse_allocations(
+    allocations: tuple[Allocation, ...], recovered_micros: Int64Array
+) -> tuple[tuple[Allocation, ...], Int64Array]:
+    """Recover each site's oldest write-offs first. Return what remains, and the refunds of the charges."""
+    remaining, refunds_micros = [], np.zeros_like(recovered_micros)
+    for item in allocations:
+        paid_micros = np.minimum(item.write_offs_micros, recovered_micros)
+        recovered_micros = recovered_micros - paid_micros
+        parts_micros = scale_amounts(
+            item.charges_micros, sum_amounts(paid_micros), sum_amounts(item.write_offs_micros)
+        )
+        refunds_micros += parts_micros
+        if (unpaid_micros := item.write_offs_micros - paid_micros).any():
+            remaining.append(Allocation(unpaid_micros, item.charges_micros - parts_micros))
+    return tuple(remaining), refunds_micros
 
 
 def compute_charges(exposure: Exposure, unpaid_micros: Int64Array) -> Int64Array:

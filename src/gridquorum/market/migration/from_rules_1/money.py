@@ -1,7 +1,8 @@
 """Positions, funds, cases, and what limits a site's trading.
 
 Release 0.1.0 recorded no payments. Its bills count as paid, so its deposits are collateral, its accounts'
-balances are the reserve, and the first billing period begins with the first unsettled interval.
+balances are the reserve, and the first billing period begins with the first unsettled interval. It
+collected collateral with a site's first bill, so a site that has had none still owes it.
 """
 
 import numpy as np
@@ -14,7 +15,7 @@ from gridquorum.market.members.roster import Roster
 from gridquorum.market.migration.copying import Fields, copy_record
 from gridquorum.market.migration.from_rules_1 import layout
 from gridquorum.market.settlement.bills import Funds
-from gridquorum.market.settlement.clearing import create_clearing, get_base_collateral
+from gridquorum.market.settlement.clearing import create_clearing
 from gridquorum.market.settlement.penalties import Penalties
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import MAX_PRICE_MICROS_PER_KWH, convert_prices
@@ -24,10 +25,6 @@ from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
     accounts, funds, clean_prices = old.accounts, old.accounts.funds, old.conduct.clean_prices
     deposits_micros = np.array(funds.deposits_micros, np.int64)
-    # A site whose first bill was still to come pays its collateral as a founder does today.
-    is_new = deposits_micros == 0
-    is_new[list(roster.members.final_intervals)] = False
-    deposits_micros += get_base_collateral(roster.topology) * is_new
     reserve_micros = sum(funds.held_micros) + funds.balancing_micros - sum(funds.unexplained_micros)
     clearing = create_clearing(deposits_micros, accounts.unsettled_interval)
     return {
@@ -39,6 +36,8 @@ def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
             held_micros=np.array(funds.held_micros, np.int64),
             unexplained_micros=np.array(funds.unexplained_micros, np.int64),
             silent_premiums_micros=np.zeros_like(deposits_micros),
+            feeder_weights_qwh=np.zeros_like(deposits_micros),
+            district_weights_qwh=np.zeros_like(deposits_micros),
         ),
         "clearing": replace(clearing, reserve_micros=max(reserve_micros, 0)),
         "credit": _migrate_credit(old, deposits_micros),

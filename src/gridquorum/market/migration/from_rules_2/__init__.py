@@ -3,7 +3,7 @@
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.migration.copying import copy_record
-from gridquorum.market.migration.from_rules_2 import layout
+from gridquorum.market.migration.from_rules_2 import layout, money
 from gridquorum.market.migration.from_rules_2.sequences import iterate_used_sequences
 from gridquorum.market.migration.sequences import add_reading_verdicts, migrate_histories
 from gridquorum.market.settlement.accounts import Accounts
@@ -18,6 +18,8 @@ def migrate_state(genesis: Genesis, data: bytes) -> State:
     roster = Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
     old_metering = old.accounts.metering
     metering = copy_record(old_metering, Metering, table=add_reading_verdicts(old_metering.table))
-    accounts = copy_record(old.accounts, Accounts, metering=metering)
+    accounts = copy_record(
+        old.accounts, Accounts, metering=metering, **money.migrate_account_fields(old, roster)
+    )
     histories = migrate_histories(old, roster, iterate_used_sequences(old, roster))
     return copy_record(old, State, roster=roster, accounts=accounts, histories=histories)

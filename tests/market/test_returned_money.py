@@ -1,0 +1,150 @@
+"""Money that is recovered or released returns to those who bore it."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import Ruling, Verdict
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.payments import Payment, PaymentBatch
+from gridquorum.protocol.units import DAY_MS, HORIZON
+from gridquorum.simulation.events import LoadStep
+from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
+from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.market.test_clearing import COLLATERAL_MICROS, DAILY, SIX_DAYS, ClearedDistrict
+from tests.market.test_reconciliation import vote
+from tests.market.test_settlement import check_money_is_conserved, create_power_w
+
+KWH_MICROS = 200_000
+
+
+def create_district(loads_kw, feederless_sites=()):
+    scenario = create_scenario(loads_kw)
+    sites = [
+        replace(site, feeder=None) if index in feederless_sites else site
+        for index, site in enumerate(scenario.sites)
+    ]
+    district = MeteredDistrict(replace(scenario, sites=tuple(sites)))
+    district.publish()
+    district.run(4)
+    return district
+
+
+def rule_on_cases(district, verdict, liable_site=None):
+    assert district.accounts.cases.open_cases
+    for case in district.accounts.cases.open_cases:
+        assert vote(district, Ruling(district.height, case, verdict, liable_site, 0), range(3)) == []
+
+
+def step_load(district, site, delta_kw):
+    event = LoadStep(sites=(f"site-{site}",), market="electricity", delta_kw=delta_kw, at_minute=0)
+    district.physics.start_event(event)
+    return event
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_defaults_cost_nobody_anything_once_all_arrears_are_paid(seed):
+    """With an even seed, every member defaults in the first period."""
+    generator, sites = np.random.default_rng(seed), range(4)
+    district = ClearedDistrict(DAILY, generator.integers(100, 900, len(sites)).tolist())
+    for day in range(3):
+        for _ in range(2):
+            district.publish(create_power_w(*district.loads_kw * generator.uniform(0.6, 1.4, len(sites))))
+            district.run(HORIZON // 2)
+        shares = generator.choice([0, 0.4, 1], len(sites)) * bool(day or seed % 2)
+        district.pay({site: shares[site] * district.bills[-1][site].due_micros for site in sites}, True)
+        district.run(1)
+    assert district.accounts.clearing.arrears_micros.any()
+    for site in generator.permutation([*sites, *sites]).tolist():
+        district.pay({site: district.bills[-1][site].due_micros})
+        district.run(1)
+        district.check_bank_account()
+    district.run(HORIZON // 4)
+    assert not district.accounts.clearing.arrears_micros.any()
+    assert [district.sum_lines(site, LineKind.DEFAULT) for site in range(5)] == [0] * 5
+    assert district.accounts.funds.default_fund_micros == 0
+    assert all(abs(district.sum_lines(site, LineKind.BALANCING)) < 10**6 for site in sites)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("feederless_sites", [(), (0, 1, 2)])
+def test_dismissed_gap_is_shared_by_the_energy_of_its_time(seed, feederless_sites):
+    loads_kw = np.random.default_rng(seed).integers(100, 900, 3)
+    district = create_district(loads_kw.tolist(), feederless_sites)
+    meter = district.physics.meters[3] if feederless_sites else district.physics.get_check_meter(0)
+    meter.adversaries.append(ScaledMeter(1.3))
+    district.run(40)
+    meter.adversaries.clear()
+    district.publish(create_power_w(0, *loads_kw[1:]))
+    district.run(1)
+    rule_on_cases(district, Verdict.DISMISSED)
+    district.run(4)
+    kind = LineKind.BALANCING if feederless_sites else LineKind.FEEDER_LOSS
+    expected_micros = 0.3 * loads_kw * 10 * KWH_MICROS
+    assert [district.sum_lines(site, kind) for site in range(3)] == pytest.approx(expected_micros, rel=0.07)
+    check_money_is_conserved(district)
+
+
+@pytest.mark.parametrize("gain", [0.7, 1.3, 1.6])
+def test_false_check_meter_moves_no_money_between_members(gain):
+    district = create_district([500, 300, 200], feederless_sites=(2,))
+    district.physics.get_check_meter(0).adversaries.append(ScaledMeter(gain))
+    district.run(24)
+    district.physics.get_check_meter(0).adversaries.clear()
+    district.publish(create_power_w(0, 0, 200))
+    district.run(2)
+    rule_on_cases(district, Verdict.CHECK_METER_FALSE)
+    district.run(48)
+    for site in range(3):
+        assert abs(district.sum_lines(site) - district.sum_lines(site, LineKind.TRADE)) < 10**5
+    check_money_is_conserved(district)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_restitution_excludes_the_energy_that_late_readings_bill(seed):
+    generator = np.random.default_rng(seed)
+    district = create_district([2000, 800, 400])
+    district.physics.meters[0].adversaries.append(ScaledMeter(0.5))
+    district.run(8)
+    district.physics.meters[0].adversaries.clear()
+    event = step_load(district, 1, int(generator.integers(100, 400)) * (-1) ** seed)
+    district.run(int(generator.integers(2, 6)), lost_meters=(1,))
+    rule_on_cases(district, Verdict.SITE_LIABLE, 0)
+    district.run(int(generator.integers(1, 4)), lost_meters=(1,))
+    district.physics.end_event(event)
+    district.run(4)
+    assert district.sum_lines(0, LineKind.RESTITUTION) == pytest.approx(2000 * KWH_MICROS, rel=1e-3)
+    assert abs(district.sum_lines(2, LineKind.FEEDER_LOSS)) < 10**5
+    assert district.accounts.funds.provisional_rulings == ()
+    check_money_is_conserved(district)
+
+
+def test_wrong_receipt_is_reversed_although_its_site_has_debts():
+    district = ClearedDistrict()
+    district.publish()
+    district.run(3)
+    district.pay({1: 60})
+
+    def correct_receipt(*payments):
+        batch = PaymentBatch(district.height, 2, payments)
+        return set(district.commit([district.sign(batch, key.owner) for key in district.keys.validators[:2]]))
+
+    assert correct_receipt(Payment(1, -60)) == {Reason.NOT_PAYABLE}
+    assert correct_receipt(Payment(1, -60, True), Payment(1, -1)) == {Reason.NOT_PAYABLE}
+    assert correct_receipt(Payment(1, -61 - COLLATERAL_MICROS[1], True)) == {Reason.NOT_PAYABLE}
+    assert correct_receipt(Payment(1, 60, True), Payment(1, -60)) == {Reason.OUT_OF_BOUNDS}
+    assert correct_receipt(Payment(0, 60), Payment(1, -60, True)) == set()
+    assert (district.accounts.clearing.deposits_micros - COLLATERAL_MICROS).tolist() == [60, 0, 0]
+
+
+def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
+    district = ClearedDistrict(SIX_DAYS)
+    district.publish()
+    district.run(1)
+    end_ms = district.start_ms + 13 * DAY_MS
+    district.commit([reading.entry for reading in district.physics.advance(end_ms)], end_ms)
+    while not district.bills[-1][0].account.invoices:
+        district.commit()
+    account = district.bills[-1][0].account
+    assert (account.call_due_ms, account.invoices[0].due_ms) == (end_ms + 2 * DAY_MS, end_ms + 6 * DAY_MS)
