@@ -75,7 +75,9 @@ def bill_interval(
     balancing_rate, rent_rate = draft.pay_out_accounts()
     draft.hold_money(cases)
 
-    clearing = record_trades(topology, accounts.clearing, position, metered_w, draft, reference_prices)
+    clearing = record_trades(
+        topology, accounts.clearing, interval, position, metered_w, draft, reference_prices
+    )
     # A forfeited stake stays locked for the rest of the period.
     losses_micros = clearing.settled_losses_micros.copy()
     for liability in liabilities:

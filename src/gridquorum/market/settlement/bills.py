@@ -218,11 +218,16 @@ class Draft:
         self._rent += self.feeder_rent_micros
 
     def compute_rent_transfers(
-        self, prices: Int64Array, district_prices: Sequence[int], premium_micros: int = 0
+        self,
+        prices: Int64Array,
+        district_prices: Sequence[int],
+        mean_qwh: Int64Array,
+        premium_micros: int = 0,
     ) -> Int64Array:
         """Return what each site receives of the rents beyond those of trading all energy at these prices.
 
-        The members also share `premium_micros`, as far as it does not cover a feeder's negative rent.
+        The members also share `premium_micros`, as far as it does not cover a feeder's negative rent. Rent
+        returns by the next day's energy, so a site that the price has curtailed counts with its `mean_qwh`.
         """
         metered_w = self._metered_w[: len(prices)]
         rents = self._lines[LineKind.RENT, ELECTRICITY] - self._compute_rents(
@@ -234,7 +239,10 @@ class Draft:
             - sum_amounts(self._compute_feeder_rents(metered_w, prices, district_prices))
         )
         # Rent that a feeder or the connection could have earned at the last price is no member's loss.
-        shares = share_amount(max(sum_amounts(rents) + max(surplus, 0), 0), self.weights_qwh)
+        shares = share_amount(
+            max(sum_amounts(rents) + max(surplus, 0), 0),
+            np.maximum(mean_qwh, self.weights_qwh) * (self.weights_qwh > 0),
+        )
         return shares - rents - self._lines[LineKind.FEEDER_SHORTFALL, None]
 
     def pay_out_accounts(self) -> tuple[int, int]:

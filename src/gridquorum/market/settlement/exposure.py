@@ -32,6 +32,7 @@ EXPOSURE_PER_UNDELIVERED_LOSS: Final = 8
 def record_trades(
     topology: Topology,
     clearing: Clearing,
+    interval: int,
     position: Position,
     metered_w: Int64Array,
     draft: Draft,
@@ -39,8 +40,9 @@ def record_trades(
 ) -> Clearing:
     """Move the interval's losses from the open positions to the billing period."""
     is_unverified, district_prices = draft.is_unverified[:, None], np.array(position.prices_micros_per_kwh)
-    prices, delivered_w = draft.prices[0], metered_w * ~is_unverified
-    transfers_micros = draft.compute_rent_transfers(prices, district_prices.tolist())
+    prices, delivered_w, period = draft.prices[0], metered_w * ~is_unverified, clearing.open_period
+    mean_qwh = period.energy_qwh // max(interval - period.first_interval, 1)
+    transfers_micros = draft.compute_rent_transfers(prices, district_prices.tolist(), mean_qwh)
     results = assess_trades(position, draft.prices, delivered_w, transfers_micros)
     undelivered_micros = results.undelivered_losses_micros
     results = _assess_overbids(position, draft, prices, delivered_w, transfers_micros)
@@ -55,13 +57,12 @@ def record_trades(
         district_prices -= compute_premiums(district_prices, reference_prices, adder)
         prices = prices - draft.premiums
         transfers_micros = draft.compute_rent_transfers(
-            prices, district_prices.tolist(), sum_amounts(forfeited_micros)
+            prices, district_prices.tolist(), mean_qwh, sum_amounts(forfeited_micros)
         )
         own_micros = -missed_micros - compute_values(metered_w - position.power_w, draft.premiums).sum(1)
         results = _combine_results(
             results, _assess_overbids(position, draft, prices, delivered_w, transfers_micros, own_micros)
         )
-    period = clearing.open_period
     return replace(
         clearing,
         open_period=replace(period, exposure=record_results(period.exposure, results, refundable_micros)),
