@@ -280,6 +280,7 @@ def test_an_infeasible_later_interval_does_not_stop_a_correction(kind):
     assert [end.is_retried for end in list_corrections(district)] == [True, False]
     new = district.state.schedule.plan
     assert new.correction.is_single_interval
+    assert list_corrections(district)[-1].max_imbalance_w == np.abs(new.power_w.sum(0) - new.shift_w).max()
     assert np.array_equal(new.power_w[..., 1:], old.power_w[..., :-1])
     assert np.array_equal(new.prices[..., 1:], old.prices[..., :-1])
     assert LIMIT_KW - 8 < list_imports_kw(run_until(district, 30.1))[1] <= LIMIT_KW

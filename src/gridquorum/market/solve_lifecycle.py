@@ -168,7 +168,7 @@ def _compute_standing_vectors(state: State, task: Task) -> Int64Array:
 
 
 def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
-    task, failure = solve.task, None
+    task, failure, max_imbalance_w = solve.task, None, solve.max_imbalance_w
     state = structs.replace(state, solve=None)
     if solve.failure_cause == FailureCause.INTERRUPTED:
         state = _restart_after_halt(state, task, block)
@@ -188,6 +188,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         plan, warm_start = result
         if plan.amended_interval is not None and state.schedule:
             plan = amend_plan(state.schedule.plan, plan)
+            max_imbalance_w = int(np.abs(plan.power_w.sum(0) - plan.shift_w).max())
         else:
             state = structs.replace(_withdraw_claim(state, plan), warm_start=warm_start)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
@@ -209,7 +210,7 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         task.trigger,
         solve.round - 1,
         solve.submission_count,
-        solve.max_imbalance_w,
+        max_imbalance_w,
         failure,
         is_retried=state.solve is not None,
     )
