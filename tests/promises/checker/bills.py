@@ -15,8 +15,8 @@ TRADE, DEVIATION, DEVIATION_ADDER, RESTITUTION, PENALTY, RENT, DEFAULT, MISSED_R
 Bill = namedtuple(
     "Bill",
     "site interval scheduled_w metered_wh correction_wh is_estimated lines held deposit salt account "
-    "feeder_prices",
-    defaults=(0, 0, b"", None, None),
+    "feeder_prices released_weight_qwh",
+    defaults=(0, 0, b"", None, None, 0),
 )
 Account = namedtuple(
     "Account", "uninvoiced invoices required arrears payment payable called due_ms", defaults=(0, 0)
