@@ -67,3 +67,11 @@ def test_selected_samples_are_in_order_for_irregular_input():
     for time_ms in (START_MS + np.cumsum(spacings_ms)).tolist():
         signed += policy.add_sample(Sample(time_ms, tuple(generator.integers(0, 1000, 4).tolist())))
     assert all(earlier.time_ms < later.time_ms for earlier, later in itertools.pairwise(signed))
+
+
+def test_interpolated_boundary_keeps_a_resolution_that_is_not_configured():
+    policy, signed = SigningPolicy(30_000), []
+    for second in range(910):
+        register_wh = 5_000_000 + 1_000 * (second // 100)
+        signed += policy.add_sample(Sample(START_MS + 250 + 1000 * second, (register_wh, 0, 0, 0)))
+    assert Sample(START_MS + INTERVAL_MS, (5_008_000, 0, 0, 0)) in signed

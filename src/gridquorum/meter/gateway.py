@@ -93,7 +93,7 @@ def accept_registers(add_sample: SampleHandler, source: str, data: bytes) -> Non
     if len(data) > MAX_INPUT_BYTES:
         raise InputError(f"{source}: the input exceeds {MAX_INPUT_BYTES >> 20} MiB")
     *values, time = msgspec.structs.astuple(decode_message(source, data, Registers))
-    add_sample(time and convert_to_ms(time), list(map(int, values)))
+    add_sample(time and convert_to_ms(time), list(map(round, values)))
 
 
 def _get_status(service: MeterService, problem_sources: list[Callable[[], list[Problem]]]) -> MeterStatus:

@@ -30,9 +30,13 @@ GLITCH_START_MS, GLITCH_FALL_COUNT = LINK_COUNT + 1, LINK_COUNT + 2
 # Three samples, and then the latest correctly signed readings, believed or not, from the oldest on.
 BASE, PREVIOUS_BASE, LAST_REFUSED, LINKS = (GLITCH_FALL_COUNT + 1 + index * SAMPLE_SIZE for index in range(4))
 LINKS_END: Final = LINKS + RECENT_READING_COUNT * LINK_SIZE
+# By register: the greatest common divisor of its first believed value and its steps, which is 0 while they
+# are; and by how much its steps have lately exceeded the rating, as those of a coarse register do.
+RESOLUTIONS_WH, EXCESSES_WH = LINKS_END, LINKS_END + REGISTER_COUNT
+_EXCESSES_END: Final = EXCESSES_WH + REGISTER_COUNT
 # The lowest sequence number that is not used up, the number of verdicts, and a ring of the latest. Each has
 # 56 bits of a reading's digest, and 8 for the verdict.
-NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(LINKS_END, LINKS_END + 3)
+NEXT_SEQUENCE, VERDICT_COUNT, VERDICTS = range(_EXCESSES_END, _EXCESSES_END + 3)
 COLUMN_COUNT: Final = VERDICTS + REMEMBERED_READING_COUNT
 
 

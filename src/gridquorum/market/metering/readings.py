@@ -1,18 +1,19 @@
 """Which readings are believed.
 
 A reading is compared with the meter's base, its last believed reading. Every register must have advanced
-by no more than the meter's rating allows. Otherwise the reading is refused and the base kept:
+by no more than the meter's rating and resolution allow. Otherwise the reading is refused and the base kept:
 
 - A register that reads 0 is a known fault of meters, and has no further consequence. Nor has an advance
   that a clock which was set back explains.
 - Other refused values were a glitch, such as a sum that lacked a phase, if a later reading continues the
   base.
-- They were a rollback if that reading continues them instead, if they keep falling, or if they last. The
+- The base itself was the glitch if two readings continue the one before it, or if it only read 0.
+- They were a rollback if a later reading continues them instead, if they keep falling, or if they last. The
   meter is then suspended until a signed service record, because its registers pass the base again without
   having counted the energy between.
 
-A meter's first base must be recent. A clock that is months behind would otherwise spread its energy over
-them.
+A meter's first base must be recent, or follow its service record. A clock that is months behind would
+otherwise spread its energy over them.
 
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
 
@@ -30,6 +31,7 @@ from gridquorum.market.metering.meter_table import (
     COLUMN_COUNT,
     DIGEST,
     DIGEST_WORD_COUNT,
+    EXCESSES_WH,
     GLITCH_FALL_COUNT,
     GLITCH_START_MS,
     HEIGHT,
@@ -48,6 +50,7 @@ from gridquorum.market.metering.meter_table import (
     RECENT_READING_COUNT,
     REGISTER_COUNT,
     REGISTERS_WH,
+    RESOLUTIONS_WH,
     SAMPLE_SIZE,
     SEQUENCE,
     TIME_MS,
@@ -59,8 +62,22 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import ReadingColumns
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, REMEMBERED_READING_COUNT, Reading
-from gridquorum.protocol.registers import compute_step_wh
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MAX_CLOCK_STEP_MS, MINUTE_MS, Int64Array
+from gridquorum.protocol.registers import (
+    MAX_RESOLUTION_WH,
+    NARROW_REGISTER_MODULUS,
+    compute_step_wh,
+    is_unset_base,
+    is_within_rating,
+    limit_resolution_wh,
+)
+from gridquorum.protocol.units import (
+    HOUR_MS,
+    INTERVAL_MS,
+    MARKET_COUNT,
+    MAX_CLOCK_STEP_MS,
+    MINUTE_MS,
+    Int64Array,
+)
 
 ROUNDING_ALLOWANCE_WH: Final = 2
 # Whatever its card says. An interval's energy at any price then fits int64.
@@ -70,6 +87,12 @@ MAX_STEP_WH: Final = 1 << 39
 MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 # A sum of three phases can fall twice before it reads 0.
 MAX_GLITCH_FALL_COUNT: Final = 2
+# The largest offset of a time zone.
+MAX_CLOCK_SETBACK_MS: Final = 14 * HOUR_MS
+# A small fall is a rollback only if the power that follows fits the base's this many times better.
+ROLLBACK_FIT_MARGIN: Final = 8
+# Of a market whose registers have only read 0.
+ASSUMED_RESOLUTION_WH: Final = 1_000
 RULE_ROLLBACK: Final = "meter_rollback"
 RULE_EQUIVOCATION: Final = "meter_equivocation"
 
@@ -153,6 +176,16 @@ def list_last_spans(table: Int64Array, meters: Int64Array) -> Int64Array:
     spans = np.zeros((len(meters), SPAN_COLUMN_COUNT), np.int64)
     _list_last_spans(0, len(meters), meters, table, spans)
     return spans
+
+
+def compute_rounding_wh(table: Int64Array) -> Int64Array:
+    """Return by meter and market the most energy that its registers' resolution can hide."""
+    divisors_wh = table[:, RESOLUTIONS_WH:EXCESSES_WH].reshape(-1, MARKET_COUNT, 2)
+    resolutions_wh = np.gcd.reduce(divisors_wh, axis=2)
+    limits_wh = table[:, RATINGS_W : RATINGS_W + MARKET_COUNT].clip(max=MAX_RESOLUTION_WH)
+    resolutions_wh = np.minimum(np.where(resolutions_wh, resolutions_wh, ASSUMED_RESOLUTION_WH), limits_wh)
+    rounding_wh: Int64Array = resolutions_wh * np.count_nonzero(divisors_wh, axis=2).clip(1)
+    return rounding_wh
 
 
 def _read_violation(verdict: list[int]) -> tuple[int, Violation]:
@@ -243,7 +276,7 @@ def _judge_new_reading(
                 return Reason.EQUIVOCATION.value
     if time_ms < meter[LAST_TIME_MS] or not is_fresh:
         return Reason.REPLAY.value
-    if not _has_sample(meter, BASE) and time_ms < oldest_ms:
+    if not (_has_sample(meter, BASE) or meter[IS_SERVICED]) and time_ms < oldest_ms:
         return Reason.STALE_READING.value
     if link_count == RECENT_READING_COUNT:
         link_count -= 1
@@ -263,23 +296,91 @@ def _conflicts_with_link(reading: Int64Array, link: Int64Array) -> bool:
 
 def _judge_registers(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -> bool:
     """Return whether `sample` is believed."""
-    base = meter[BASE:]
-    if _has_sample(meter, BASE):
-        if _find_implausible_register(meter, base, sample, 0, 0) != _NO_REGISTER:
-            is_early = _find_implausible_register(meter, base, sample, MAX_CLOCK_STEP_MS, 0) == _NO_REGISTER
-            if not is_early and _find_implausible_register(meter, base, sample, 0, 1) != _NO_REGISTER:
-                _extend_glitch(meter, sample, verdict)
-            return False
-        if _has_sample(meter, LAST_REFUSED) and _continues_glitch(meter, sample):
-            _suspend_meter(meter, sample, verdict)
-            return False
-        if sample[TIME_MS] == base[TIME_MS]:  # The next span will include this step.
-            return True
+    base, refused = meter[BASE:], meter[LAST_REFUSED:]
+    is_continued = _has_sample(meter, LAST_REFUSED) and _can_follow(meter, refused, sample)
+    if not _has_sample(meter, BASE) or (is_continued and _is_base_unset(meter, sample)):
+        meter[PREVIOUS_BASE + TIME_MS] = NO_SAMPLE_MS
+        _copy_columns(sample[REGISTERS_WH:], meter[RESOLUTIONS_WH:], REGISTER_COUNT)
+    elif is_continued and _is_base_glitch(meter, sample):
         _write_span(meter, base, sample, verdict)
+        _copy_columns(refused, meter[PREVIOUS_BASE:], SAMPLE_SIZE)
+    elif not _can_follow(meter, base, sample):
+        if _is_base_unset(meter, sample) or not _is_excused(meter, sample):
+            _extend_glitch(meter, sample, verdict)
+        return False
+    elif is_continued and _continues_glitch(meter, sample):
+        _suspend_meter(meter, sample, verdict)
+        return False
+    elif sample[TIME_MS] == base[TIME_MS]:  # The next span will include this step.
+        return True
+    else:
+        _write_span(meter, base, sample, verdict)
+        _record_steps(meter, sample)
         _copy_columns(base, meter[PREVIOUS_BASE:], SAMPLE_SIZE)
-        meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
+    meter[LAST_REFUSED + TIME_MS] = NO_SAMPLE_MS
     _copy_columns(sample, base, SAMPLE_SIZE)
     return True
+
+
+def _is_excused(meter: Int64Array, sample: Int64Array) -> bool:
+    """Whether each register reads 0, or has an advance that a clock which was set back explains."""
+    base = meter[BASE:]
+    for register in range(REGISTER_COUNT):
+        value_wh = sample[REGISTERS_WH + register]
+        # Over hours, a fall to a small value would pass for a wrap.
+        extra_ms = MAX_CLOCK_SETBACK_MS if value_wh >= base[REGISTERS_WH + register] else MAX_CLOCK_STEP_MS
+        if value_wh and not _is_plausible(meter, base, sample, register, extra_ms):
+            return False
+    return True
+
+
+def _is_base_unset(meter: Int64Array, sample: Int64Array) -> bool:
+    """Whether the base has a market that only read 0, and that `sample` cannot follow."""
+    elapsed_ms = sample[TIME_MS] - meter[BASE + TIME_MS]
+    for register in range(REGISTER_COUNT):
+        column, rating_w = REGISTERS_WH + register, meter[RATINGS_W + register // 2]
+        if (
+            rating_w
+            and not meter[BASE + REGISTERS_WH + (register ^ 1)]
+            and is_unset_base(meter[BASE + column], sample[column], rating_w, elapsed_ms)
+        ):
+            return True
+    return False
+
+
+def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:
+    """`sample` continues the refused one. Return whether both continue the reading before the base."""
+    previous, refused = meter[PREVIOUS_BASE:], meter[LAST_REFUSED:]
+    if refused[TIME_MS] != meter[GLITCH_START_MS] or sample[TIME_MS] == refused[TIME_MS]:
+        return False
+    if not (_has_sample(meter, PREVIOUS_BASE) and _can_follow(meter, previous, refused)):
+        return False
+    register = _find_refused_register(meter)
+    if _compute_step_wh(meter, meter[BASE:], refused, register) >= 0 or not _can_follow(
+        meter, previous, sample
+    ):
+        return False
+    next_w = _compute_power_w(meter, refused, sample, register)
+    base_misfit_w = abs(_compute_power_w(meter, previous, meter[BASE:], register) - next_w)
+    return (
+        base_misfit_w
+        >= abs(_compute_power_w(meter, previous, refused, register) - next_w) // ROLLBACK_FIT_MARGIN
+    )
+
+
+def _record_steps(meter: Int64Array, sample: Int64Array) -> None:
+    base = meter[BASE:]
+    for register in range(REGISTER_COUNT):
+        step_wh, rating_w = _compute_step_wh(meter, base, sample, register), _get_rating_w(meter, register)
+        divisor_wh = meter[RESOLUTIONS_WH + register] or base[REGISTERS_WH + register]
+        meter[RESOLUTIONS_WH + register] = _compute_divisor(divisor_wh, step_wh)
+        excess_wh = meter[EXCESSES_WH + register] + step_wh - ROUNDING_ALLOWANCE_WH
+        elapsed_ms = sample[TIME_MS] - base[TIME_MS]
+        meter[EXCESSES_WH + register] = (
+            0
+            if is_within_rating(excess_wh, rating_w, elapsed_ms)
+            else excess_wh - rating_w * elapsed_ms // HOUR_MS
+        )
 
 
 def _extend_glitch(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -> None:
@@ -299,10 +400,8 @@ def _extend_glitch(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -
 
 
 def _continues_glitch(meter: Int64Array, sample: Int64Array) -> bool:
-    """`sample` is plausible after the base. If it also is after the last refused one, the power decides."""
+    """`sample` is plausible after both the base and the last refused one, so the power decides."""
     base, refused = meter[BASE:], meter[LAST_REFUSED:]
-    if _find_implausible_register(meter, refused, sample, 0, 0) != _NO_REGISTER:
-        return False
     if not _has_sample(meter, PREVIOUS_BASE):
         return True
     register = _find_refused_register(meter)
@@ -320,30 +419,62 @@ def _suspend_meter(meter: Int64Array, sample: Int64Array, verdict: Int64Array) -
 
 
 def _find_refused_register(meter: Int64Array) -> int:
-    return max(_find_implausible_register(meter, meter[BASE:], meter[LAST_REFUSED:], 0, 0), 0)
+    return max(_find_implausible_register(meter, meter[BASE:], meter[LAST_REFUSED:]), 0)
 
 
-def _find_implausible_register(
-    meter: Int64Array, earlier: Int64Array, later: Int64Array, extra_ms: int, min_value_wh: int
-) -> int:
-    """Return the first one among those that read at least `min_value_wh` in `later`."""
-    elapsed_ms = later[TIME_MS] - earlier[TIME_MS] + extra_ms
+def _can_follow(meter: Int64Array, earlier: Int64Array, later: Int64Array) -> bool:
+    return _find_implausible_register(meter, earlier, later) == _NO_REGISTER
+
+
+def _find_implausible_register(meter: Int64Array, earlier: Int64Array, later: Int64Array) -> int:
     for register in range(REGISTER_COUNT):
-        step_wh = _compute_step_wh(meter, earlier, later, register)
-        rating_w = min(meter[RATINGS_W + register // 2], MAX_RATING_W)
-        if later[REGISTERS_WH + register] >= min_value_wh and not _is_plausible(
-            step_wh, rating_w, elapsed_ms
-        ):
+        if not _is_plausible(meter, earlier, later, register, 0):
             return register
     return _NO_REGISTER
 
 
-def _is_plausible(step_wh: int, rating_w: int, elapsed_ms: int) -> bool:
-    if step_wh < 0 or step_wh > MAX_STEP_WH:
+def _is_plausible(
+    meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int, extra_ms: int
+) -> bool:
+    step_wh, rating_w = _compute_step_wh(meter, earlier, later, register), _get_rating_w(meter, register)
+    old_wh, new_wh = earlier[REGISTERS_WH + register], later[REGISTERS_WH + register]
+    elapsed_ms = later[TIME_MS] - earlier[TIME_MS] + extra_ms
+    if (
+        step_wh < 0
+        or step_wh > MAX_STEP_WH
+        or (new_wh < old_wh and not _can_wrap(meter, later, register, step_wh))
+    ):
         return False
-    # The product of `rating_w` and `elapsed_ms` may exceed int64.
-    energy_w_ms = (step_wh - ROUNDING_ALLOWANCE_WH) * HOUR_MS
-    return energy_w_ms <= 0 or (rating_w > 0 and elapsed_ms > (energy_w_ms - 1) // rating_w)
+    if step_wh == 0 or is_within_rating(
+        step_wh + meter[EXCESSES_WH + register] - ROUNDING_ALLOWANCE_WH, rating_w, elapsed_ms
+    ):
+        return True
+    divisor_wh = _compute_divisor(meter[RESOLUTIONS_WH + register] or old_wh, step_wh)
+    allowance_wh = limit_resolution_wh(divisor_wh, rating_w) - meter[EXCESSES_WH + register]
+    return is_within_rating(step_wh - max(allowance_wh, 0) - ROUNDING_ALLOWANCE_WH, rating_w, elapsed_ms)
+
+
+def _can_wrap(meter: Int64Array, sample: Int64Array, register: int, step_wh: int) -> bool:
+    """Whether a lower value may have passed 2^32. After hours, the rating allows that of any fall."""
+    if sample[REGISTERS_WH + register] == 0:
+        return False
+    if step_wh < NARROW_REGISTER_MODULUS // 2:
+        return True
+    if not _has_sample(meter, PREVIOUS_BASE):
+        return False
+    last_w = _compute_power_w(meter, meter[PREVIOUS_BASE:], meter[BASE:], register)
+    return is_within_rating(step_wh // 2, last_w, sample[TIME_MS] - meter[BASE + TIME_MS])
+
+
+def _get_rating_w(meter: Int64Array, register: int) -> int:
+    rating_w: int = min(meter[RATINGS_W + register // 2], MAX_RATING_W)
+    return rating_w
+
+
+def _compute_divisor(first: int, second: int) -> int:
+    while second:
+        first, second = second, first % second
+    return first
 
 
 def _compute_power_w(meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int) -> int:
@@ -353,7 +484,8 @@ def _compute_power_w(meter: Int64Array, earlier: Int64Array, later: Int64Array, 
 
 def _compute_step_wh(meter: Int64Array, earlier: Int64Array, later: Int64Array, register: int) -> int:
     rating_w = max(meter[RATINGS_W], meter[RATINGS_W + 1])
-    return compute_step_wh(earlier[REGISTERS_WH + register], later[REGISTERS_WH + register], rating_w)
+    column, elapsed_ms = REGISTERS_WH + register, later[TIME_MS] - earlier[TIME_MS]
+    return compute_step_wh(earlier[column], later[column], rating_w, elapsed_ms)
 
 
 def _write_span(meter: Int64Array, earlier: Int64Array, later: Int64Array, span: Int64Array) -> None:

@@ -1,0 +1,134 @@
+"""Exact meters are never flagged and are billed their true energy, while rollbacks are still caught."""
+
+import random
+
+import pytest
+
+from gridquorum.protocol.outcome import Reason
+from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MINUTE_MS
+from tests.market.metered_district import MeteredDistrict, create_scenario
+
+SEEDS = range(12)
+
+
+class SingleMeter(MeteredDistrict):
+    """Site 0's meter is rated at least twice `load_kw`. The other meters are silent."""
+
+    def __init__(self, load_kw=100):
+        super().__init__(create_scenario([load_kw]))
+        self.publish()
+        self.rating_w = self.genesis.sites[0].meter.rating_w[0]
+
+    def submit(self, samples):
+        """Each sample is the time since the start, and the registers of drawn and supplied electricity."""
+        meter = self.physics.meters[0]
+        entries = [meter.sign_reading(self.start_ms + ms, (*values, 0, 0)) for ms, *values in samples]
+        return self.commit(entries, self.start_ms + max(sample[0] for sample in samples))
+
+    def sum_spans_wh(self):
+        billed_wh = sum(bills[0].metered_wh[0] for bills in self.bills)
+        assert not billed_wh
+        steps_wh = sum(spans[:, 3:5].sum(0) for spans in self.accounts.metering.usage.span_batches)
+        return steps_wh[0] - steps_wh[1]
+
+    def list_rules(self):
+        return [flag.rule for flag in self.flags]
+
+
+def draw_registers(generator, district, count, period_ms=MINUTE_MS, first_wh=5_000_001, max_share=0.5):
+    """Return true samples of a load that changes now and then."""
+    samples, register_wh, power_w = [], first_wh, None
+    for index in range(count):
+        samples.append([index * period_ms, int(register_wh), 1_000_003])
+        if power_w is None or generator.random() < 0.05:
+            power_w = generator.uniform(0, max_share) * district.rating_w
+        register_wh += power_w * period_ms / HOUR_MS
+    return samples
+
+
+def check_honest(district, samples, expected_wh):
+    reasons = district.submit(samples)
+    assert district.list_rules() == []
+    assert district.sum_spans_wh() == expected_wh
+    return reasons
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("column", [1, 2], ids=["active register", "idle register"])
+def test_one_high_reading_within_the_rating_has_no_lasting_effect(seed, column):
+    generator, district = random.Random(seed), SingleMeter()
+    samples = draw_registers(generator, district, 200, max_share=0.2)
+    samples[generator.randrange(2, 20)][column] += int(generator.uniform(0.45, 0.75) * district.rating_w / 60)
+    check_honest(district, samples, samples[-1][1] - samples[0][1])
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_zeros_are_no_wrap_at_any_register_value(seed):
+    generator, district = random.Random(seed), SingleMeter(50_000)
+    first_wh = (1 << 32) - generator.randrange(20_000_000, 100_000_000)
+    samples = draw_registers(generator, district, 40, INTERVAL_MS, first_wh, 0.01)
+    for sample in samples[3 : generator.randrange(12, 38)]:
+        sample[1] = 0
+    check_honest(district, samples, samples[-1][1] - first_wh)
+
+
+@pytest.mark.parametrize("modulus", [1 << 32, 1 << 60], ids=["32 bits", "wide"])
+@pytest.mark.parametrize("first_wh", [101_000_000, 3_000_000_000])
+@pytest.mark.parametrize("hour_count", [11, 20])
+def test_outage_of_a_large_meter_loses_no_energy(hour_count, first_wh, modulus):
+    times_ms = [0, MINUTE_MS, hour_count * HOUR_MS, hour_count * HOUR_MS + 3 * MINUTE_MS]
+    samples = [(ms, (first_wh + 200_000_000 * ms // HOUR_MS) % modulus, 0) for ms in times_ms]
+    assert check_honest(SingleMeter(200_000), samples, 200_000_000 * times_ms[-1] // HOUR_MS) == []
+
+
+def test_fall_after_a_long_outage_of_a_lightly_loaded_meter_is_no_wrap():
+    samples = [(0, 900_000_000, 0), (MINUTE_MS, 900_001_000, 0), (20 * HOUR_MS, 600_000_000, 0)]
+    assert SingleMeter(200_000).submit(samples) == [Reason.IMPLAUSIBLE_REGISTER]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_coarse_registers_are_believed(seed):
+    generator, district = random.Random(seed), SingleMeter(12)
+    resolution_wh = generator.choice([1_000, 2_500, 10_000])
+    first_wh, period_ms = generator.choice([0, 5_000_000]), generator.choice([4_000, MINUTE_MS])
+    samples = draw_registers(generator, district, 400, period_ms, first_wh + resolution_wh - 50, 1)
+    samples = [(ms, value_wh - value_wh % resolution_wh, 0) for ms, value_wh, _ in samples]
+    assert check_honest(district, samples, samples[-1][1] - first_wh) == []
+
+
+def test_coarse_steps_cannot_add_up_beyond_the_rating():
+    district = SingleMeter(12)
+    district.submit([(1000 * second, 10_000 * (500 + second), 0) for second in range(100)])
+    assert district.sum_spans_wh() == 10_000
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_clock_that_is_set_back_by_hours_loses_no_energy(seed):
+    generator, district = random.Random(seed), SingleMeter()
+    samples = draw_registers(generator, district, 400, 5 * MINUTE_MS)
+    index, setback_ms = generator.randrange(2, 20), generator.choice([1, 2, 9]) * HOUR_MS
+    for sample in samples[index:]:
+        sample[0] -= setback_ms
+    check_honest(district, samples, samples[-1][1] - samples[0][1])
+
+
+@pytest.mark.parametrize("zero_count", [1, 5])
+@pytest.mark.parametrize("first_wh", [700_001, 50_600_000])
+def test_zeros_before_the_first_value_are_no_base(zero_count, first_wh):
+    district = SingleMeter()
+    samples = draw_registers(random.Random(0), district, 200, first_wh=first_wh)
+    samples[:zero_count] = [(ms, 0, 0) for ms, *_ in samples[:zero_count]]
+    reasons = check_honest(district, samples, samples[-1][1] - samples[zero_count + 1][1])
+    assert reasons == [Reason.IMPLAUSIBLE_REGISTER]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_rollback_is_flagged(seed):
+    generator, district = random.Random(seed), SingleMeter()
+    samples = draw_registers(generator, district, 200)
+    index = generator.randrange(5, 50)
+    rollback_wh = samples[index][1] - samples[index - generator.randrange(3, 6)][1]
+    for sample in samples[index:]:
+        sample[1] -= rollback_wh * (1 + 50 * (seed % 2))
+    district.submit(samples)
+    assert district.list_rules() == ["meter_rollback"]
