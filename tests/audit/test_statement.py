@@ -7,7 +7,7 @@ from msgspec import structs
 from gridquorum.audit.copy_reader import CopyReader
 from gridquorum.audit.formatting import escape_cell
 from gridquorum.audit.statement.collection import Collector
-from gridquorum.audit.statement.table import create_statement, describe_flag
+from gridquorum.audit.statement.table import create_statement, describe_flag, read_statement
 from gridquorum.client import ReadError, Verifier
 from gridquorum.protocol.bills import Bill
 from gridquorum.protocol.client_messages import Query
@@ -127,6 +127,40 @@ def test_invented_or_foreign_leaf_is_refused(directory, query, mode):
 
     with pytest.raises(ReadError, match="leaf"):
         collect_records(directory, PLANT, reader_type=LyingReader)
+
+
+def test_validator_that_omits_readings_causes_no_difference(directory):
+    class OmittingReader(CopyReader):
+        async def _request(self, validator, asked, height):
+            result = await super()._request(validator, asked, height)
+            is_omitted = asked is Query.OWN_ENTRIES and validator == self._order[0]
+            return structs.replace(result, entries=()) if is_omitted else result
+
+    district = get_ledger().district
+    reader = OmittingReader(
+        Verifier(district.genesis), district.keys.sites[OFFICE].owner, dict.fromkeys(range(4), directory)
+    )
+    reading = read_statement(reader, Members(district.genesis), OFFICE, ALL_INTERVALS, lambda _: None)
+    assert asyncio.run(reading)[1] == get_statement(directory, OFFICE)
+
+
+def test_statement_of_the_last_interval_needs_no_moved_height(directory):
+    class MovedReader(CopyReader):
+        async def _request(self, validator, asked, height):
+            if height is not None and height <= moved_height:
+                raise ReadError("the height has been moved")
+            return await super()._request(validator, asked, height)
+
+    whole, members = collect_records(directory, OFFICE), Members(get_ledger().genesis)
+    moved_height, interval = whole.trades[0].height, whole.intervals[-1].bill.interval
+    period = range(interval, interval + 1)
+    statement = create_statement(
+        members, OFFICE, collect_records(directory, OFFICE, period, MovedReader), period
+    )
+    assert (statement.differing_row_count, statement.partly_recomputed_count) == (0, 1)
+    assert statement.total_micros == whole.intervals[-1].bill.total_micros
+    with pytest.raises(ReadError, match="moved"):
+        collect_records(directory, OFFICE, ALL_INTERVALS, MovedReader)
 
 
 def test_page_of_headers_is_verified_as_a_chain(directory):

@@ -161,6 +161,7 @@ def test_grid_connection_changes_hands_at_an_interval_boundary(tmp_path):
     district.supplying_meters.append(3)
     # Both meters stay installed, and measure the same flow.
     district.step_by_meter = dict.fromkeys((0, 3, "check"), 2 * DRAWN_WH)
+    district.request_solve(3)
     district.run_solve()
     district.run_intervals(4)
     assert not district.rows_w[0].any()

@@ -37,8 +37,7 @@ def run_statement(
     fingerprint: Fingerprint = None,
 ) -> None:
     """Print a site's bill as CSV, recomputed from verified data, and its flags. Exit 1 on a difference."""
-    from gridquorum.audit.statement.collection import Collector
-    from gridquorum.audit.statement.table import COLUMN_NAMES, create_statement, describe_flag
+    from gridquorum.audit.statement.table import COLUMN_NAMES, describe_flag, read_statement
     from gridquorum.protocol.rules import describe_rules
 
     period = range(parse_interval("--from", start, 0), parse_interval("--until", end, MAX_INTERVAL))
@@ -50,8 +49,7 @@ def run_statement(
     reader = create_reader(district_path, credentials)
     reader.members = members
     with show_progress("Reading") as on_progress:
-        records = run_reads(reader, Collector(reader, members, site, on_progress).collect_records(period))
-    statement = create_statement(members, site, records, period)
+        records, statement = run_reads(reader, read_statement(reader, members, site, period, on_progress))
     write_csv(
         sys.stdout, [COLUMN_NAMES, *([row.get(name) for name in COLUMN_NAMES] for row in statement.rows)]
     )
@@ -65,10 +63,15 @@ def run_statement(
         held, deposit = map(unit.format_micros, (bill.held_micros, bill.deposit_micros))
         summary += f", {unit.format_micros(statement.paid_micros)} paid, {held} held, {deposit} deposited"
     if statement.partly_recomputed_count:
-        rules = describe_rules(records.earlier_rules_version)
+        causes = []
+        if records.earlier_rules_height:
+            rules = describe_rules(records.earlier_rules_version)
+            causes.append(f"heights up to {records.earlier_rules_height} need {rules}")
+        if records.first_readable_interval > max(period.start, records.intervals[0].bill.interval):
+            causes.append("some of their trades are in moved heights, or were the previous holder's")
         summary += (
             f"\n{statement.partly_recomputed_count:,} intervals have amounts that are proved but not "
-            f"recomputed: heights up to {records.earlier_rules_height} need {rules}"
+            f"recomputed: {'; '.join(causes)}"
         )
     typer.echo("\n".join([summary, *(f"Flag: {describe_flag(flag)}" for flag in records.flags)]), err=True)
     if statement.differing_row_count:

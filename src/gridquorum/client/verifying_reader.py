@@ -3,7 +3,7 @@
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from typing import Final, Generic, TypeVar
 
@@ -94,6 +94,21 @@ class VerifyingReader(ABC):
     ) -> Verified[dict[int, Entry]]:
         """Read entries by their index in the block. A validator can omit some, but cannot invent any."""
         return await self._read_own(Query.OWN_ENTRIES, height, validator, answers.verify_own_entries)
+
+    async def read_all_own_entries(self, height: int) -> Verified[dict[int, Entry]]:
+        """Like `read_own_entries`, but join the answers of more validators than may be Byzantine."""
+        committee = self._verifier.committee
+        needed_count = min(committee.size - committee.quorum + 1, len(self._order))
+        results, causes = [], []
+        for validator in list(self._order):
+            try:
+                results.append(await self.read_own_entries(height, validator))
+            except ReadError as error:
+                causes.append(str(error))
+            if len(results) == needed_count:
+                entries = {index: entry for result in results for index, entry in result.value.items()}
+                return replace(max(results, key=lambda result: len(result.value)), value=entries)
+        raise ReadError(f"the entries of height {height} need {needed_count} answers: {'; '.join(causes)}")
 
     async def read_own_bill(
         self, height: int | None = None, validator: int | None = None

@@ -51,3 +51,5 @@ class Tariff(Record, frozen=True, tag=31):
     limits_w: PowerVector
     # The same two in the interval before `first_interval`, which a correction can still change.
     current_limits_w: tuple[Counter, Counter] | None = None
+    # The first solve whose bids had these terms. They apply to it even if they arrive after its plan.
+    solve: Counter | None = None

@@ -229,7 +229,7 @@ class AgentCore:
         if tariff is None or tariff == self._tariff:
             return None
         self._tariff = tariff
-        return self.sign_payload(replace(tariff, sequence=self.take_sequence()))
+        return self.sign_payload(replace(tariff, sequence=self.take_sequence(), solve=self._tariff_solve))
 
     def prepare_roll(self) -> None:
         """Build the problem of the next roll, to shorten its first round."""

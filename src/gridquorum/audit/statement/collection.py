@@ -2,12 +2,13 @@
 
 from bisect import bisect_right
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
-from gridquorum.client import VerifyingReader
+from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.metering.gap_checks import RULE_DISTRICT_GAP
-from gridquorum.protocol.bills import Bill, BillsSummary
+from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.changes import MeterExchange
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE
@@ -16,6 +17,8 @@ from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSu
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
 from gridquorum.protocol.rules import RULES_VERSION
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+
+_CASE_KINDS: Final = (LineKind.HELD, LineKind.PENALTY, LineKind.RESTITUTION)
 
 
 class AcceptedReading(NamedTuple):
@@ -28,7 +31,7 @@ class BilledInterval(NamedTuple):
     height: int
     summary: BillsSummary
     bill: Bill
-    # Accepted since the previous bill. Of an interval that was measured exactly, only the last is needed.
+    # Accepted since the previous bill. Of an interval that was measured exactly, only those at its end.
     readings: list[AcceptedReading]
 
 
@@ -64,19 +67,30 @@ class Records:
     intervals: list[BilledInterval] = field(default_factory=list)
     trades: list[Trade] = field(default_factory=list)
     flags: list[RaisedFlag] = field(default_factory=list)
-    # The last height with an earlier release's rules, and their version; 0 if there is none.
+    # The last height with an earlier release's rules, and their version; 0 if the records have none.
     earlier_rules_height: int = 0
     earlier_rules_version: int = 0
+    # Earlier intervals have trades that the site cannot read: in moved heights, or by its predecessor.
+    first_readable_interval: int = 0
 
 
 class Collector:
-    """`reader` has the site's owner or bidding key. `on_progress` gets the share that is done."""
+    """`reader` has the site's owner or bidding key. `on_progress` gets the share that is done.
+
+    With `is_cross_checked` no validator can omit a reading, at the cost of asking several for each block.
+    """
 
     def __init__(
-        self, reader: VerifyingReader, members: Members, site: int, on_progress: Callable[[float], None]
+        self,
+        reader: VerifyingReader,
+        members: Members,
+        site: int,
+        on_progress: Callable[[float], None],
+        is_cross_checked: bool = False,
     ) -> None:
         self._reader, self._site, self._on_progress = reader, site, on_progress
-        self._card = members.sites[site]
+        self._members, self._card = members, members.sites[site]
+        self._read_entries = reader.read_all_own_entries if is_cross_checked else reader.read_own_entries
         feeders: list[str | None] = [card.feeder for card in members.feeders]
         self._feeder = feeders.index(self._card.feeder) if self._card.feeder in feeders else None
         self._service_heights = [
@@ -91,35 +105,61 @@ class Collector:
         """`period` holds interval numbers. Flags are those from its start until its last bill or the tip."""
         tip = (await self._reader.read_header()).value
         records = Records(tip.context.height)
-        if (await self._reader.read_header(1)).value.rules_version < RULES_VERSION:
-            height = await self._find_height(tip, lambda header: header.rules_version == RULES_VERSION)
-            records.earlier_rules_height = height - (tip.rules_version == RULES_VERSION)
-            earlier = await self._reader.read_header(records.earlier_rules_height)
-            records.earlier_rules_version = earlier.value.rules_version
+        grid_sites = self._members.list_grid_sites()
+        if self._site in grid_sites[1:]:
+            predecessor = grid_sites[grid_sites.index(self._site) - 1]
+            records.first_readable_interval = self._members.final_intervals[predecessor]
         last_height = await self._find_height(tip, lambda header: _is_billed(header, period.stop - 1))
         records.intervals = await self._read_bills(last_height, period)
         start_ms = period.start * INTERVAL_MS
         if records.intervals:
             start_ms = min(start_ms, records.intervals[0].bill.interval * INTERVAL_MS)
-            records.trades = await self._read_trades(last_height, records.intervals[0].bill.interval)
+            await self._read_trades(last_height, records)
         # The first bill ever also needs the reading before its interval, however old that is.
         if not records.intervals or records.intervals[0].summary.previous_height:
             start_ms -= MAX_CLOCK_SKEW_MS
             self._first_height = await self._find_height(tip, lambda item: item.context.time_ms >= start_ms)
-        records.flags = await self._read_flags(last_height)
+        oldest_height = min([self._first_height, *(trade.height for trade in records.trades)])
+        if (await self._reader.read_header(oldest_height)).value.rules_version < RULES_VERSION:
+            height = await self._find_height(tip, lambda header: header.rules_version == RULES_VERSION)
+            records.earlier_rules_height = height - (tip.rules_version == RULES_VERSION)
+            earlier = await self._reader.read_header(records.earlier_rules_height)
+            records.earlier_rules_version = earlier.value.rules_version
+        records.flags = await self._read_flags(
+            last_height, any(_shows_case(item.bill) for item in records.intervals)
+        )
         await self._read_readings(records.intervals)
         return records
 
     async def _find_height(self, tip: Header, is_reached: Callable[[Header], bool]) -> int:
-        """Return the first height at which the monotonic `is_reached` holds, or else the tip's."""
-        low, high = 1, tip.context.height
+        """Return the first height at which the monotonic `is_reached` holds, or else the tip's.
+
+        The search goes back from the tip, since the validators may have moved the earliest heights.
+        """
+        low, high, step, error = 1, tip.context.height, HEADER_PAGE_SIZE, None
         while low < high and is_reached(tip):
-            middle = (low + high) // 2
-            if is_reached((await self._reader.read_header(middle)).value):
+            middle, step = max((low + high) // 2, high - step), 2 * step
+            try:
+                header = (await self._reader.read_header(middle)).value
+            except ReadError as read_error:
+                low, error = middle + 1, read_error
+                continue
+            if is_reached(header):
                 high = middle
             else:
-                low = middle + 1
+                low, error = middle + 1, None
+        if error is not None:
+            raise ReadError(f"the period needs height {low - 1} or earlier ones: {error}") from error
         return high
+
+    async def _has_schedule(self, height: int) -> bool:
+        """Whether a validator still serves the block that published the schedule in force at `height`."""
+        try:
+            reference = (await self._reader.read_header(height)).value.outcome.schedule
+            await self._reader.read_header(reference.height if reference else height)
+        except ReadError:
+            return False
+        return True
 
     async def _read_bills(self, height: int, period: range) -> list[BilledInterval]:
         """Go back to a bill before the period that ends with a reading, so that no estimate is pending."""
@@ -136,10 +176,18 @@ class Collector:
             height = summary.previous_height
         return intervals[::-1]
 
-    async def _read_trades(self, height: int, first_interval: int) -> list[Trade]:
-        trades = []
+    async def _read_trades(self, height: int, records: Records) -> None:
+        trades, first_interval = records.trades, records.intervals[0].bill.interval
         while height:
-            result = await self._reader.read_own_row(height)
+            try:
+                result = await self._reader.read_own_row(height)
+            except ReadError:
+                if not trades or await self._has_schedule(height):
+                    raise
+                # The plan before a correction ends one interval later.
+                end_interval = trades[-1].summary.first_interval + HORIZON + 1
+                records.first_readable_interval = max(records.first_readable_interval, end_interval)
+                break
             if result.value is None or (reference := result.proof.header.outcome.schedule) is None:
                 break
             summary, row = result.value
@@ -153,23 +201,44 @@ class Collector:
             if reference.binding_interval is not None:
                 trades.append(Trade(reference.height, reference.binding_interval, summary, row))
             height = reference.height - 1
-        return trades[::-1]
+        trades.reverse()
 
-    async def _read_flags(self, height: int) -> list[RaisedFlag]:
+    async def _read_flags(self, height: int, has_case: bool) -> list[RaisedFlag]:
+        """With `has_case` the bills show a case, which may have opened before their period."""
         headers = []
         while height >= self._first_height:
             headers.append((await self._reader.read_header(height)).value)
             height = headers[-1].outcome.previous_flag_height
+        earlier_headers: list[Header] = []
+        closed_cases: set[int] = set()
+        has_case &= not any(
+            flag.case and self._concerns_site(flag) for item in headers for flag in item.outcome.flags
+        )
+        with suppress(ReadError):  # The height that raised it may have been moved.
+            while has_case and height and not earlier_headers:
+                header = (await self._reader.read_header(height)).value
+                closed_cases.update(header.outcome.closed_cases)
+                cases = {
+                    flag.case for flag in header.outcome.flags if flag.case and self._concerns_site(flag)
+                }
+                earlier_headers += [header] if cases - closed_cases else []
+                height = header.outcome.previous_flag_height
         flags: list[RaisedFlag] = []
+        for header in earlier_headers:
+            self._record_flags(header, flags)
+        flags = [raised for raised in flags if raised.flag.case and raised.flag.case not in closed_cases]
         for header in reversed(headers):
             self._record_flags(header, flags)
         return flags
 
+    def _concerns_site(self, flag: Flag) -> bool:
+        is_on_feeder = flag.site is None and flag.feeder is not None and flag.feeder == self._feeder
+        return flag.site == self._site or is_on_feeder or flag.rule == RULE_DISTRICT_GAP
+
     def _record_flags(self, header: Header, flags: list[RaisedFlag]) -> None:
         outcome, context = header.outcome, header.context
         for flag in outcome.flags:
-            is_on_feeder = flag.site is None and flag.feeder is not None and flag.feeder == self._feeder
-            if flag.site == self._site or is_on_feeder or flag.rule == RULE_DISTRICT_GAP:
+            if self._concerns_site(flag):
                 flags.append(RaisedFlag.from_header(header, flag, self._site))
         for raised in flags if outcome.closed_cases else ():
             if raised.flag.case in outcome.closed_cases:
@@ -183,13 +252,26 @@ class Collector:
             is_exact = not interval.bill.is_estimated and interval.summary.previous_height > 0
             # A service may end one series of readings and begin another at the same time.
             is_exact &= self._count_services(height - 1) == self._count_services(interval.height)
+            skipped_heights = range(0)
             if is_exact:
-                height = await self._skip_blocks(height, interval.height, end_ms - MAX_CLOCK_SKEW_MS)
+                skipped_heights = range(
+                    height, await self._skip_blocks(height, interval.height, end_ms - MAX_CLOCK_SKEW_MS)
+                )
+                height = skipped_heights.stop
             while height <= interval.height and not (is_exact and last_time_ms >= end_ms):
                 for reading in await self._read_accepted_readings(height):
                     interval.readings.append(AcceptedReading(self._count_services(height), reading))
                     last_time_ms = reading.time_ms
                 height += 1
+            # Without a reading at the end itself, the ledger has interpolated from the one before.
+            for skipped_height in reversed(skipped_heights):
+                if interval.readings and interval.readings[0].reading.time_ms <= end_ms:
+                    break
+                readings, service_count = (
+                    await self._read_accepted_readings(skipped_height),
+                    self._count_services(skipped_height),
+                )
+                interval.readings[:0] = [AcceptedReading(service_count, reading) for reading in readings]
             self._on_progress((index + 1) / len(intervals))
 
     async def _skip_blocks(self, first_height: int, last_height: int, time_ms: int) -> int:
@@ -206,7 +288,7 @@ class Collector:
         return bisect_right(self._service_heights, height)
 
     async def _read_accepted_readings(self, height: int) -> list[Reading]:
-        result = await self._reader.read_own_entries(height)
+        result = await self._read_entries(height)
         rejected_indexes = {rejection.entry_index for rejection in result.proof.header.outcome.rejections}
         readings = [
             entry.payload
@@ -214,6 +296,10 @@ class Collector:
             if isinstance(entry.payload, Reading) and index not in rejected_indexes
         ]
         return sorted(readings, key=lambda reading: reading.sequence)
+
+
+def _shows_case(bill: Bill) -> bool:
+    return bill.held_micros > 0 or any(line.kind in _CASE_KINDS for line in bill.lines)
 
 
 def _is_billed(header: Header, interval: int) -> bool:

@@ -1,34 +1,30 @@
 """Runs the market's own trading, metering and settlement rules on a district of one site."""
 
-from bisect import bisect_left
-from collections import deque
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from typing import Final
 
 import numpy as np
 from msgspec import structs
 
-from gridquorum.audit.statement.collection import Records, Trade
-from gridquorum.market.arithmetic import ZERO_PAIR
+from gridquorum.audit.statement.collection import Records
+from gridquorum.audit.statement.trades import iterate_positions
+from gridquorum.market.members.terms import rewind_parameters
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.usage import add_spans, create_usage, settle_usage
-from gridquorum.market.schedule import Plan
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.bills import (
     LineKey,
     compute_energy_lines,
     compute_weights,
 )
-from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
-from gridquorum.market.settlement.prices import compute_price_limits, convert_prices
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
-from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import Reading
 from gridquorum.protocol.registers import compute_steps_wh
 from gridquorum.protocol.stored_parameters import store_parameters
-from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
 # The other kinds follow from a case or from other sites' data, so only an audit recomputes them.
 RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
@@ -45,22 +41,17 @@ RECOMPUTED_KINDS: Final = frozenset(LineKind) - {
 def recompute_bills(members: Members, site: int, records: Records) -> Iterator[Bill]:
     """Yield one bill for each of `records.intervals`. One that precedes the period may lack its readings."""
     change_heights = [applied.height for applied in members.changes]
-    topology, change_count = _isolate_site(members, site), len(change_heights)
-    trades, is_member = deque(records.trades), not topology.grid_sites
+    change_intervals = [applied.time_ms // INTERVAL_MS for applied in members.changes]
+    topology, change_counts = _isolate_site(members, site), (len(change_heights),) * 2
+    positions, is_member = iterate_positions(members, site, topology, records), not topology.grid_sites
     feeder = Topology(members, quorum=1).site_feeders[site]
-    caps_by_interval = {item.bill.interval: _list_caps(item.summary, feeder) for item in records.intervals}
-    positions: dict[int, Position] = {}
     usage, base, base_service_count = create_usage(1, 0), None, 0
     for index, (height, summary, bill, readings) in enumerate(records.intervals):
-        if change_count != (change_count := bisect_left(change_heights, height)):
-            topology = _isolate_site(members.rewind(height), site)
+        counts = bisect_left(change_heights, height), bisect_right(change_intervals, bill.interval)
+        if change_counts != (change_counts := counts):
+            topology = _isolate_site(rewind_parameters(members.rewind(height), bill.interval), site)
         if index == 0:
             usage = create_usage(1, bill.interval)
-        # A correction begins one interval before the plans that it follows.
-        while trades and trades[0].summary.first_interval <= bill.interval + (trades[0].height < height):
-            trade = trades.popleft()
-            caps = _compute_site_caps(caps_by_interval, trade)
-            positions = trade_plan(topology, positions, _create_plan(trade), trade.binding_interval, caps, {})
         for service_count, reading in readings:
             if service_count != base_service_count:
                 base, base_service_count = None, service_count
@@ -68,8 +59,7 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
                 usage = add_spans(usage, _create_span(topology.meter_cards[0], base, reading))
             if base is None or reading.time_ms > base.time_ms:
                 base = reading
-        planned = positions.pop(bill.interval, None)
-        position = planned or create_empty_position(1, summary.prices_micros_per_kwh)
+        position = next(positions)
         is_present = bill.interval < members.unmetered_intervals.get(site, bill.interval + 1)
         prices = np.array([position.prices_micros_per_kwh], np.int64)
         usage, deliveries = settle_usage(
@@ -100,10 +90,10 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
 
 
 def list_recomputed_kinds(records: Records) -> Iterator[frozenset[LineKind]]:
-    """Yield for each of `records.intervals` the kinds that depend on this release's rules alone."""
+    """Yield for each of `records.intervals` the kinds that this release and the site's rows determine."""
     earlier_trades = (trade for trade in records.trades if trade.height < records.earlier_rules_height)
     traded_end = max((trade.summary.first_interval + HORIZON for trade in earlier_trades), default=0)
-    has_earlier_estimate = False
+    traded_end, has_earlier_estimate = max(traded_end, records.first_readable_interval), False
     for interval in records.intervals:
         if interval.height <= records.earlier_rules_height or has_earlier_estimate:
             has_earlier_estimate = interval.bill.is_estimated
@@ -124,23 +114,6 @@ def _isolate_site(members: Members, site: int) -> Topology:
     return Topology(Members(genesis), quorum=1)
 
 
-def _list_caps(summary: BillsSummary, feeder: int | None) -> list[tuple[int, ...]]:
-    """Return the district's caps and the feeder's."""
-    by_feeder: dict[int | None, tuple[int, ...]] = dict(summary.feeder_caps_micros_per_kwh)
-    return [summary.price_caps_micros_per_kwh or ZERO_PAIR, by_feeder.get(feeder, ZERO_PAIR)]
-
-
-def _compute_site_caps(caps_by_interval: dict[int, list[tuple[int, ...]]], trade: Trade) -> Int64Array:
-    """Return the caps of the one price zone in the result of `_create_plan`."""
-    caps, summary = np.zeros((2, MARKET_COUNT, HORIZON), np.int64), trade.summary
-    for column in range(HORIZON):
-        caps[..., column] = caps_by_interval.get(summary.first_interval + column, 0)
-    prices = np.stack(
-        [decode_vector64(item) for item in (summary.prices, trade.row.add_premiums(summary.prices))]
-    )
-    return compute_price_limits(convert_prices(prices), caps)[1:]
-
-
 def _compute_shares(
     summary: BillsSummary, feeder: int | None, is_member: bool, gross_wh: Int64Array
 ) -> dict[LineKey, Int64Array]:
@@ -152,18 +125,6 @@ def _compute_shares(
         for market, rate in enumerate(summary.loss_rates_micros_per_kwh[feeder][:MARKET_COUNT]):
             rates[LineKind.FEEDER_LOSS, market] = rate
     return {key: compute_values(compute_weights(gross_wh, key[1]), rate) for key, rate in rates.items()}
-
-
-def _create_plan(trade: Trade) -> Plan:
-    summary = trade.summary
-    return Plan(
-        summary.solve,
-        summary.first_interval,
-        decode_vector64(trade.row.add_premiums(summary.prices)),
-        decode_power_vector(summary.shift_w),
-        decode_power_vector(trade.row.power_w)[None],
-        np.array([trade.row.round], np.int64),
-    )
 
 
 def _create_span(card: MeterCard, base: Reading, reading: Reading) -> Int64Array:

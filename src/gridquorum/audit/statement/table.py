@@ -1,6 +1,6 @@
 """A statement's rows: each billed line beside its recomputed amount."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Final
@@ -8,9 +8,10 @@ from typing import Final
 from msgspec import structs
 
 from gridquorum.audit.formatting import escape_cell, format_decimal
-from gridquorum.audit.statement.collection import BilledInterval, RaisedFlag, Records
+from gridquorum.audit.statement.collection import BilledInterval, Collector, RaisedFlag, Records
 from gridquorum.audit.statement.lines import LineDetail, describe_lines
 from gridquorum.audit.statement.recomputation import RECOMPUTED_KINDS, list_recomputed_kinds, recompute_bills
+from gridquorum.client import VerifyingReader
 from gridquorum.config.times import format_offset_time
 from gridquorum.protocol.bills import Bill, Line, LineKind
 from gridquorum.protocol.members import Members
@@ -46,8 +47,22 @@ class Statement:
     paid_micros: int = 0
     differing_row_count: int = 0
     last_bill: Bill | None = None
-    # The intervals with amounts that only an earlier release can recompute.
+    # The intervals with amounts that need an earlier release, or trades that the site cannot read.
     partly_recomputed_count: int = 0
+
+
+async def read_statement(
+    reader: VerifyingReader, members: Members, site: int, period: range, on_progress: Callable[[float], None]
+) -> tuple[Records, Statement]:
+    """One validator can omit readings, so a difference counts only after others have been asked too."""
+    for is_cross_checked in (False, True):
+        records = await Collector(reader, members, site, on_progress, is_cross_checked).collect_records(
+            period
+        )
+        statement = create_statement(members, site, records, period)
+        if not statement.differing_row_count:
+            break
+    return records, statement
 
 
 def create_statement(members: Members, site: int, records: Records, period: range) -> Statement:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.credit.cases import is_quorum
+from gridquorum.market.members.grid_replacement import transfer_connection
 from gridquorum.market.members.growth import add_feeder, add_site
 from gridquorum.market.members.proposals import OpenProposal
 from gridquorum.market.members.roster import Roster
@@ -112,15 +113,16 @@ def _apply_change(state: State, change: ProposedChange, block: BlockInput) -> St
         case SiteJoin():
             state = add_site(state, change.card, block.time_ms)
         case GridReplacement():
-            for site in previous.topology.grid_sites[-1:]:
-                state = _stop_trading(state, site)
             state = add_site(state, change.card, (block.time_ms // INTERVAL_MS + 1) * INTERVAL_MS - 1)
+            # The successor's agent asks for a solve once it runs.
+            for site in previous.topology.grid_sites[-1:]:
+                state = _stop_trading(transfer_connection(state, site, len(previous.sites)), site)
         case FeederAddition():
             state = add_feeder(state, block.time_ms)
         case FeederLimits():
             state = replace(state, is_solve_requested=True)
         case SiteExit():
-            state = _stop_trading(state, change.site)
+            state = replace(_stop_trading(state, change.site), is_solve_requested=True)
         case SeatReplacement():
             flagged = tuple(validator for validator in state.flagged_validators if validator != change.seat)
             state = replace(state, flagged_validators=flagged)
@@ -163,8 +165,8 @@ def _extend_roster(state: State, change: Change, block: BlockInput) -> State:
 
 
 def _stop_trading(state: State, site: int) -> State:
-    """The next solve holds the site at 0, and so sells its positions."""
-    return replace(_reset_standing(state, site, (Bounds(0, 0), Bounds(0, 0))), is_solve_requested=True)
+    """The next solve holds the site at 0, and so sells any positions that it has."""
+    return _reset_standing(state, site, (Bounds(0, 0), Bounds(0, 0)))
 
 
 def _reset_standing(state: State, site: int, bounds: tuple[Bounds, Bounds]) -> State:

@@ -18,6 +18,7 @@ from gridquorum.market.metering.gap_checks import record_ruling
 from gridquorum.market.metering.readings import Violation
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.clearing import apply_payment_batch
+from gridquorum.market.settlement.positions import revise_rents
 from gridquorum.market.settlement.rent import apply_tariff
 from gridquorum.protocol.cases import Dispute, MeterService, Ruling
 from gridquorum.protocol.changes import Proposal
@@ -69,8 +70,7 @@ def apply_account_entries(
         elif isinstance(payload, PaymentBatch):
             result = _apply_payments(topology, accounts, signer, payload, findings, time_ms)
         elif isinstance(payload, Tariff):
-            tariffs = apply_tariff(topology, accounts.tariffs, signer, payload)
-            result = tariffs if isinstance(tariffs, Reason) else replace(accounts, tariffs=tariffs)
+            result = _apply_tariff(topology, accounts, signer, payload)
         if isinstance(result, Reason):
             findings.reject(index, topology.site_by_key.get(signer), result)
         else:
@@ -135,6 +135,15 @@ def _flag_forgery(topology: Topology, cases: Cases, key: PublicKey, entry_index:
     forgery = Violation(RULE_FORGERY, height, (("entry_index", entry_index),))
     flag = metering_rules.create_meter_flag(topology, topology.site_by_key[key], forgery, height)
     return case_rules.open_case(cases, flag)
+
+
+def _apply_tariff(
+    topology: Topology, accounts: Accounts, signer: PublicKey, tariff: Tariff
+) -> Accounts | Reason:
+    tariffs = apply_tariff(topology, accounts.tariffs, signer, tariff)
+    if isinstance(tariffs, Reason):
+        return tariffs
+    return replace(accounts, tariffs=tariffs, positions=revise_rents(accounts.positions, tariff))
 
 
 def _apply_payments(

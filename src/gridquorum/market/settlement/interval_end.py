@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gridquorum.market.credit.cases import flag_overdue_calls
 from gridquorum.market.credit.meter_cases import record_findings
+from gridquorum.market.members.terms import rewind_parameters
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering.metering import has_all_readings, measure_interval
 from gridquorum.market.settlement.accounts import Accounts
@@ -57,6 +58,8 @@ def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -
     # Each bill has its own salt, so that a site can show one to a third party without exposing the others.
     salts = [derive_salt(encode((secret, site, interval))) for site in range(topology.site_count)]
     accounts = replace(accounts, metering=metering, cases=cases)
+    if (members := rewind_parameters(topology.members, interval)) is not topology.members:
+        topology = Topology(members, topology.quorum)
     accounts, summary, bills = bill_interval(
         topology, accounts, position, measured.deliveries, measured.undecided_feeders, salts, time_ms
     )

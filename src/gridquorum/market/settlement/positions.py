@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from msgspec import field
+from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import ZERO_PAIR, pack_array, pack_zeros, unpack_array
 from gridquorum.market.columns import PackedBySite
@@ -13,8 +14,9 @@ from gridquorum.market.metering.usage import sum_rows
 from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices
-from gridquorum.market.settlement.rent import Rent, Tariffs, get_terms, trade_rent
+from gridquorum.market.settlement.rent import Rent, Tariffs, get_terms, revise_rent, trade_rent
 from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, Int64Array
 
 # Intervals times sites in one evaluation, so that its temporaries fit a core's own cache.
@@ -155,7 +157,7 @@ def trade_plan(
         for site, tariff in tariffs.items():
             powers_w = int(old_w[site, ELECTRICITY]), int(power_w[site, ELECTRICITY])
             rents[site] = trade_rent(
-                old.rents.get(site), get_terms(tariff, interval), prices[ELECTRICITY], *powers_w
+                old.rents.get(site), get_terms(tariff, interval), plan.solve, prices[ELECTRICITY], *powers_w
             )
         change_w, feeders = power_w - old_w, {}
         site_prices = zone_prices.take(zones, 0) if plan.premiums else zone_prices
@@ -181,6 +183,16 @@ def trade_plan(
             old.first_prices,
         )
     return traded
+
+
+def revise_rents(positions: Mapping[int, Position], tariff: Tariff) -> dict[int, Position]:
+    """Apply `tariff` to the plans that were solved under it, and traded before it arrived."""
+    revised = dict(positions)
+    for interval, position in positions.items():
+        if tariff.solve is not None and (rent := position.rents.get(tariff.site)):
+            rent = revise_rent(rent, get_terms(tariff, interval), tariff.solve)
+            revised[interval] = replace(position, rents={**position.rents, tariff.site: rent})
+    return revised
 
 
 def _trade_feeders(

@@ -16,6 +16,8 @@ from gridquorum.protocol.units import HORIZON, MAX_POWER_W, QWH_PER_KWH, Int64Ar
 TARIFF_TOLERANCE_DIVISOR: Final = 64
 # A refund within the congested hours would cancel the price that relieves them.
 RENT_PAYOUT_INTERVAL_COUNT: Final = HORIZON
+# A tariff that its relay drops is resent within seconds, in which few plans are published.
+MAX_REVISABLE_TRADE_COUNT: Final = 8
 
 # By grid connection: its latest.
 Tariffs = dict[int, Tariff]
@@ -30,11 +32,24 @@ class GridTerms(Record, frozen=True):
     max_export_w: int
 
 
+class RentTrade(Record, frozen=True):
+    """A plan's trade, with the rent and the terms before it."""
+
+    solve: int
+    price_micros_per_kwh: int
+    old_w: int
+    new_w: int
+    old_amount_micros: int
+    old_terms: GridTerms | None
+
+
 class Rent(Record, frozen=True):
     """The rent in a grid connection's trades for one interval, and the terms of the last one."""
 
     amount_micros: int
     terms: GridTerms
+    # The latest, which a late tariff can still revise.
+    trades: tuple[RentTrade, ...] = ()
 
 
 def apply_tariff(topology: Topology, tariffs: Tariffs, signer: PublicKey, tariff: Tariff) -> Tariffs | Reason:
@@ -59,13 +74,28 @@ def get_terms(tariff: Tariff, interval: int) -> GridTerms:
     return GridTerms(import_price, export_price, *limits_w)
 
 
-def trade_rent(old: Rent | None, terms: GridTerms, price_micros_per_kwh: int, old_w: int, new_w: int) -> Rent:
+def trade_rent(
+    old: Rent | None, terms: GridTerms, solve: int, price_micros_per_kwh: int, old_w: int, new_w: int
+) -> Rent:
     """The old position counts within its own limits, so that the rent pays for buying back a lower limit."""
+    trade = RentTrade(
+        solve, price_micros_per_kwh, old_w, new_w, old.amount_micros if old else 0, old.terms if old else None
+    )
     old = old or Rent(0, terms)
     old_terms = replace(terms, max_import_w=old.terms.max_import_w, max_export_w=old.terms.max_export_w)
     change_micros = compute_rent_micros(terms, price_micros_per_kwh, new_w)
     change_micros -= compute_rent_micros(old_terms, price_micros_per_kwh, old_w)
-    return Rent(old.amount_micros + change_micros, terms)
+    return Rent(old.amount_micros + change_micros, terms, (*old.trades, trade)[-MAX_REVISABLE_TRADE_COUNT:])
+
+
+def revise_rent(rent: Rent, terms: GridTerms, first_solve: int) -> Rent:
+    """Repeat under `terms` the trades from `first_solve` on."""
+    if not (trades := [trade for trade in rent.trades if trade.solve >= first_solve]):
+        return rent
+    rent = Rent(trades[0].old_amount_micros, trades[0].old_terms or terms, rent.trades[: -len(trades)])
+    for trade in trades:
+        rent = trade_rent(rent, terms, trade.solve, trade.price_micros_per_kwh, trade.old_w, trade.new_w)
+    return rent
 
 
 def compute_undue_rent(rents_micros: tuple[int, ...]) -> tuple[int, tuple[int, ...]]:

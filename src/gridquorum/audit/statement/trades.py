@@ -1,0 +1,106 @@
+"""Rebuilds a site's positions from its rows, with the market's own trading rules."""
+
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec import structs
+
+from gridquorum.audit.statement.collection import Records, Trade
+from gridquorum.market.arithmetic import ZERO_PAIR, pack_array
+from gridquorum.market.members.topology import Topology
+from gridquorum.market.schedule import Plan
+from gridquorum.market.settlement.positions import Position, create_empty_position, trade_plan
+from gridquorum.market.settlement.prices import compute_price_limits, convert_prices, get_scarcity_cap
+from gridquorum.protocol.bills import BillsSummary
+from gridquorum.protocol.changes import ParameterChange
+from gridquorum.protocol.encoding import decode_power_vector, decode_vector64
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.stored_parameters import replace_parameters
+from gridquorum.protocol.units import HORIZON, MARKET_COUNT, Int64Array
+
+
+def iterate_positions(
+    members: Members, site: int, isolated: Topology, records: Records
+) -> Iterator[Position]:
+    """Yield one for each of `records.intervals`. `isolated` has only the site."""
+    feeder = Topology(members, quorum=1).site_feeders[site]
+    final_caps = {item.bill.interval: _list_caps(item.summary, feeder) for item in records.intervals}
+    fixed_caps: dict[int, Int64Array] = {}
+    positions: dict[int, Position] = {}
+    trades = records.trades[::-1]
+    for height, summary, bill, _ in records.intervals:
+        # A correction begins one interval before the plans that it follows.
+        while trades and trades[-1].summary.first_interval <= bill.interval + (trades[-1].height < height):
+            trade = trades.pop()
+            caps = _fix_caps(fixed_caps, final_caps, trade, _find_scarcity_cap(members, trade.height))
+            traded = trade_plan(isolated, positions, _create_plan(trade), trade.binding_interval, caps, {})
+            if (interval := trade.summary.amended_interval) is not None and interval in traded:
+                traded = positions | {interval: traded[interval]}
+            positions = traded
+        position = positions.pop(bill.interval, None)
+        fixed_caps.pop(bill.interval, None)
+        # A grid connection's successor has taken over its trades.
+        if isolated.grid_sites and bill.interval >= members.unmetered_intervals.get(site, bill.interval + 1):
+            position = None
+        prices = (bill.feeder_prices or summary).prices_micros_per_kwh
+        if bill.interval < records.first_readable_interval:
+            position = structs.replace(
+                create_empty_position(1, prices),
+                packed_power_w=pack_array(np.array([bill.scheduled_w], np.int64)),
+                row_count=int(position is not None or any(bill.scheduled_w)),
+            )
+        yield position or create_empty_position(1, prices)
+
+
+def _list_caps(summary: BillsSummary, feeder: int | None) -> list[tuple[int, ...]]:
+    """Return the district's caps and the feeder's."""
+    by_feeder: dict[int | None, tuple[int, ...]] = dict(summary.feeder_caps_micros_per_kwh)
+    return [summary.price_caps_micros_per_kwh or ZERO_PAIR, by_feeder.get(feeder, ZERO_PAIR)]
+
+
+def _find_scarcity_cap(members: Members, height: int) -> int:
+    """Return the one under which the schedule of `height` was traded."""
+    parameters = members.genesis.parameters
+    for applied in members.changes:
+        if isinstance(applied.change, ParameterChange) and applied.height <= height:
+            parameters = replace_parameters(parameters, applied.change.values)
+    return get_scarcity_cap(parameters.billing)
+
+
+def _fix_caps(
+    fixed_caps: dict[int, Int64Array],
+    final_caps: dict[int, list[tuple[int, ...]]],
+    trade: Trade,
+    scarcity_cap: int,
+) -> Int64Array:
+    """Return the caps of the one price zone of `_create_plan`, and add the new ones to `fixed_caps`.
+
+    A bill's cap applies only from the first trade whose price was scarce.
+    """
+    caps, summary = np.zeros((2, MARKET_COUNT, HORIZON), np.int64), trade.summary
+    prices = convert_prices(
+        np.stack([decode_vector64(item) for item in (summary.prices, trade.row.add_premiums(summary.prices))])
+    )
+    is_scarce = np.abs(prices) > scarcity_cap
+    is_scarce[1] &= np.abs(prices[1]) > np.abs(prices[0])
+    for column, interval in enumerate(range(summary.first_interval, summary.first_interval + HORIZON)):
+        if (
+            interval in final_caps
+            and interval >= trade.binding_interval
+            and summary.amended_interval in (None, interval)
+        ):
+            new_caps = np.array(final_caps[interval], np.int64) * is_scarce[..., column]
+            caps[..., column] = fixed_caps[interval] = np.maximum(fixed_caps.get(interval, 0), new_caps)
+    return compute_price_limits(prices, caps)[1:]
+
+
+def _create_plan(trade: Trade) -> Plan:
+    summary = trade.summary
+    return Plan(
+        summary.solve,
+        summary.first_interval,
+        decode_vector64(trade.row.add_premiums(summary.prices)),
+        decode_power_vector(summary.shift_w),
+        decode_power_vector(trade.row.power_w)[None],
+        np.array([trade.row.round], np.int64),
+    )

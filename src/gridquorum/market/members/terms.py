@@ -1,0 +1,15 @@
+"""The parameters under which an interval is billed, however late that is."""
+
+from gridquorum.protocol.changes import ParameterChange
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.units import INTERVAL_MS
+
+
+def rewind_parameters(members: Members, interval: int) -> Members:
+    """Return `members` without the changes of parameters that applied after the end of `interval`."""
+    changes = [
+        applied
+        for applied in members.changes
+        if applied.time_ms // INTERVAL_MS <= interval or not isinstance(applied.change, ParameterChange)
+    ]
+    return members if len(changes) == len(members.changes) else Members(members.genesis, changes)
