@@ -147,9 +147,12 @@ def test_validator_that_omits_readings_causes_no_difference(directory):
 def test_statement_of_the_last_interval_needs_no_moved_height(directory):
     class MovedReader(CopyReader):
         async def _request(self, validator, asked, height):
-            if height is not None and height <= moved_height:
+            result = await super()._request(validator, asked, height)
+            header = result.proof.header
+            source = header.outcome.schedule if asked is Query.OWN_ROW else header.context
+            if source is None or source.height <= moved_height:
                 raise ReadError("the height has been moved")
-            return await super()._request(validator, asked, height)
+            return result
 
     whole, members = collect_records(directory, OFFICE), Members(get_ledger().genesis)
     moved_height, interval = whole.trades[0].height, whole.intervals[-1].bill.interval

@@ -4,8 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.cli.amounts import parse_amount_micros
+from gridquorum.market.settlement.clearing import apply_payment_batch
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
+from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Payment, PaymentBatch
 from gridquorum.protocol.units import DAY_MS, HORIZON
@@ -148,3 +151,24 @@ def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
         district.commit()
     account = district.bills[-1][0].account
     assert (account.call_due_ms, account.invoices[0].due_ms) == (end_ms + 2 * DAY_MS, end_ms + 6 * DAY_MS)
+
+
+def test_batch_needs_over_a_third_of_the_owners():
+    district, keys = ClearedDistrict(), [bytes([index]) * 32 for index in range(6)]
+    district.topology.validator_owner_keys, district.topology.quorum = tuple(keys), 5
+    clearing, numbers = district.accounts.clearing, []
+    for key in keys[:3]:
+        clearing, _ = apply_payment_batch(
+            district.topology, clearing, key, PaymentBatch(1, 1, (Payment(0, 5),)), 0
+        )
+        numbers.append(clearing.batch_number)
+    assert numbers == [0, 0, 1]
+
+
+def test_amount_whose_point_may_separate_thousands_is_refused():
+    with pytest.raises(InputError, match=r"write 1250 or 1\.2500"):
+        parse_amount_micros("--received", "1.250", 6, 1 << 53)
+    amounts = [
+        parse_amount_micros("--received", text, 6, 1 << 53) for text in ("1.2500", "0.125", "1250.125")
+    ]
+    assert amounts == [1_250_000, 125_000, 1_250_125_000]
