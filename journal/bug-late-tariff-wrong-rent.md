@@ -8,6 +8,6 @@
 
 **Fix.** A tariff names its solve, and the ledger repeats that solve's and later trades under it.
 
-**Cost.** Tariffs gain a field, and each position keeps its last 8 trades. A plan that precedes a connection's very first tariff still has no rent.
+**Cost.** Tariffs gain a field, and each position keeps its last 8 trades.
 
 **Test.** `tests/market/test_rent.py`: `test_rent_does_not_depend_on_how_many_plans_a_tariff_is_late`.

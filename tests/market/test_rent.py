@@ -35,11 +35,12 @@ def create_plan(solve, load_kw, price):
     return Plan(solve, START_INTERVAL, prices, np.zeros_like(prices), power_w, np.ones(3, np.int64))
 
 
-@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("seed", range(8))
 def test_rent_does_not_depend_on_how_many_plans_a_tariff_is_late(seed):
     def compute_rent(delays):
         generator, district = np.random.default_rng(seed), MeteredDistrict(create_scenario([400, 100]))
-        declare_tariff(district, 0.2)
+        if seed % 2:
+            declare_tariff(district, 0.2)
         solve = 0
         for delay in delays:
             first_solve, price = solve + 1, generator.uniform(0.1, 0.5)

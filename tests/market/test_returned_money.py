@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from gridquorum.cli.amounts import parse_amount_micros
-from gridquorum.market.settlement.clearing import apply_payment_batch
+from gridquorum.market.settlement.clearing import apply_payment_batch, clear_period
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import Ruling, Verdict
 from gridquorum.protocol.errors import InputError
@@ -151,6 +151,13 @@ def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
         district.commit()
     account = district.bills[-1][0].account
     assert (account.call_due_ms, account.invoices[0].due_ms) == (end_ms + 2 * DAY_MS, end_ms + 6 * DAY_MS)
+
+
+def test_shorter_grace_period_defaults_no_earlier_invoice():
+    district = ClearedDistrict(replace(DAILY, payment_grace_day_count=1))
+    district.run_days(1)
+    district.pay({}, is_complete=True)
+    assert not clear_period(DAILY, district.accounts.clearing, 0)[0].arrears_micros.any()
 
 
 def test_batch_needs_over_a_third_of_the_owners():

@@ -143,7 +143,10 @@ def _apply_tariff(
     tariffs = apply_tariff(topology, accounts.tariffs, signer, tariff)
     if isinstance(tariffs, Reason):
         return tariffs
-    return replace(accounts, tariffs=tariffs, positions=revise_rents(accounts.positions, tariff))
+    # A former holder has passed on its trades.
+    is_current = tariff.site == topology.grid_sites[-1]
+    positions = revise_rents(accounts.positions, tariff) if is_current else accounts.positions
+    return replace(accounts, tariffs=tariffs, positions=positions)
 
 
 def _apply_payments(

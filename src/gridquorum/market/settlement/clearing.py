@@ -48,6 +48,8 @@ class Period(Record, frozen=True):
     # 0 while the period is open.
     end_interval: int = 0
     due_ms: int = 0
+    # The grace period when it closed. A later change may only extend it.
+    grace_day_count: int = 0
 
 
 class Clearing(Record, frozen=True):
@@ -293,7 +295,8 @@ def _compute_uncovered_debts(clearing: Clearing) -> Int64Array:
 
 def _is_clearable(parameters: BillingParameters, clearing: Clearing, period: Period) -> bool:
     """Only a record that is complete past the grace period shows that an invoice is unpaid."""
-    if clearing.complete_until_ms >= period.due_ms + parameters.payment_grace_day_count * DAY_MS:
+    grace_day_count = max(period.grace_day_count, parameters.payment_grace_day_count)
+    if clearing.complete_until_ms >= period.due_ms + grace_day_count * DAY_MS:
         return True
     surplus_micros = (clearing.deposits_micros - clearing.required_micros).clip(0)
     return bool((period.amounts_micros <= surplus_micros).all())
@@ -318,8 +321,14 @@ def _compute_term_debts(topology: Topology, period: Period) -> Int64Array:
 
 
 def _close_period(topology: Topology, clearing: Clearing, end_interval: int, issue_ms: int) -> Clearing:
-    due_ms = issue_ms + topology.members.parameters.billing.payment_term_day_count * DAY_MS
-    period = replace(clearing.open_period, end_interval=end_interval, due_ms=due_ms)
+    parameters = topology.members.parameters.billing
+    due_ms = issue_ms + parameters.payment_term_day_count * DAY_MS
+    period = replace(
+        clearing.open_period,
+        end_interval=end_interval,
+        due_ms=due_ms,
+        grace_day_count=parameters.payment_grace_day_count,
+    )
     term_debts_micros = _compute_term_debts(topology, period)
     periods, zeros = clearing.closed_periods, np.zeros_like(term_debts_micros)
     if len(periods) == MAX_CLOSED_PERIOD_COUNT:

@@ -14,7 +14,15 @@ from gridquorum.market.metering.usage import sum_rows
 from gridquorum.market.schedule import Plan, compute_draw_w
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.prices import compute_price_limits, convert_prices
-from gridquorum.market.settlement.rent import Rent, Tariffs, get_terms, revise_rent, trade_rent
+from gridquorum.market.settlement.rent import (
+    MAX_REVISABLE_TRADE_COUNT,
+    Rent,
+    RentTrade,
+    Tariffs,
+    get_terms,
+    revise_rent,
+    trade_rent,
+)
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, MARKET_COUNT, Int64Array
@@ -60,6 +68,8 @@ class Position(Record, frozen=True):
     feeders: dict[int, FeederTrades] = field(default_factory=dict)
     # The billed prices of the first plan, in which a site buys most of what it will draw.
     first_prices: tuple[int, ...] = ZERO_PAIR
+    # The grid connection's latest trades while it has no tariff, which may only be late.
+    tariffless_trades: tuple[RentTrade, ...] = ()
 
     @property
     def power_w(self) -> Int64Array:
@@ -159,6 +169,11 @@ def trade_plan(
             rents[site] = trade_rent(
                 old.rents.get(site), get_terms(tariff, interval), plan.solve, prices[ELECTRICITY], *powers_w
             )
+        tariffless_trades: tuple[RentTrade, ...] = ()
+        if topology.grid_sites and (site := topology.grid_sites[-1]) not in rents:
+            powers_w = int(old_w[site, ELECTRICITY]), int(power_w[site, ELECTRICITY])
+            trade = RentTrade(plan.solve, prices[ELECTRICITY], *powers_w, 0, None)
+            tariffless_trades = (*old.tariffless_trades, trade)[-MAX_REVISABLE_TRADE_COUNT:]
         change_w, feeders = power_w - old_w, {}
         site_prices = zone_prices.take(zones, 0) if plan.premiums else zone_prices
         if plan.premiums or old.feeders:
@@ -181,6 +196,7 @@ def trade_plan(
             len(power_w),
             feeders,
             old.first_prices,
+            tariffless_trades,
         )
     return traded
 
@@ -189,8 +205,10 @@ def revise_rents(positions: Mapping[int, Position], tariff: Tariff) -> dict[int,
     """Apply `tariff` to the plans that were solved under it, and traded before it arrived."""
     revised = dict(positions)
     for interval, position in positions.items():
-        if tariff.solve is not None and (rent := position.rents.get(tariff.site)):
-            rent = revise_rent(rent, get_terms(tariff, interval), tariff.solve)
+        terms = get_terms(tariff, interval)
+        rent = position.rents.get(tariff.site) or Rent(0, terms, position.tariffless_trades)
+        if tariff.solve is not None and rent.trades and rent.trades[-1].solve >= tariff.solve:
+            rent = revise_rent(rent, terms, tariff.solve)
             revised[interval] = replace(position, rents={**position.rents, tariff.site: rent})
     return revised
 

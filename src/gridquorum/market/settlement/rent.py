@@ -89,9 +89,8 @@ def trade_rent(
 
 
 def revise_rent(rent: Rent, terms: GridTerms, first_solve: int) -> Rent:
-    """Repeat under `terms` the trades from `first_solve` on."""
-    if not (trades := [trade for trade in rent.trades if trade.solve >= first_solve]):
-        return rent
+    """Repeat under `terms` the trades from `first_solve` on, of which there is at least one."""
+    trades = [trade for trade in rent.trades if trade.solve >= first_solve]
     rent = Rent(trades[0].old_amount_micros, trades[0].old_terms or terms, rent.trades[: -len(trades)])
     for trade in trades:
         rent = trade_rent(rent, terms, trade.solve, trade.price_micros_per_kwh, trade.old_w, trade.new_w)
