@@ -6,7 +6,7 @@
 
 **Cause.** Calls, and invoices too, were dated by the settled interval.
 
-**Fix.** Both are dated by the block of their bill.
+**Fix.** Both are dated by the block of their bill. A first version dated empty calls so too, which postponed the first real one.
 
 **Cost.** None.
 

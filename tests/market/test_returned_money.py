@@ -150,6 +150,7 @@ def test_time_to_pay_counts_from_the_bill_that_follows_a_halt():
     while not district.bills[-1][0].account.invoices:
         district.commit()
     account = district.bills[-1][0].account
+    assert account.called_micros
     assert (account.call_due_ms, account.invoices[0].due_ms) == (end_ms + 2 * DAY_MS, end_ms + 6 * DAY_MS)
 
 

@@ -31,14 +31,20 @@ def advance_calls(
     payments_micros: Int64Array,
     uncovered_micros: Int64Array,
     time_ms: int,
+    issue_ms: int,
     complete_until_ms: int,
 ) -> Calls:
-    """`payments_micros` is since the last bills, and `uncovered_micros` is each debt beyond its deposit."""
+    """`payments_micros` is since the last bills, and `uncovered_micros` is each debt beyond its deposit.
+
+    `time_ms` is the end of the billed interval, and `issue_ms` is when its bills appear.
+    """
     paid_micros = payments_micros.clip(0)
     called_micros = np.minimum(calls.called_micros - paid_micros, uncovered_micros).clip(0)
     overdue_micros = np.minimum(calls.overdue_micros - paid_micros, called_micros).clip(0)
     # Only a record that is complete past the due date shows that a call is unpaid.
     if calls.due_ms > (complete_until_ms if called_micros.any() else time_ms):
         return replace(calls, called_micros=called_micros, overdue_micros=overdue_micros)
-    due_ms = time_ms + parameters.period_day_count * DAY_MS // CALLS_PER_PERIOD
+    # An empty call must not postpone the next one beyond the bills that a halt has delayed.
+    start_ms = issue_ms if (uncovered_micros > 0).any() else time_ms
+    due_ms = start_ms + parameters.period_day_count * DAY_MS // CALLS_PER_PERIOD
     return Calls(uncovered_micros.clip(0), called_micros, due_ms)

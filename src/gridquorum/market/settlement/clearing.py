@@ -231,6 +231,7 @@ def book_bills(
         clearing.calls,
         clearing.payments_micros,
         _compute_uncovered_debts(clearing),
+        (interval + 1) * INTERVAL_MS,
         issue_ms,
         clearing.complete_until_ms,
     )
