@@ -7,7 +7,7 @@ import pytest
 from playwright.sync_api import expect
 
 from gridquorum.simulation.events import DeviceOutage, ValidatorFault
-from tests.district.support import COMMAND, FULL, TIMEOUT_S, District, Size
+from tests.district.support import COMMAND, FULL, TIMEOUT_S, District, Size, wait_until
 from tests.gateway.support import (
     DESKTOP,
     list_overflowing_texts,
@@ -36,9 +36,11 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
         summary = "Too few vote" if is_answered else "2 of 4 are down"
         labels = "Halted since" if is_answered or mode == "crash" else "Halted since|No quorum, last block"
         expect(page.locator("#connection")).to_have_text(re.compile(labels))
-        time = api.get_json("v1/district")["time"][11:16]
+        answer = api.get_json("v1/district")
+        time, halt_time = answer["time"][11:16], (answer["stalled_since"] or "")[11:16]
         for _ in range(2):
-            assert re.fullmatch(f"({labels}) {time}", page.inner_text("#connection"))
+            label = page.inner_text("#connection")
+            assert re.match(labels, label) and label.endswith(halt_time if "Halted" in label else time)
             assert f"are from Tue 12 Jan {time}, and are not being updated" in page.inner_text("#notices")
             assert page.inner_text("#validators-figure strong") == summary
             assert page.eval_on_selector("#electricity", "card => getComputedStyle(card).opacity") == "0.55"
@@ -81,6 +83,26 @@ def test_run_that_ends_becomes_a_recording(tmp_path):
         expect(page.locator("#clock")).to_contain_text("01:00")
         assert page.inner_text("#connection") == "Recorded run" and page.inner_text("#notices") == ""
         assert [row[-1] for row in read_table(page, "#validators tbody")] == ["No fault"] * 4
+
+
+def test_resumed_run_is_followed_and_its_halt_is_recorded(tmp_path):
+    district = District(tmp_path, SIZE)
+    district.add_events(ValidatorFault(at_minute=35, mode="crash", validators=(0, 1)))
+    assert district.run("--minutes", "20").returncode == 0
+    with run_serve_command(district.output_directory) as api:
+
+        def get_recording():
+            wait_until(lambda: api.get_json("v1/district")["recording"])
+            return api.get_json("v1/district")["recording"]
+
+        height = get_recording()["last_height"]
+        with district.start("--minutes", "60", "--resume") as launcher:
+            wait_until(
+                lambda: (answer := api.get_json("v1/district"))["is_live"] and answer["height"] > height
+            )
+            launcher.communicate(timeout=TIMEOUT_S)
+        recording = get_recording()
+        assert recording["halt"].startswith(f"the ledger is halted at height {recording['last_height']}:")
 
 
 def test_recorded_demo_replays_its_load_step_and_its_crash(tmp_path):

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from gridquorum.protocol.cases import MeterService, Ruling, Verdict
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.parameters import MarketParameters
+from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.in_process import InProcessDistrict
 from tests.audit.ledgers import OFFICE, PLANT, seal_run
@@ -13,6 +14,7 @@ from tests.scenario.builders import GENERATOR, START, build_document, build_load
 OUTAGE_MINUTE, RECOVERY_MINUTE = 20, 50
 ROLLBACK_MINUTE, RULING_MINUTE, SERVICE_MINUTE = 70, 100, 115
 LAST_MINUTE = 130
+SILENCE_MINUTE = 50
 
 
 def create_outage(**timing):
@@ -80,6 +82,51 @@ def create_invoiced_ledger(directory):
     attack = create_attack("shop", "meter_scale", at_minute=20 * 60, magnitude=0.5)
     run, inputs = start_run(directory, [attack], parameters=parameters, reading_period_ms=INTERVAL_MS)
     run.run_until(24 * 60 + 35)
+    return seal_run(run, inputs)
+
+
+def create_scarce_ledger(directory):
+    """The office's feeder is full, and later the grid connection. One interval of each has the full cap."""
+
+    def create_site(site_id, cost_per_kwh, **fields):
+        load = build_load(100) | {"type": "curtailable_load", "min_fraction": 0, "cost_per_kwh": cost_per_kwh}
+        return {"id": site_id, "electricity": {"max_draw_kw": 500}, "devices": [load], **fields}
+
+    document = build_document([build_load(10)])
+    document["sites"][0]["devices"][0]["max_import_kw"] = 450
+    document["sites"][PLANT] = create_site("plant", 10)
+    document["sites"][PLANT]["devices"][0] |= {"profile": "demand"}
+    document["sites"] += [
+        create_site("office", 20, feeder="north"),
+        create_site("shop", 30),
+        create_site("depot", 30),
+    ]
+    document["feeders"] = [{"id": "north", "electricity": {"max_draw_kw": "cable"}}]
+    document["events"] = [
+        {"type": "site_silent", "sites": ["shop", "depot"], "at_minute": SILENCE_MINUTE},
+        create_attack("plant", "meter_rollback", at_minute=SILENCE_MINUTE + 10, duration_minutes=5),
+    ]
+    cells = [("cable", "demand"), ("80", "1"), ("80", "1"), ("500", "2"), *[("500", "1")] * 189]
+    rows = [[*row, *extra] for row, extra in zip(build_rows(START, 2 * 96), cells, strict=True)]
+    scenario, inputs = build_scenario(directory, document | {"currency": "EUR"}, rows), []
+    defaults = MarketParameters()
+    parameters = replace(defaults, billing=replace(defaults.billing, scarce_interval_count=1))
+    run = InProcessDistrict(scenario, parameters, on_block=lambda block, _: inputs.append(block))
+    run.run_until(SILENCE_MINUTE + 28)
+    return seal_run(run, inputs)
+
+
+def create_busy_ledger(directory):
+    """Three sites each ask for 6 solves in the first interval."""
+    run, inputs = start_run(directory, [])
+    for index in range(18):
+        run.run_until(1 + index / 2)
+        site = OFFICE + index % 3
+        request = SolveRequest(site, run.time_ms)
+        run.submit(
+            sign_entry(request, run.district.keys.sites[site].bidding, run.district.genesis.fingerprint)
+        )
+    run.run_until(12)
     return seal_run(run, inputs)
 
 

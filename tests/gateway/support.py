@@ -30,6 +30,7 @@ from gridquorum.gateway.replay import Recording
 from gridquorum.gateway.server import Binding
 from tests.audit.ledgers import OFFICE, get_ledger, write_copy
 from tests.district.support import COMMAND, read_until, wait_until
+from tests.gateway.incidents import find_height
 
 TOKEN = "a-token-for-the-tests"
 # Only guards against a hang.
@@ -187,6 +188,22 @@ def open_page(**options):
 def load_dashboard(page, api):
     page.goto(f"{api.url}#token={api.token}")
     page.wait_for_selector("#figures .figure")
+
+
+def change_answer(page, path, change):
+    def handle_route(route):
+        answer = route.fetch().json()
+        change(answer)
+        route.fulfill(json=answer)
+
+    page.route(f"**/v1/{path}?*", handle_route)
+
+
+def seek_minute(page, api, minute):
+    height = find_height(api.ledger, minute)
+    page.fill("#position", str(height))
+    expect(page.locator("#clock")).to_contain_text(f"Block {height} ·")
+    return height
 
 
 def read_table(page, selector):

@@ -52,6 +52,8 @@ def test_every_answer_has_the_height_and_fits_the_openapi_document(site_api):
     document = site_api.get_json("openapi.json")
     validate(document)
     assert len(document["paths"]) == 12
+    for schema in document["components"]["schemas"].values():
+        assert all(field["description"] for field in schema.get("properties", {}).values())
     for path, item in document["paths"].items():
         answer = site_api.get_json(path[1:] + ("?query=header" if path == "/v1/proof" else ""))
         schema = item["get"]["responses"]["200"]["content"]["application/json"]["schema"]

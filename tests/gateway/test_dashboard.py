@@ -12,6 +12,7 @@ from tests.gateway.support import (
     DESKTOP,
     PHONE,
     TOKEN,
+    change_answer,
     list_overflowing_texts,
     load_dashboard,
     open_page,
@@ -27,15 +28,6 @@ def get_background(page):
 
 def format_kw(power_kw):
     return f"{round(power_kw, 1):g} kW"
-
-
-def change_answer(page, path, change):
-    def handle_route(route):
-        answer = route.fetch().json()
-        change(answer)
-        route.fulfill(json=answer)
-
-    page.route(f"**/v1/{path}?*", handle_route)
 
 
 def test_dashboard_shows_the_ledgers_values(site_api):

@@ -1,9 +1,8 @@
 """What the dashboard says about failed solves, cases and bills, in Chromium."""
 
 import re
+from decimal import ROUND_CEILING, Decimal
 from pathlib import Path
-
-from playwright.sync_api import expect
 
 import gridquorum.market
 from gridquorum.gateway.health import Condition
@@ -16,15 +15,13 @@ from tests.gateway.support import (
     load_dashboard,
     open_page,
     read_table,
+    seek_minute,
     serve_ledger,
 )
 
 
-def seek_minute(page, api, minute):
-    height = incidents.find_height(api.ledger, minute)
-    page.fill("#position", str(height))
-    expect(page.locator("#clock")).to_contain_text(f"Block {height} ·")
-    return height
+def format_debt(amount):
+    return f"{Decimal(amount).quantize(Decimal('0.01'), ROUND_CEILING):,} EUR"
 
 
 def test_failed_solve_is_explained_while_it_lasts_and_afterwards(incident_api):
@@ -71,9 +68,9 @@ def test_each_case_has_one_card_in_words_with_its_next_step(incident_api):
         load_dashboard(page, incident_api)
         seek_minute(page, incident_api, incidents.RULING_MINUTE - 1)
         office, depot, shop = page.locator("#cases article").all_inner_texts()
-        assert office.startswith("office: Meter reading jumped") and "gridquorum ruling --case 1" in office
+        assert office.startswith("office: Meter reading jumped") and "--case 1 --verdict dismissed" in office
         assert re.search(r"from [\d,.]+ kWh to [\d,.]+ kWh", office) and "service record" in office
-        assert depot.startswith("depot: Conflicting bids") and "gridquorum dispute --case 2" in depot
+        assert depot.startswith("depot: Conflicting bids") and "--case 2 --statement" in depot
         assert not re.search(r"\w_\w|undefined|NaN", page.inner_text("#cases"))
         assert list_overflowing_texts(page) == []
 
@@ -110,7 +107,7 @@ def test_bill_has_each_intervals_energy_price_and_lines(incident_api):
         rows = dict(read_table(page, "#bill .account"))
         uninvoiced = sum(float(item["bill"]["total"]) for item in billed)
         assert rows["Billed, not invoiced yet"] == f"{uninvoiced:,.2f} EUR"
-        assert rows["To pay now"] == f"{float(account['due']):,.2f} EUR"
+        assert rows["To pay now"] == format_debt(account["due"])
         page.tap("#bill >> text=What the terms mean")
         assert "The energy in your schedule" in page.inner_text("#bill dl")
         assert list_overflowing_texts(page) == []
@@ -128,9 +125,11 @@ def test_day_old_district_shows_its_invoice_and_a_gap_in_words(tmp_path):
     with serve_ledger(tmp_path, incidents.create_invoiced_ledger) as api, open_page(**PHONE) as page:
         load_dashboard(page, api)
         account = api.get_json("v1/site")["intervals"][95]["bill"]["account"]
-        rows, amount = dict(read_table(page, "#bill .account")), float(account["invoices"][0]["amount"])
-        assert rows["Invoice for Mon 11 Jan 00:00 to Tue 12 Jan 00:00, due Thu 11 Feb"] == f"{amount:.2f} EUR"
-        assert rows["To pay now"] == f"{float(account['due']):,.2f} EUR" and float(account["due"]) > 100
+        rows, amount = dict(read_table(page, "#bill .account")), account["invoices"][0]["amount"]
+        due_time = account["invoices"][0]["due"][11:16]
+        name = f"Invoice for Mon 11 Jan 00:00 to Tue 12 Jan 00:00, due Thu 11 Feb {due_time}"
+        assert rows[name] == format_debt(amount)
+        assert rows["To pay now"] == format_debt(account["due"]) and float(account["due"]) > 100
         assert re.search(r"meter showed [\d.]+ kWh more electricity than", page.inner_text("#cases"))
         assert page.locator("#electricity .date").all_text_contents()[-2:] == ["Tue 12 Jan", "Wed 13 Jan"]
         assert list_overflowing_texts(page) == []

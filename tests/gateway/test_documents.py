@@ -7,7 +7,8 @@ from gridquorum.client import ReadError
 from gridquorum.gateway.documents import DocumentLoader
 from gridquorum.protocol.client_messages import Query
 from tests.audit.ledgers import get_ledger
-from tests.gateway.support import PrunedReader
+from tests.gateway.incidents import create_busy_ledger
+from tests.gateway.support import PrunedReader, serve_ledger
 from tests.network.support import run_in_loop
 
 
@@ -52,3 +53,24 @@ async def test_missing_history_does_not_withhold_the_latest_documents(ledger_dir
         schedule.solve,
         [bills.height],
     )
+
+
+def test_interval_in_progress_is_listed_after_any_number_of_schedules(tmp_path):
+    with serve_ledger(tmp_path, create_busy_ledger) as api:
+        assert api.get_json("v1/prices")["solve"] > 17
+        for path in ("v1/plan", "v1/site"):
+            assert api.get_json(path)["intervals"][0]["start"] == "2027-01-11T00:00:00Z"
+        api.follower.documents = dataclasses.replace(api.follower.documents, lacks_schedules=True)
+        assert "retry" in api.get_json("v1/plan", 503)["error"]
+
+
+@run_in_loop
+async def test_schedule_that_a_read_error_has_left_out_is_read_again(ledger_directory):
+    genesis, header = get_ledger().genesis, get_ledger().blocks[-1].block.header
+    expected = await DocumentLoader(genesis, PrunedReader(ledger_directory), None).load(header, None)
+    reader = PrunedReader(ledger_directory, min(header.outcome.bills.height, header.outcome.schedule.height))
+    loader = DocumentLoader(genesis, reader, None)
+    partial = await loader.load(header, None)
+    assert partial.planned != expected.planned
+    reader.first_height = 1
+    assert (await loader.load(header, partial)).planned == expected.planned

@@ -96,3 +96,18 @@ async def test_lying_gateway_is_detected(site_api, method, forge, message):
     ):
         with pytest.raises(ReadError, match=message):
             await getattr(reader, method)()
+
+
+@run_in_loop
+async def test_deeply_nested_answer_is_a_read_error():
+    async def answer_nested(request):
+        return web.Response(text='{"other":' + "[" * 100_000)
+
+    application = web.Application()
+    application.router.add_get("/v1/proof", answer_nested)
+    async with (
+        listen_http(application, TOKEN, "127.0.0.1", 0, None, "port") as port,
+        open_reader(f"http://127.0.0.1:{port}") as reader,
+    ):
+        with pytest.raises(ReadError, match="without a gateway's answer"):
+            await reader.read_header()

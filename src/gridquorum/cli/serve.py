@@ -1,6 +1,7 @@
 """`gridquorum serve`: the read API, metrics and dashboard."""
 
 import sys
+from functools import lru_cache
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 from urllib.parse import quote
@@ -13,7 +14,6 @@ from gridquorum.cli.district import (
     KeyPath,
     SiteId,
     create_reader,
-    is_finished_run,
     load_credentials,
     read_members,
 )
@@ -75,6 +75,7 @@ def create_follower(
 ) -> "Follower":
     from gridquorum.gateway.follower import Follower
     from gridquorum.gateway.replay import Recording
+    from gridquorum.simulation.launcher.output import REPORT_FILE_NAME
     from gridquorum.simulation.run_audit import load_run
 
     credentials = load_credentials(district_path, fingerprint, key_path, site_id)
@@ -83,12 +84,16 @@ def create_follower(
     if credentials.key.public_key not in reader.members.client_keys:
         reader.members = read_members(district_path, credentials)
 
+    @lru_cache(1)
+    def load_recording(report_time_ns: int) -> Recording:
+        report = load_run(district_path).report
+        halt_message = report.halt.message if report.halt else None
+        return Recording(create_reader(district_path, credentials), report.events, halt_message)
+
     def find_recording() -> Recording | None:
-        if not is_finished_run(district_path):
-            return None
         try:
-            return Recording(create_reader(district_path, credentials), load_run(district_path).report.events)
-        except InputError:  # The report is still being written, or the ledger is on other machines.
+            return load_recording((district_path / REPORT_FILE_NAME).stat().st_mtime_ns)
+        except (OSError, InputError):  # No report is complete, or the ledger is on other machines.
             return None
 
     return Follower(credentials, reader, find_recording)

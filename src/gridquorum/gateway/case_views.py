@@ -1,13 +1,15 @@
 """Converts the timeline's flags to the API's answers."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
 from gridquorum.audit.statement.collection import RaisedFlag
 from gridquorum.gateway import models
+from gridquorum.gateway.case_commands import create_commands
 from gridquorum.gateway.timeline import Timeline
 from gridquorum.gateway.views import convert_time
 from gridquorum.market.metering.readings import RULE_EQUIVOCATION, RULE_ROLLBACK
+from gridquorum.market.settlement.account_entries import MAX_OWNER_SERVICE_COUNT
 from gridquorum.protocol.changes import MeterExchange
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
@@ -22,6 +24,7 @@ class _Case(NamedTuple):
     counts_by_rule: dict[str, int]
     is_active: bool
     needs_service: bool = False
+    violations: Sequence[RaisedFlag] = ()
 
 
 def describe_flags(members: Members, timeline: Timeline) -> models.FlagsAnswer:
@@ -42,17 +45,37 @@ def describe_cases(members: Members, timeline: Timeline, own_site: int | None) -
         return not case.is_active, not is_own, not case.latest.flag.case, -case.first_time_ms
 
     cases = sorted(_list_cases(members, timeline), key=get_rank)
-    described = [
-        models.Case(
-            _describe_flag(members, case.latest),
-            case.is_active,
-            convert_time(case.first_time_ms),
-            case.counts_by_rule,
-            _get_meter(members, case.latest).serial if case.needs_service else None,
-        )
-        for case in cases[:MAX_CASE_COUNT]
-    ]
+    described = [_describe_case(members, case) for case in cases[:MAX_CASE_COUNT]]
     return models.CasesAnswer(timeline.height, len(cases), sum(case.is_active for case in cases), described)
+
+
+def _describe_case(members: Members, case: _Case) -> models.Case:
+    finding = _describe_flag(members, case.latest)
+    serial = _get_meter(members, case.latest).serial if case.needs_service else None
+    return models.Case(
+        finding,
+        case.is_active,
+        convert_time(case.first_time_ms),
+        case.counts_by_rule,
+        serial,
+        _list_service_owners(members, case.latest) if serial else [],
+        [_describe_flag(members, raised) for raised in case.violations],
+        create_commands(finding, serial),
+    )
+
+
+def _list_service_owners(members: Members, raised: RaisedFlag) -> list[str]:
+    """Return the parties whose owners together can sign a service record; none if it needs a quorum."""
+    site, index = raised.flag.site, _get_meter_index(members, raised)
+    service_count = sum(
+        isinstance(item.change, MeterExchange) and members.get_meter_index(item.change.meter) == index
+        for item in members.changes
+    )
+    if service_count >= MAX_OWNER_SERVICE_COUNT:
+        return []
+    if site is None:
+        return ["feeder"]
+    return [] if members.sites[site].feeder is None else ["site", "feeder"]
 
 
 def _list_cases(members: Members, timeline: Timeline) -> Iterator[_Case]:
@@ -70,7 +93,13 @@ def _list_cases(members: Members, timeline: Timeline) -> Iterator[_Case]:
             yield _Case(raised, raised.time_ms, {raised.flag.rule: 1}, is_active, needs_service)
     for item in history.violations.values():
         if _is_party_known(members, item.latest):
-            yield _Case(item.latest, item.first_time_ms, dict(item.counts_by_rule), item.is_recurring)
+            yield _Case(
+                item.latest,
+                item.first_time_ms,
+                dict(item.counts_by_rule),
+                item.is_recurring,
+                violations=item.recent,
+            )
 
 
 def _get_meter(members: Members, raised: RaisedFlag) -> MeterCard:

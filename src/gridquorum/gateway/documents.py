@@ -1,7 +1,7 @@
 """The schedules and bills that one header refers to. Each is read once, and without other sites' leaves."""
 
 import logging
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -12,12 +12,16 @@ from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.genesis import Genesis
-from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary, ScheduleTotals
+from gridquorum.protocol.outcome import (
+    CappedPrice,
+    ScheduleReference,
+    ScheduleRow,
+    ScheduleSummary,
+    ScheduleTotals,
+)
 from gridquorum.protocol.units import HORIZON
 
 MAX_SETTLED_INTERVAL_COUNT: Final = 96
-# The schedules that are searched for intervals which have begun and are not settled yet.
-MAX_SCHEDULE_COUNT: Final = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -27,6 +31,8 @@ class SettledInterval(NamedTuple):
     summary: BillsSummary
     # None unless the gateway has a site's key.
     bill: Bill | None
+    # Of the block that billed it.
+    time_ms: int
 
 
 class LoadedSchedule(NamedTuple):
@@ -36,6 +42,8 @@ class LoadedSchedule(NamedTuple):
     totals: ScheduleTotals
     # None unless the gateway has the key of a site that had joined by then.
     row: ScheduleRow | None
+    # None until the next block has traded the schedule.
+    capped_prices: tuple[CappedPrice, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -47,6 +55,8 @@ class Documents:
     settled: list[SettledInterval] = field(default_factory=list)
     # By unsettled interval: the schedule that binds it.
     planned: dict[int, LoadedSchedule] = field(default_factory=dict)
+    # A read has failed, so `planned` may lack intervals that an older schedule binds.
+    lacks_schedules: bool = False
 
     @property
     def schedule(self) -> LoadedSchedule | None:
@@ -58,34 +68,50 @@ class DocumentLoader:
         self._genesis, self._reader, self._site = genesis, reader, site
         self._schedules: dict[int, LoadedSchedule] = {}
         self._settled: dict[int, SettledInterval] = {}
+        # By a schedule's height: the one that it has replaced.
+        self._predecessors: dict[int, ScheduleReference | None] = {}
 
     async def load(self, header: Header, previous: Documents | None) -> Documents:
         """Raises ReadError without the latest schedule and bills. Older ones may have been moved away."""
         new, old = header.outcome, previous.header.outcome if previous else None
-        if previous and old and (new.schedule, new.bills) == (old.schedule, old.bills):
-            return Documents(header, previous.schedules, previous.settled, previous.planned)
+        is_unchanged = old is not None and (new.schedule, new.bills) == (old.schedule, old.bills)
+        if previous and is_unchanged and not previous.lacks_schedules:
+            return replace(previous, header=header)
         documents = Documents(header)
-        for load, loaded in (
-            (self._load_schedules, documents.schedules),
-            (self._load_bills, documents.settled),
-        ):
-            try:
-                await load(documents)
-            except ReadError as error:
-                if not loaded:
-                    raise
-                _logger.warning("cannot read an older schedule or bill: %s", error)
-        self._schedules = dict(documents.schedules)
+        try:
+            await self._load_schedules(documents)
+        except ReadError as error:
+            if not documents.schedules:
+                raise
+            _logger.warning("cannot read an older schedule: %s", error)
+            documents = replace(documents, lacks_schedules=True)
+        else:
+            self._schedules = dict(documents.schedules)
+            self._predecessors = {
+                height: item for height, item in self._predecessors.items() if height in documents.schedules
+            }
+        try:
+            await self._load_bills(documents)
+        except ReadError as error:
+            if not documents.settled:
+                raise
+            _logger.warning("cannot read an older bill: %s", error)
         self._settled = {interval.height: interval for interval in documents.settled}
         return documents
 
     async def _load_schedules(self, documents: Documents) -> None:
+        """Follow the schedules back to the one that binds the first unsettled interval."""
         outcome = documents.header.outcome
         first_unsettled = outcome.bills.interval + 1 if outcome.bills else self._genesis.first_interval
-        while (reference := outcome.schedule) and len(documents.schedules) < MAX_SCHEDULE_COUNT:
+        reference = outcome.schedule
+        while reference:
             height = reference.height
             if (loaded := self._schedules.get(height) or await self._read_schedule(height)) is None:
                 return
+            if loaded.capped_prices is None and height < (header := documents.header).context.height:
+                if header.context.height != height + 1:
+                    header = (await self._reader.read_header(height + 1)).value
+                loaded = loaded._replace(capped_prices=header.outcome.capped_prices)
             documents.schedules[height] = self._schedules[height] = loaded
             first_interval = loaded.summary.first_interval
             binding_interval = reference.binding_interval or first_interval
@@ -93,7 +119,10 @@ class DocumentLoader:
                 documents.planned.setdefault(interval, loaded)
             if binding_interval <= first_unsettled or height == 1:
                 return
-            outcome = (await self._reader.read_header(height - 1)).value.outcome
+            if height not in self._predecessors:
+                parent = await self._reader.read_header(height - 1)
+                self._predecessors[height] = parent.value.outcome.schedule
+            reference = self._predecessors[height]
 
     async def _load_bills(self, documents: Documents) -> None:
         height = reference.height if (reference := documents.header.outcome.bills) else 0
@@ -127,11 +156,15 @@ class DocumentLoader:
         )
 
     async def _read_settled(self, height: int) -> SettledInterval | None:
-        if not self._has_own_leaf(height):
-            summary = (await self._reader.read_bills_summary(height)).value
-            return None if summary is None else SettledInterval(height, summary, None)
-        own = (await self._reader.read_own_bill(height)).value
-        return None if own is None else SettledInterval(height, *own)
+        if self._has_own_leaf(height):
+            own = await self._reader.read_own_bill(height)
+            proof, (summary, bill) = own.proof, own.value or (None, None)
+        else:
+            public = await self._reader.read_bills_summary(height)
+            proof, summary, bill = public.proof, public.value, None
+        return (
+            None if summary is None else SettledInterval(height, summary, bill, proof.header.context.time_ms)
+        )
 
     def _has_own_leaf(self, height: int) -> bool:
         return self._site is not None and self._reader.members.has_leaf(self._site, height)

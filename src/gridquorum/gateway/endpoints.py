@@ -103,10 +103,11 @@ class Endpoints:
             follower.is_lagging,
             follower.has_history,
             list(map(views.describe_problem, follower.health.list_problems())),
+            views.convert_time(status.time_ms - status.stall_ms) if status and status.stall_ms else None,
         )
 
     async def get_prices(self, parameters: HeightParameters) -> models.PricesAnswer:
-        """The prices of the schedule in force."""
+        """The shadow prices of the schedule in force. `plan` and `site` have the billed ones."""
         if (height := parameters.height) is None:
             height, summary = self._get_latest_summary()
         else:
@@ -126,8 +127,8 @@ class Endpoints:
 
     async def get_plan(self, parameters: ReplayParameters) -> models.PlanAnswer:
         """The district's scheduled and metered draw, prices and demand response, by interval."""
-        documents = _require_documents((await self._load_snapshot(parameters)).documents)
-        return views.describe_plan(documents, self._unit)
+        documents = _require_plan((await self._load_snapshot(parameters)).documents)
+        return views.describe_plan(documents, self._follower.members)
 
     async def get_solves(self, parameters: SolvesParameters) -> models.SolvesAnswer:
         """The latest solves, with the imbalance after each round."""
@@ -162,7 +163,7 @@ class Endpoints:
     async def get_site(self, parameters: ReplayParameters) -> models.SiteAnswer:
         """The schedule and the bills of the gateway's site."""
         site = self._get_own_site()
-        documents = _require_documents((await self._load_snapshot(parameters)).documents)
+        documents = _require_plan((await self._load_snapshot(parameters)).documents)
         return site_views.describe_site(self._follower.members, documents, site)
 
     async def get_statement(self, parameters: StatementParameters) -> models.StatementAnswer:
@@ -235,6 +236,13 @@ def _require_documents(documents: Documents | None) -> Documents:
     if documents is None:
         raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "the gateway has not read a block yet; retry")
     return documents
+
+
+def _require_plan(documents: Documents | None) -> Documents:
+    if documents and documents.lacks_schedules:
+        message = "the gateway has not read the schedule of every unsettled interval yet; retry"
+        raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
+    return _require_documents(documents)
 
 
 def _require_schedule(schedule: T | None, height: int) -> T:

@@ -4,12 +4,13 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from typing import Final
 
 from gridquorum.client import Observer, Reader, ReadError, Verifier
 from gridquorum.config.client_config import Credentials
 from gridquorum.gateway.documents import DocumentLoader, Documents
-from gridquorum.gateway.flag_history import read_earlier_flags
+from gridquorum.gateway.flag_history import read_earlier_cases
 from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.replay import Recording, Replay
 from gridquorum.gateway.throttle import Throttle
@@ -21,6 +22,9 @@ from gridquorum.protocol.members import Members
 # About one day of solves and idle blocks.
 HISTORY_BLOCK_COUNT: Final = 50_000
 RETRY_DELAY_S: Final = 1.0
+MAX_RETRY_DELAY_S: Final = 300.0
+# After a longer gap, the latest height is served first, and the history is read again.
+MAX_GAP_SIZE: Final = 1024
 MAX_LAG_S: Final = 5.0
 # Less than a poll of the validators, which stop as soon as a simulation has written its report.
 RECORDING_POLL_INTERVAL_S: Final = 0.1
@@ -29,7 +33,10 @@ _logger = logging.getLogger(__name__)
 
 
 class Follower:
-    """Follows the validators until `find_recording` returns the ledger of a simulation that has ended."""
+    """Follows the validators, unless `find_recording` returns the ledger of a simulation that has ended.
+
+    It must return an equal value until that simulation is resumed.
+    """
 
     def __init__(
         self,
@@ -47,7 +54,7 @@ class Follower:
         self.verifier = Verifier(self.genesis)
         self.timeline = Timeline()
         # Until then, the timeline begins with the gateway's start.
-        self.has_history = False
+        self._has_earlier_headers = False
         # Lags the timeline while a new schedule or bill is being read.
         self.documents: Documents | None = None
         self.health = self._create_health_monitor()
@@ -57,12 +64,16 @@ class Follower:
         # The height that the validators had reached at least MAX_LAG_S ago.
         self._overdue_height = 0
         self._has_new_header = asyncio.Event()
-        self._has_header = asyncio.Event()
+        self._has_new_timeline = asyncio.Event()
 
     @property
     def members(self) -> Members:
         """At least as new as `documents`."""
         return self.reader.members
+
+    @property
+    def has_history(self) -> bool:
+        return self._has_earlier_headers and self.timeline.flags.has_all_open_cases
 
     @property
     def is_live(self) -> bool:
@@ -76,15 +87,17 @@ class Follower:
 
     async def run(self) -> None:
         """Run until cancelled."""
-        async with asyncio.TaskGroup() as tasks:
-            if self.recording is None:
-                following = tasks.create_task(self._follow_validators())
-                while (recording := self._find_recording()) is None:
+        while True:
+            async with asyncio.TaskGroup() as tasks:
+                task = tasks.create_task(
+                    self._serve_recording(self.recording) if self.recording else self._follow_validators()
+                )
+                while (recording := self._find_recording()) == self.recording:
                     await asyncio.sleep(RECORDING_POLL_INTERVAL_S)
-                following.cancel()
-                await asyncio.wait([following])
-                self.recording, self.health = recording, self._create_health_monitor()
-            tasks.create_task(self._serve_recording(self.recording))
+                task.cancel()
+            reader = recording.reader if recording else Reader(Verifier(self.genesis), self._key)
+            reader.members, self.reader = self.members, reader
+            self.recording, self.replay, self.health = recording, None, self._create_health_monitor()
 
     def _create_health_monitor(self) -> HealthMonitor:
         return HealthMonitor(self.verifier.committee, lambda: self.timeline.height)
@@ -97,14 +110,22 @@ class Follower:
                 tasks.create_task(self._observe())
                 tasks.create_task(self._track_overdue_height())
                 for validator in range(self.verifier.committee.size):
-                    tasks.create_task(self.health.poll_validator(self.reader, validator))
-                await self._has_header.wait()
-                await self._load_history()
+                    tasks.create_task(
+                        self.health.poll_validator(self.reader, validator, self._find_recording)
+                    )
+                if self.timeline.header is None:
+                    await self._has_new_timeline.wait()
+                while True:
+                    self._has_new_timeline.clear()
+                    loading = tasks.create_task(self._load_history())
+                    await self._has_new_timeline.wait()
+                    loading.cancel()
 
     async def _serve_recording(self, recording: Recording) -> None:
         recording.reader.members, self.reader = self.members, recording.reader
         header = (await self.reader.read_header()).value
-        await self._load_history(header.context.height)
+        await self._extend_timeline(header.context.height)
+        await read_earlier_cases(self.reader, self.timeline.flags)
         loader = DocumentLoader(self.genesis, self.reader, self.site)
         self.replay = Replay(self.reader, loader, self.timeline.first_height)
         self._has_new_header.set()
@@ -114,11 +135,15 @@ class Follower:
         return self.timeline.header is not None and self.timeline.header.outcome.open_solve is not None
 
     async def _observe(self) -> None:
-        with closing(Observer(self.verifier, self._key, self._handle_header)):
-            header = await self._read_unpushed_header()
+        create_observer = partial(
+            Observer, self.verifier, self._key, self._handle_header, max_gap_size=MAX_GAP_SIZE
+        )
         if self.timeline.header is None:
-            self._handle_header(header)
-        with closing(Observer(self.verifier, self._key, self._handle_header, self.timeline.height + 1)):
+            with closing(create_observer()):
+                header = await self._read_unpushed_header()
+            if self.timeline.header is None:
+                self._handle_header(header)
+        with closing(create_observer(first_height=self.timeline.height + 1)):
             await asyncio.Future()
 
     async def _read_unpushed_header(self) -> Header:
@@ -139,10 +164,12 @@ class Follower:
             self._overdue_height = max(heights[self.verifier.committee.max_faulty :], default=0)
 
     def _handle_header(self, header: Header) -> None:
+        if self.timeline.header is None or header.context.height > self.timeline.height + 1:
+            self.timeline, self._has_earlier_headers = Timeline(), False
+            self._has_new_timeline.set()
         ended_solve = self.timeline.add_header(header)
         if self.on_header:
             self.on_header(header, ended_solve)
-        self._has_header.set()
         self._has_new_header.set()
 
     async def _load_documents(self) -> None:
@@ -155,30 +182,52 @@ class Follower:
                 self.documents = await loader.load(header, self.documents)
             except ReadError as error:
                 _logger.warning("cannot read the documents of height %d: %s", header.context.height, error)
-                self._has_new_header.set()
-                await asyncio.sleep(RETRY_DELAY_S)
+            else:
+                if not self.documents.lacks_schedules:
+                    continue
+            self._has_new_header.set()
+            await asyncio.sleep(RETRY_DELAY_S)
 
-    async def _load_history(self, min_height: int = 0) -> None:
-        """Build a longer timeline, which replaces the first once it has reached it and `min_height`."""
+    async def _load_history(self) -> None:
+        """A read error does not tell moved segments from an outage, so whatever is missing is retried."""
+        delay_s = RETRY_DELAY_S
+        while True:
+            is_complete = await self._extend_timeline()
+            await read_earlier_cases(self.reader, self.timeline.flags)
+            if is_complete and self.has_history:
+                return
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+
+    async def _extend_timeline(self, min_height: int = 0) -> bool:
+        """Build a longer timeline, which replaces the first once it has reached it and `min_height`.
+
+        Return whether the timeline then has HISTORY_BLOCK_COUNT headers, or all.
+        """
 
         def get_last_height() -> int:
             return max(self.timeline.height, min_height)
 
-        history, first_height = Timeline(), max(get_last_height() - HISTORY_BLOCK_COUNT, 1)
-        while history.height < get_last_height():
+        history = Timeline()
+        first_height = oldest_height = max(get_last_height() - HISTORY_BLOCK_COUNT, 1)
+        is_behind = self.timeline.height < min_height
+        end_height = min_height if is_behind else self.timeline.first_height
+        while history.height < get_last_height() and (is_behind or first_height < end_height):
             height = max(history.height + 1, first_height)
             try:
                 page = await self.reader.read_headers(height)
             except ReadError as error:
-                _logger.warning("cannot read the headers from height %d: %s", height, error)
+                if history.height or first_height == oldest_height:
+                    _logger.warning("cannot read the headers from height %d: %s", height, error)
                 await asyncio.sleep(RETRY_DELAY_S)
                 if not history.height:  # The validators may have moved their oldest segments away.
-                    first_height = (first_height + get_last_height() + 1) // 2
+                    first_height = (first_height + end_height + 1) // 2
                 continue
-            if not history.height:
-                history.flags = await read_earlier_flags(self.reader, page.value[0])
             # A later header is left to the observer, so that `on_header` gets the solve that it ends.
             for header in page.value[: get_last_height() - height + 1]:
                 history.add_header(header)
             await asyncio.sleep(0)
-        self.timeline, self.has_history = history, True
+        self.timeline = history if history.height else self.timeline
+        is_complete = self.timeline.first_height <= oldest_height
+        self._has_earlier_headers |= is_complete or history.height > 0
+        return is_complete

@@ -80,8 +80,10 @@ class HealthMonitor:
         leader = max(leaders, key=leaders.count, default=-1)
         return leader if leaders.count(leader) > self._committee.max_faulty else None
 
-    async def poll_validator(self, reader: Reader, validator: int) -> None:
-        """Run until cancelled."""
+    async def poll_validator(
+        self, reader: Reader, validator: int, has_run_ended: Callable[[], object] = bool
+    ) -> None:
+        """Run until cancelled, or until a simulation has ended and stopped its validators."""
         while True:
             height = self._get_height()
             try:
@@ -89,6 +91,8 @@ class HealthMonitor:
                 async with asyncio.timeout(STATUS_TIMEOUT_S):
                     report = await reader.read_status(validator)
             except (ReadError, TimeoutError) as error:
+                if has_run_ended():
+                    return
                 health = ValidatorHealth(Condition.UNREACHABLE, error=str(error) or "timed out")
             else:
                 health = ValidatorHealth(assess_report(report, height, self._committee.quorum), report)

@@ -43,6 +43,7 @@ class RecordedRun(Struct):
     first_height: int
     last_height: int
     events: list[RecordedEvent]
+    halt: str | None
 
 
 class Problem(Struct):
@@ -75,12 +76,13 @@ class DistrictAnswer(Answer):
     is_lagging: bool
     has_history: bool
     problems: list[Problem]
+    stalled_since: datetime | None
 
 
 class PricesAnswer(Answer):
-    """The prices of the schedule in force, for 96 intervals of 15 minutes from `start`.
+    """The uncapped prices of the schedule in force, for 96 intervals of 15 minutes from `start`.
 
-    The sites on a congested feeder pay its prices, which `feeder_prices_per_kwh` has by the feeder's name.
+    A congested feeder has its own, which `feeder_prices_per_kwh` has by the feeder's name.
     """
 
     solve: int
@@ -111,6 +113,7 @@ class Totals(Struct):
     metered_kw: float | None
     shift_kw: float
     price_per_kwh: float
+    shadow_price_per_kwh: float
 
 
 class IntervalTotals(Struct):
@@ -136,6 +139,7 @@ class ScheduleInForce(Struct):
     time: datetime
     end: datetime
     held_site_count: int
+    held_site_ids: list[str]
 
 
 class PlanAnswer(Answer):
@@ -144,6 +148,7 @@ class PlanAnswer(Answer):
     intervals: list[IntervalTotals]
     balancing_account: ByMarket[BalancingAccount] | None
     schedule: ScheduleInForce | None
+    balancing_account_time: datetime | None
 
 
 class Failure(Struct):
@@ -190,7 +195,7 @@ class SolvesAnswer(Answer):
 
 
 class FailureStreak(Struct):
-    """Failed solves in a row. The schedule of `kept_solve`, if any, stayed in force until the recovery."""
+    """Failed solves with at most corrections between them. `kept_solve` has the last schedule in force."""
 
     solve_count: int
     first_time: datetime | None
@@ -199,6 +204,7 @@ class FailureStreak(Struct):
     kept_time: datetime | None
     recovery_solve: int | None
     recovery_time: datetime | None
+    correction_count: int
 
 
 class FailuresAnswer(Answer):
@@ -273,6 +279,9 @@ class Case(Struct):
     first_time: datetime
     counts_by_rule: dict[str, int]
     suspended_meter: str | None
+    service_owners: list[str]
+    violations: list[Finding]
+    commands: dict[str, str]
 
 
 class CasesAnswer(Answer):
@@ -312,6 +321,7 @@ class Account(Struct):
     due: str
     called: str
     call_due: datetime
+    transfer_digit_count: int
 
 
 class SiteBill(Struct):
@@ -332,13 +342,15 @@ class SiteBill(Struct):
 
 
 class SiteInterval(Struct):
-    """The price is the billed one once there is a bill, and until then the schedule's."""
+    """The price is that on the site's feeder, within its cap. A later schedule may change it until billed."""
 
     start: datetime
     scheduled_kw: ByMarket[float]
     metered_kw: ByMarket[float] | None
     bill: SiteBill | None
     price_per_kwh: ByMarket[float]
+    shadow_price_per_kwh: ByMarket[float]
+    district_price_per_kwh: ByMarket[float]
 
 
 class SiteAnswer(Answer):

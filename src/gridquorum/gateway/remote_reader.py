@@ -61,5 +61,5 @@ class RemoteReader(VerifyingReader):
             return decode(msgspec.json.decode(body, type=ProofAnswer).result, ReadResult)
         except aiohttp.ClientError as error:
             raise ReadError(f"{self._url}: {error}") from error
-        except (msgspec.MsgspecError, UnicodeDecodeError) as error:
+        except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
             raise DecodeError(f"HTTP {response.status} without a gateway's answer: {error}") from error

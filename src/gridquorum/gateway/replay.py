@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 
 from gridquorum.client import Reader, ReadError
 from gridquorum.gateway.documents import DocumentLoader, Documents
-from gridquorum.gateway.flag_history import read_earlier_flags
+from gridquorum.gateway.flag_history import read_earlier_cases
 from gridquorum.gateway.timeline import Timeline
 from gridquorum.simulation.report import EventReport
 
@@ -18,6 +18,8 @@ CHECKPOINT_SPACING: Final = 256
 class Recording(NamedTuple):
     reader: Reader
     events: Sequence[EventReport] = ()
+    # Why the run has ended early.
+    halt_message: str | None = None
 
     def list_faulty_validators(self, height: int) -> set[int]:
         return {
@@ -57,9 +59,9 @@ class Replay:
         timeline = deepcopy(self._checkpoints[max(key for key in self._checkpoints if key <= height)])
         while (next_height := max(timeline.height + 1, self.first_height)) <= height:
             for header in (await self._reader.read_headers(next_height)).value[: height - next_height + 1]:
-                if not timeline.height:
-                    timeline.flags = await read_earlier_flags(self._reader, header)
                 timeline.add_header(header)
+                if timeline.height == self.first_height:
+                    await read_earlier_cases(self._reader, timeline.flags)
                 if (timeline.height - self.first_height) % CHECKPOINT_SPACING == 0:
                     self._checkpoints[timeline.height] = deepcopy(timeline)
             await asyncio.sleep(0)

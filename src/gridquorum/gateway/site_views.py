@@ -5,22 +5,31 @@ from collections.abc import Iterable
 
 from gridquorum.audit.statement.lines import LineDetail, describe_lines
 from gridquorum.gateway import models
-from gridquorum.gateway.documents import Documents
-from gridquorum.gateway.views import convert_interval, convert_time, convert_to_mean_kw, group_by_market
+from gridquorum.gateway.billed_prices import compute_zone_prices
+from gridquorum.gateway.documents import Documents, LoadedSchedule
+from gridquorum.gateway.views import (
+    convert_interval,
+    convert_rate,
+    convert_time,
+    convert_to_mean_kw,
+    group_by_market,
+)
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.money import AccountUnit
-from gridquorum.protocol.outcome import ScheduleRow, ScheduleSummary
+from gridquorum.protocol.outcome import ScheduleRow
 from gridquorum.protocol.units import MARKETS, QWH_PER_KWH
 
 
 def describe_site(members: Members, documents: Documents, site: int) -> models.SiteAnswer:
     unit = members.genesis.parameters.account_unit
+    feeder_names = [card.feeder for card in members.feeders]
+    feeder = None if (name := members.sites[site].feeder) is None else feeder_names.index(name)
     # Documents from before the site joined have no leaf for it.
-    billed = [(height, summary, bill) for height, summary, bill in documents.settled if bill]
+    billed = [(item.height, item.summary, item.bill) for item in documents.settled if item.bill]
     intervals = [_describe_billed_interval(*item, unit) for item in billed] + [
-        _describe_planned_interval(interval, loaded.summary, loaded.row, unit)
+        _describe_planned_interval(interval, loaded, loaded.row, feeder, members)
         for interval, loaded in sorted(documents.planned.items())
         if loaded.row
     ]
@@ -39,14 +48,16 @@ def describe_site(members: Members, documents: Documents, site: int) -> models.S
 
 
 def _describe_planned_interval(
-    interval: int, summary: ScheduleSummary, row: ScheduleRow, unit: AccountUnit
+    interval: int, loaded: LoadedSchedule, row: ScheduleRow, feeder: int | None, members: Members
 ) -> models.SiteInterval:
     column = interval - row.first_interval
     power_kw = (decode_power_vector(row.power_w)[:, column] / 1000).tolist()
-    prices = unit.convert_prices(row.add_premiums(summary.prices))[:, column].round(unit.digit_count).tolist()
-    return models.SiteInterval(
-        convert_interval(interval), group_by_market(power_kw), None, None, group_by_market(prices)
+    own, district = (compute_zone_prices(loaded, zone, members.parameters.billing) for zone in (feeder, None))
+    prices = (
+        _convert_rates(item[:, column].tolist(), members.genesis.parameters.account_unit)
+        for item in (own.billed, own.shadow, district.billed)
     )
+    return models.SiteInterval(convert_interval(interval), group_by_market(power_kw), None, None, *prices)
 
 
 def _describe_billed_interval(
@@ -71,6 +82,8 @@ def _describe_billed_interval(
             _convert_rates(shadow_prices, unit) if shadow_prices else None,
         ),
         _convert_rates(prices.prices_micros_per_kwh, unit),
+        _convert_rates(shadow_prices or prices.prices_micros_per_kwh, unit),
+        _convert_rates(summary.prices_micros_per_kwh, unit),
     )
 
 
@@ -80,7 +93,7 @@ def _describe_line(line: LineDetail, unit: AccountUnit) -> models.BillLine:
         None if line.market is None else MARKETS[line.market],
         unit.format_micros(line.amount_micros),
         None if line.energy_qwh is None else line.energy_qwh / QWH_PER_KWH,
-        None if line.price_micros_per_kwh is None else float(unit.format_micros(line.price_micros_per_kwh)),
+        None if line.price_micros_per_kwh is None else convert_rate(line.price_micros_per_kwh, unit),
     )
 
 
@@ -104,8 +117,9 @@ def _describe_account(bill: Bill, unit: AccountUnit) -> models.Account | None:
         unit.format_micros(bill.due_micros),
         unit.format_micros(account.called_micros),
         convert_time(account.call_due_ms),
+        unit.transfer_digit_count,
     )
 
 
 def _convert_rates(rates_micros_per_kwh: Iterable[int], unit: AccountUnit) -> models.ByMarket[float]:
-    return group_by_market(float(unit.format_micros(rate)) for rate in rates_micros_per_kwh)
+    return group_by_market(convert_rate(rate, unit) for rate in rates_micros_per_kwh)

@@ -31,6 +31,7 @@ def describe_failures(members: Members, timeline: Timeline) -> models.FailuresAn
             convert_optional_time(streak.kept_time_ms),
             streak.recovery.solve if streak.recovery else None,
             convert_optional_time(streak.recovery.end_ms if streak.recovery else None),
+            streak.correction_count,
         )
         for streak in reversed(timeline.failure_streaks)
     ]

@@ -42,10 +42,12 @@ class FailureStreak:
 
     first: SolveRecord
     latest: SolveRecord
-    # The solve whose schedule stayed in force, and its time; that is None if it precedes the timeline.
+    # The solve of the last schedule in force, and its time; that is None if it precedes the timeline.
     kept_solve: int | None
     kept_time_ms: int | None
     count: int = 0
+    correction_count: int = 0
+    has_only_corrections: bool = True
     # The published solve that ended the streak.
     recovery: SolveRecord | None = None
 
@@ -98,14 +100,16 @@ class Timeline:
         if record.outcome == "published":
             self._published_ms = record.end_ms
             # A correction plans no further ahead than the schedule before it, so the rolls may still fail.
-            if is_failing and (
-                end.trigger != Trigger.CORRECTION or streaks[-1].latest.trigger == end.trigger
-            ):
+            if is_failing and (end.trigger != Trigger.CORRECTION or streaks[-1].has_only_corrections):
                 streaks[-1].recovery = record
+            elif is_failing:
+                streaks[-1].kept_solve, streaks[-1].kept_time_ms = end.solve, record.end_ms
+                streaks[-1].correction_count += 1
         elif record.outcome == "failed":
             if not is_failing:
                 kept_solve = kept.solve if (kept := header.outcome.schedule) else None
                 streaks.append(FailureStreak(record, record, kept_solve, self._published_ms))
             streaks[-1].latest = record
             streaks[-1].count += 1
+            streaks[-1].has_only_corrections &= end.trigger == Trigger.CORRECTION
         return record

@@ -7,6 +7,7 @@ from typing import Any, TypeVar, cast
 from msgspec import Raw, structs
 
 from gridquorum.gateway import models
+from gridquorum.gateway.billed_prices import compute_zone_prices
 from gridquorum.gateway.documents import Documents, LoadedSchedule
 from gridquorum.gateway.health import HealthMonitor
 from gridquorum.gateway.replay import Recording
@@ -56,15 +57,17 @@ def describe_schedule(
     )
 
 
-def describe_plan(documents: Documents, unit: AccountUnit) -> models.PlanAnswer:
-    intervals = []
-    for _, summary, _ in documents.settled:
+def describe_plan(documents: Documents, members: Members) -> models.PlanAnswer:
+    unit, intervals = members.genesis.parameters.account_unit, []
+    for summary in (item.summary for item in documents.settled):
+        shadow_prices = summary.shadow_prices_micros_per_kwh or summary.prices_micros_per_kwh
         settled = group_by_market(
             models.Totals(
                 summary.scheduled_draw_w[market] / 1000,
                 convert_to_mean_kw(summary.metered_draw_wh[market]),
                 summary.shift_w[market] / 1000,
-                float(unit.format_micros(summary.prices_micros_per_kwh[market])),
+                convert_rate(summary.prices_micros_per_kwh[market], unit),
+                convert_rate(shadow_prices[market], unit),
             )
             for market in range(len(MARKETS))
         )
@@ -75,27 +78,37 @@ def describe_plan(documents: Documents, unit: AccountUnit) -> models.PlanAnswer:
         vectors = (
             decode_vector64(loaded.totals.draw_w),
             decode_power_vector(plan.shift_w),
-            unit.convert_prices(plan.prices),
+            *compute_zone_prices(loaded, None, members.parameters.billing),
         )
         planned = group_by_market(
-            models.Totals(draw_w / 1000, None, shift_w / 1000, round(price, unit.digit_count))
-            for draw_w, shift_w, price in zip(
+            models.Totals(
+                draw_w / 1000,
+                None,
+                shift_w / 1000,
+                convert_rate(price, unit),
+                convert_rate(shadow_price, unit),
+            )
+            for draw_w, shift_w, price, shadow_price in zip(
                 *(vector[:, column].tolist() for vector in vectors), strict=True
             )
         )
         intervals.append(models.IntervalTotals(convert_interval(interval), planned))
     accounts = [models.BalancingAccount(**item.convert_to_kwh()) for item in documents.header.outcome.drift]
     account = group_by_market(accounts) if accounts else None
-    schedule = _describe_schedule_in_force(documents.schedule) if documents.schedule else None
-    return models.PlanAnswer(documents.header.context.height, intervals, account, schedule)
+    schedule = _describe_schedule_in_force(documents.schedule, members) if documents.schedule else None
+    # The ledger publishes the account with each schedule and each interval's bills.
+    times_ms = [item.time_ms for item in (documents.schedule, *documents.settled[-1:]) if item]
+    account_time = convert_optional_time(max(times_ms, default=None))
+    return models.PlanAnswer(documents.header.context.height, intervals, account, schedule, account_time)
 
 
-def _describe_schedule_in_force(loaded: LoadedSchedule) -> models.ScheduleInForce:
+def _describe_schedule_in_force(loaded: LoadedSchedule, members: Members) -> models.ScheduleInForce:
     return models.ScheduleInForce(
         loaded.summary.solve,
         convert_time(loaded.time_ms),
         convert_interval(loaded.summary.first_interval + HORIZON),
         loaded.totals.held_site_count,
+        [members.sites[site].site_id for site in loaded.totals.first_held_sites],
     )
 
 
@@ -139,7 +152,8 @@ def describe_recording(
         for event in recording.events
         if event.start_height is not None
     ]
-    return models.RecordedRun(first_height, last_height, sorted(events, key=lambda event: event.start_height))
+    events.sort(key=lambda event: event.start_height)
+    return models.RecordedRun(first_height, last_height, events, recording.halt_message)
 
 
 def group_by_market(values: Iterable[T]) -> models.ByMarket[T]:
@@ -156,6 +170,10 @@ def convert_to_mean_kw(interval_energy_wh: int) -> float:
 
 def convert_power(power_w: bytes) -> models.ByMarket[Any]:
     return group_by_market((decode_power_vector(power_w) / 1000).tolist())
+
+
+def convert_rate(micros_per_kwh: int, unit: AccountUnit) -> float:
+    return float(unit.format_micros(micros_per_kwh))
 
 
 def convert_prices(prices: bytes, unit: AccountUnit) -> models.ByMarket[Any]:

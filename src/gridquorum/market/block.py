@@ -12,7 +12,7 @@ from gridquorum.protocol.entries import Entry
 from gridquorum.protocol.entry_table import EntryTable, SignatureChecker, check_signatures
 from gridquorum.protocol.index_sets import IndexSet, pack_indexes
 from gridquorum.protocol.merkle import Document
-from gridquorum.protocol.outcome import Flag, Reason, Rejection, SolveEnd
+from gridquorum.protocol.outcome import CappedPrice, Flag, Reason, Rejection, SolveEnd
 from gridquorum.protocol.payments import PaymentRecord
 
 # For one reason in one block. Each takes 10 to 18 bytes of the header.
@@ -44,6 +44,7 @@ class Findings:
     handover: Handover | None = None
     documents: list[Document] = field(default_factory=list)
     applied_payment_records: list[PaymentRecord] = field(default_factory=list)
+    capped_prices: tuple[CappedPrice, ...] = ()
 
     def reject(self, entry_index: int, site: int | None, reason: Reason) -> None:
         self.rejections.append(Rejection(entry_index, site, reason))

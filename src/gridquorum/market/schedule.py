@@ -1,6 +1,6 @@
 """A published schedule, its document, and the vectors at which the next solve holds silent sites."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Annotated, Final
 
 import numpy as np
@@ -30,6 +30,7 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, VECTOR_SHAPE, Int64A
 
 # The vectors of this many sites fit a core's own cache.
 _CHUNK_SITE_COUNT: Final = 400
+MAX_NAMED_HELD_SITE_COUNT: Final = 16
 
 
 class Correction(Record, frozen=True):
@@ -86,8 +87,12 @@ def compute_draw_w(power_w: Int64Array, grid_sites: Sequence[int]) -> Int64Array
     return total_w
 
 
-def compute_totals(power_w: Int64Array, rounds: Int64Array, grid_sites: Sequence[int]) -> ScheduleTotals:
-    return ScheduleTotals(encode_vector64(compute_draw_w(power_w, grid_sites)), int((rounds == 0).sum()))
+def compute_totals(
+    power_w: Int64Array, rounds: Int64Array, grid_sites: Sequence[int], departed_sites: Container[int] = ()
+) -> ScheduleTotals:
+    held_sites = [site for site in np.flatnonzero(rounds == 0).tolist() if site not in departed_sites]
+    draw_w = encode_vector64(compute_draw_w(power_w, grid_sites))
+    return ScheduleTotals(draw_w, len(held_sites), tuple(held_sites[:MAX_NAMED_HELD_SITE_COUNT]))
 
 
 def amend_plan(old: Plan, new: Plan) -> Plan:
@@ -119,7 +124,7 @@ def amend_plan(old: Plan, new: Plan) -> Plan:
 
 
 def publish_plan(plan: Plan, height: int, topology: Topology) -> tuple[Schedule, Document]:
-    totals = compute_totals(plan.power_w, plan.rounds, topology.grid_sites)
+    totals = compute_totals(plan.power_w, plan.rounds, topology.grid_sites, topology.members.final_intervals)
     summary = ScheduleSummary(
         plan.solve,
         plan.first_interval,

@@ -27,6 +27,7 @@ from gridquorum.market.settlement.accounts import (
     book_plan,
     record_bid_flags,
 )
+from gridquorum.market.settlement.capped_prices import list_capped_prices
 from gridquorum.market.settlement.interval_end import (
     extend_secret,
     get_settlement_due_ms,
@@ -80,7 +81,7 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     """No entry can make this raise: an invalid one is rejected with a reason."""
     findings = Findings()
     parent_cases = state.accounts.cases
-    state = _confirm_schedule(state, block.time_ms)
+    state = _confirm_schedule(state, block.time_ms, findings)
     signed = _sort_entries(state.roster, block, findings)
     entries = _select_fresh_entries(state, signed)
     state = apply_declarations(state, entries.declarations, findings, block.time_ms)
@@ -149,7 +150,7 @@ def _borders_upgrade(state: State, findings: Findings) -> bool:
     return state.is_migrated or isinstance(findings.handover, Upgrade)
 
 
-def _confirm_schedule(state: State, time_ms: int) -> State:
+def _confirm_schedule(state: State, time_ms: int, findings: Findings) -> State:
     """Trading in the block after the publishing one also keeps that work off the solve's critical path."""
     if state.schedule is None or state.schedule.is_confirmed:
         return state
@@ -159,6 +160,7 @@ def _confirm_schedule(state: State, time_ms: int) -> State:
     if (correction := schedule.plan.correction) and binding_interval == correction.interval:
         old_position = state.accounts.positions[binding_interval]
         accounts = book_correction(state.roster.topology, accounts, old_position, correction, time_ms)
+    findings.capped_prices = list_capped_prices(accounts.positions, schedule.plan.first_interval)
     return structs.replace(state, schedule=schedule, accounts=accounts)
 
 
@@ -284,4 +286,6 @@ def _build_outcome(state: State, findings: Findings, parent_cases: Cases, height
         tuple(findings.applied_payment_records),
         len(state.roster.sites),
         missed_solve=state.missed_solve,
+        open_case_count=len(state.accounts.cases.open_cases),
+        capped_prices=findings.capped_prices,
     )

@@ -39,6 +39,16 @@ class AccountUnit(NamedTuple):
         """The decimal places of an amount in the currency."""
         return _MICROS_DIGIT_COUNT - self.exponent
 
+    @property
+    def transfer_digit_count(self) -> int:
+        """The decimal places that a bank transfers: cents, unless the currency's unit is itself about one."""
+        return min(max(2 - self.exponent, 0), 2)
+
+    def round_up_payment(self, micros: int) -> int:
+        """Return the least amount that a bank can transfer and that covers `micros`."""
+        step_micros: int = 10 ** (self.digit_count - self.transfer_digit_count)
+        return -(-micros // step_micros) * step_micros
+
     def compute_price_cap(self, typical_price_per_kwh: float) -> int:
         """Return micros per kWh, within the parameter's range."""
         return min(max(round(PRICE_CAP_FACTOR * typical_price_per_kwh * 10**self.digit_count), 1000), 1 << 30)

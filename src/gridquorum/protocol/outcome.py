@@ -185,6 +185,16 @@ class ScheduleReference(Record, frozen=True):
     corrected_interval: Counter | None = None
 
 
+class CappedPrice(Record, frozen=True):
+    """What the bills use instead of some of a schedule's prices."""
+
+    # None for the district's prices.
+    feeder: Index | None
+    price_micros_per_kwh: int
+    # Each is market * HORIZON + the schedule's column.
+    cells: IndexSet
+
+
 class Outcome(Record, frozen=True):
     # Of the open solve, or else of the schedule in force.
     prices: Vector64
@@ -216,6 +226,10 @@ class Outcome(Record, frozen=True):
     # With those that have left. A client's timeouts grow with it. 0 before rules version 3.
     site_count: Index = 0
     missed_solve: MissedSolve | None = None
+    # Tells a reader when it has found all of them. None before rules version 3.
+    open_case_count: Counter | None = None
+    # Only in the block after a publishing one, which trades that schedule.
+    capped_prices: tuple[CappedPrice, ...] = ()
 
     @property
     def rejections(self) -> tuple[Rejection, ...]:
@@ -279,7 +293,9 @@ class Request(Record, frozen=True):
 class ScheduleTotals(Record, frozen=True):
     # The sum over the sites that draw, without the grid connection.
     draw_w: Vector64
+    # Neither counts a site that has left.
     held_site_count: Counter
+    first_held_sites: tuple[Index, ...] = ()
 
 
 class Margin(Record, frozen=True):

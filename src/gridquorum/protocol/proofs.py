@@ -26,6 +26,9 @@ class Proof(Record, frozen=True):
 
     def verify(self, committee: Committee, attesters: Container[int] = ()) -> Header:
         height = self.header.context.height
+        # The genesis header is every block's ancestor, but it has no outcome.
+        if height == 0:
+            raise VerificationError("the proof is of height 0, which has no block")
         for parent, child in pairwise(self.headers):
             if child.context.parent_digest != parent.digest:
                 raise VerificationError(f"the headers in the proof of height {height} are not linked")

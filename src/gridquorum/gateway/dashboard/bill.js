@@ -11,7 +11,6 @@ import {
   html,
 } from "./dom.js";
 import {
-  formatDay,
   formatDayTime,
   formatInterval,
   formatMoney,
@@ -20,6 +19,7 @@ import {
   formatPrice,
   formatPriceNumber,
   formatPriceUnit,
+  formatTransfer,
 } from "./format.js";
 import { listSiteMarkets } from "./site.js";
 import { ACCOUNT_TERMS, LINE_KINDS, findTerm } from "./terms.js";
@@ -30,23 +30,28 @@ const formatKwh = (energyKwh) => formatNumber(energyKwh, 1);
 
 function createAccountTable({ account, held, deposit }, currency) {
   const invoices = account.invoices.map(({ start, end, due, amount }) => [
-    `Invoice for ${formatDayTime(start)} to ${formatDayTime(end)}, due ${formatDay(due)}`,
+    `Invoice for ${formatDayTime(start)} to ${formatDayTime(end)}, due ${formatDayTime(due)}`,
     amount,
   ]);
   const rows = [
-    [ACCOUNT_TERMS.uninvoiced.name, account.uninvoiced],
+    [ACCOUNT_TERMS.uninvoiced.name, account.uninvoiced, "halfExpand"],
     ...invoices,
     Number(account.arrears) !== 0 && [ACCOUNT_TERMS.arrears.name, account.arrears],
     Number(account.called) !== 0 && [
-      `${ACCOUNT_TERMS.called.name}, due ${formatDay(account.call_due)}`,
+      `${ACCOUNT_TERMS.called.name}, due ${formatDayTime(account.call_due)}`,
       account.called,
     ],
-    Number(held) !== 0 && [LINE_KINDS.held.name, held],
+    Number(held) !== 0 && [LINE_KINDS.held.name, held, "halfExpand"],
     [ACCOUNT_TERMS.collateral.name, account.required_collateral],
-    [ACCOUNT_TERMS.deposit.name, deposit],
+    [ACCOUNT_TERMS.deposit.name, deposit, "floor"],
     [ACCOUNT_TERMS.due.name, account.due],
   ];
-  const cells = rows.filter(Boolean).map(([name, amount]) => [name, formatMoney(amount, currency)]);
+  const cells = rows
+    .filter(Boolean)
+    .map(([name, amount, rounding = "ceil"]) => [
+      name,
+      formatTransfer(amount, currency, account.transfer_digit_count, rounding),
+    ]);
   return createTable(["Account", "Amount"], cells, "account");
 }
 

@@ -2,15 +2,18 @@
 
 import {
   createBadge,
+  createCommand,
+  createDisclosure,
   createHeading,
   createNextStep,
   createNote,
   createParagraph,
   createPlaceholder,
   createScrollRegion,
+  createTable,
   html,
 } from "./dom.js";
-import { formatCount, formatDayTime, formatNumber } from "./format.js";
+import { formatCount, formatDayTime, formatList, formatNumber } from "./format.js";
 import { RULES } from "./rules.js";
 import { findTerm } from "./terms.js";
 
@@ -22,23 +25,47 @@ function describeViolations({ flag, counts_by_rule: countsByRule }) {
   });
 }
 
-function describeFlagStep(flag, quorum) {
-  if (flag.validator) return "Its owner checks that the key runs in one process only, or replaces the key.";
-  if (flag.case === null) return "The site's owner checks its agent. The rejected bids need no ruling.";
-  if (flag.clears_by === "complete_readings") return "The owner reconnects the meter, which closes the case.";
-  if (flag.clears_by === "payment") return "The owner pays, which closes the case, or the district removes the site.";
-  return (
-    `Money for this case is held until ${quorum} validator owners sign the same ` +
-    `\`gridquorum ruling --case ${flag.case}\`. The owner may object first with ` +
-    `\`gridquorum dispute --case ${flag.case}\`.`
-  );
+// Returns texts and elements, like `describeServiceStep`.
+function describeFlagStep({ flag, commands }, quorum) {
+  if (flag.validator) return ["Its owner checks that the key runs in one process only, or replaces the key. "];
+  if (flag.case === null) return ["The site's owner checks its agent. The rejected bids need no ruling. "];
+  if (flag.clears_by === "complete_readings") return ["The owner reconnects the meter, which closes the case. "];
+  if (flag.clears_by === "payment") return ["The owner pays, which closes the case, or the district removes the site. "];
+  return [
+    `Money for this case is held until ${quorum} validator owners sign the same ruling, such as `,
+    createCommand(commands.dismiss),
+    " or ",
+    createCommand(commands.find_liable),
+    ". The owner may object first with ",
+    createCommand(commands.dispute),
+    ". ",
+  ];
 }
 
-function describeServiceStep(serial, isOpen) {
-  return (
+function describeServiceStep({ commands, service_owners: owners }, isOpen, quorum) {
+  const names = formatList(owners.map((party) => `the ${party}'s owner`));
+  const signers = `${owners.length ? `${names}, or else ` : ""}${quorum} validator owners`;
+  return [
     `${isOpen ? "A ruling does not restore the meter" : "The case is ruled, but the meter is still suspended"}. ` +
-    "Bills are estimated until the site's and the feeder's owners sign a service record with " +
-    `\`gridquorum member exchange-meter\` for meter ${serial}.`
+      `Bills are estimated until ${signers} sign the same service record: `,
+    createCommand(commands.exchange_meter),
+    ". CARD is the new or repaired meter's card, and TIME that of the service, in ISO 8601 with an offset.",
+  ];
+}
+
+// Bids are private, so the page has their positions in the ledger, and the site reads them with its own key.
+function createEvidence({ violations, counts_by_rule: countsByRule, commands }) {
+  const totalCount = Object.values(countsByRule).reduce((sum, count) => sum + count);
+  const rows = violations.map(({ rule, raised_height: height, rejected_entries: entries }) => [
+    findTerm(RULES, rule).name,
+    String(height),
+    [...new Set(entries.filter(({ reason }) => reason === rule).map((item) => item.entry_index))].join(", ") || "–",
+  ]);
+  return createDisclosure(
+    totalCount > rows.length ? `Evidence of the last ${rows.length}` : "Evidence",
+    createTable(["Violation", "Block", "Entry"], rows, "evidence"),
+    commands.read_entries &&
+      createNote("The site's owner sees each block's bids with ", createCommand(commands.read_entries), "."),
   );
 }
 
@@ -48,7 +75,8 @@ function createCase(item, quorum) {
   const isOpen = flag.case ? flag.closed_height === null : item.is_active;
   const title =
     Object.keys(item.counts_by_rule).length > 1 ? "Rejected bids" : findTerm(RULES, flag.rule).name;
-  const [first, last] = flag.evidence_heights.map((height) => formatNumber(height));
+  const heights = [(item.violations[0] ?? flag).evidence_heights[0], flag.evidence_heights[1]];
+  const [first, last] = heights.map((height) => formatNumber(height));
   const facts = [
     flag.case && `Case ${flag.case}`,
     firstTime === flag.time
@@ -57,9 +85,9 @@ function createCase(item, quorum) {
     first === last ? `evidence in block ${first}` : `evidence in blocks ${first} to ${last}`,
   ];
   const steps = [
-    isOpen && describeFlagStep(flag, quorum),
-    serial && describeServiceStep(serial, isOpen),
-  ].filter(Boolean);
+    ...(isOpen ? describeFlagStep(item, quorum) : []),
+    ...(serial ? describeServiceStep(item, isOpen, quorum) : []),
+  ];
   const status = isOpen ? "Open" : serial ? "Needs service" : "Closed";
   return html(
     "article",
@@ -72,7 +100,8 @@ function createCase(item, quorum) {
     ),
     createNote(facts.filter(Boolean).join(" · ")),
     createParagraph(describeViolations(item)),
-    steps.length > 0 && createNextStep(steps.join(" ")),
+    item.violations.length > 0 && createEvidence(item),
+    steps.length > 0 && createNextStep(...steps),
   );
 }
 

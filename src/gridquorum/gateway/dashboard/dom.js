@@ -24,10 +24,13 @@ export const createPlaceholder = (text) => html("p", "empty", text);
 export const createDisclosure = (title, ...children) =>
   html("details", "disclosure", html("summary", {}, title), ...children);
 
-// Parts of `text` between backticks are commands.
-export function createNextStep(text) {
-  const parts = text.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part));
-  return createParagraph(html("b", {}, "Next step: "), parts);
+export const createCommand = (command) => html("code", {}, command);
+
+// Each part is an element, or a text whose parts between backticks are commands.
+export function createNextStep(...parts) {
+  const splitText = (text) => text.split("`").map((part, index) => (index % 2 ? createCommand(part) : part));
+  const children = parts.flatMap((part) => (typeof part === "string" ? splitText(part) : part));
+  return createParagraph(html("b", {}, "Next step: "), children);
 }
 
 // It is focusable, so that the keyboard can scroll it.

@@ -21,10 +21,13 @@ function describeImbalance({ market, imbalance_kw: imbalanceKw, start, feeder })
   return imbalanceKw ? `The largest imbalance was a ${kind} of ${amount} on ${formatInterval(start)}.` : "";
 }
 
+// `siteIds` are the first of `siteCount`.
+export const formatSites = (siteIds, siteCount) =>
+  formatList([...siteIds, ...(siteCount > siteIds.length ? [`${siteCount - siteIds.length} more`] : [])]);
+
 function describeSites({ site_ids: siteIds, site_count: siteCount }) {
-  const rest = siteCount > siteIds.length ? [`${siteCount - siteIds.length} more`] : [];
   return siteCount
-    ? `The solve names ${formatList([...siteIds, ...rest])} as possible causes. That opens no case.`
+    ? `The solve names ${formatSites(siteIds, siteCount)} as possible causes. That opens no case.`
     : "The solve names no site as a cause.";
 }
 
@@ -39,6 +42,9 @@ function describeKeptSchedule({ kept_solve: solve, kept_time: time, recovery_sol
   return `${solve === null ? "There was no schedule" : `${name} stayed in force`} ${end}`;
 }
 
+const describeCorrections = ({ correction_count: count }) =>
+  count > 0 && `Meanwhile only ${formatCount(count, "correction")} succeeded. A correction plans no further ahead.`;
+
 export function describeStreak(streak) {
   const { failure, solve } = streak.latest;
   const [cause, firstTime] = [findTerm(FAILURE_CAUSES, failure.cause), formatDayTime(streak.first_time)];
@@ -46,11 +52,12 @@ export function describeStreak(streak) {
     title:
       streak.solve_count === 1
         ? `Solve ${solve} failed on ${firstTime}`
-        : `${formatCount(streak.solve_count, "solve")} in a row failed, from ${firstTime}`,
+        : `${formatCount(streak.solve_count, "solve")}${streak.correction_count ? "" : " in a row"} failed, from ${firstTime}`,
     paragraphs: [
       `${cause.text} ${describeImbalance(failure)} ${describeSites(failure)}`,
+      describeCorrections(streak),
       describeKeptSchedule(streak),
-    ],
+    ].filter(Boolean),
   };
 }
 

@@ -12,6 +12,7 @@ import {
 } from "./format.js";
 import { isMarketUsed } from "./markets.js";
 import { NO_SCHEDULE, listUpcomingIntervals } from "./period.js";
+import { explainPrice } from "./site.js";
 import { summarizeValidators } from "./validators.js";
 
 function createFigure(key, title, { value, note, tone = "ink" }) {
@@ -19,16 +20,20 @@ function createFigure(key, title, { value, note, tone = "ink" }) {
   return html("div", attributes, html("h2", {}, title), html("strong", {}, value), createNote(note));
 }
 
-function createPriceFigure(market, { intervals }, view) {
-  const [interval] = listUpcomingIntervals(intervals, view);
+// A site's gateway shows what that site pays.
+function createPriceFigure(market, plan, site, view) {
+  const [interval] = listUpcomingIntervals(plan.intervals, view);
   const isCurrent = view.isLive && Date.parse(interval?.start) <= view.timeMs;
-  const figure = interval
-    ? {
-        value: formatPrice(interval.markets[market].price_per_kwh, view.currency),
-        note: formatInterval(interval.start),
-      }
-    : { value: "–", note: "No schedule covers this time" };
-  return createFigure(market, `${formatName(market)} price${isCurrent ? " now" : ""}`, figure);
+  const title = `${formatName(market)} price${isCurrent ? " now" : ""}`;
+  if (!interval) return createFigure(market, title, { value: "–", note: "No schedule covers this time" });
+  const own = site?.intervals.find(({ start }) => start === interval.start);
+  const totals = interval.markets[market];
+  const [price, shadowPrice] = ["price_per_kwh", "shadow_price_per_kwh"].map(
+    (name) => own?.[name][market] ?? totals[name],
+  );
+  const causes = explainPrice(price, shadowPrice, own?.district_price_per_kwh[market] ?? price);
+  const note = [formatInterval(interval.start), ...causes].join(". ");
+  return createFigure(market, title, { value: formatPrice(price, view.currency), note });
 }
 
 function summarizeSchedule(schedule, view) {
@@ -46,15 +51,15 @@ function summarizeSchedule(schedule, view) {
   };
 }
 
-export function renderFigures(plan, health, activeCaseCount, isHalted, view) {
+export function renderFigures(plan, site, health, activeCaseCount, isHalted, view) {
   const markets = MARKETS.filter((market) => isMarketUsed(market, plan.intervals));
   return [
-    ...markets.map((market) => createPriceFigure(market, plan, view)),
+    ...markets.map((market) => createPriceFigure(market, plan, site, view)),
     createFigure("schedule", "Schedule in force", summarizeSchedule(plan.schedule, view)),
     createFigure("validators", "Validators", summarizeValidators(health, isHalted)),
     createFigure("cases", "Open cases", {
       value: formatNumber(activeCaseCount),
-      note: activeCaseCount ? "See Cases below for the next step" : "Nobody needs to act",
+      note: activeCaseCount ? "See Cases below for the next step" : "No party is flagged",
       tone: activeCaseCount ? "warning" : "ink",
     }),
   ];

@@ -30,6 +30,11 @@ export function formatPower(powerKw, suffix = "") {
 
 // `currency` is empty if the district has not named one.
 export const formatMoney = (amount, currency) => `${formatNumber(amount, 2)} ${currency}`.trim();
+// The ledger counts fractions of a cent, so a debt is rounded with "ceil" and a deposit with "floor".
+export function formatTransfer(amount, currency, digitCount, roundingMode) {
+  const options = { maximumFractionDigits: digitCount, roundingMode, useGrouping: false };
+  return formatMoney(new Intl.NumberFormat("en", options).format(amount), currency);
+}
 export const formatPriceUnit = (currency) => (currency ? `${currency}/kWh` : "per kWh");
 export const formatPriceNumber = (price) => formatNumber(price, Math.abs(price) < 100 ? 3 : 1);
 export const formatPrice = (price, currency) => `${formatPriceNumber(price)} ${formatPriceUnit(currency)}`;

@@ -53,10 +53,10 @@ function renderCards({ district, solves, failures, plan, validators, cases, site
   // An idle ledger has no block for minutes, in which the present moves on.
   const timeMs = Math.max(Date.parse(district.time), isLive ? Date.parse(district.ledger_time) : 0);
   const view = { timeMs: timeMs - (timeMs % MINUTE_MS), isLive, range, currency: district.currency };
-  updateCard("figures", renderFigures, plan, health, cases.active_count, isHalted, view);
+  updateCard("figures", renderFigures, plan, site, health, cases.active_count, isHalted, view);
   for (const market of MARKETS) {
     findElement(`#${market}`).hidden = !isMarketUsed(market, plan.intervals);
-    updateCard(market, renderMarket, market, plan.intervals, solves.open_prices, view);
+    updateCard(market, renderMarket, market, plan.intervals, site?.intervals ?? [], solves.open_prices, view);
   }
   updateCard("solve", renderSolves, solves.solves, district.balance_tolerance_kw);
   updateCard("response", renderResponse, plan, view);
@@ -77,7 +77,8 @@ function renderPage() {
   findElement("main").classList.toggle("stale", Boolean(state.isFrozen));
   findElement("main").classList.toggle("halted", Boolean(state.isHalted));
   const lacksHistory = Boolean(plan) && !district.has_history;
-  updateCard("notices", renderNotices, state, district?.problems ?? [], failures?.streaks[0], lacksHistory);
+  const problems = district?.problems ?? [];
+  updateCard("notices", renderNotices, state, problems, failures?.streaks[0], plan?.schedule, lacksHistory);
   showReplay(district);
   if (district) renderHeader(answers);
   if (plan) renderCards(answers);

@@ -1,8 +1,17 @@
 // The cards of the two markets, and of demand response.
 
 import { createGlossary, createHeading, createNote, createPlaceholder, createTable } from "./dom.js";
-import { INTERVAL_MS, MARKETS, formatEnergy, formatName, formatPrice, formatPriceNumber } from "./format.js";
+import {
+  INTERVAL_MS,
+  MARKETS,
+  formatDayTime,
+  formatEnergy,
+  formatName,
+  formatPrice,
+  formatPriceNumber,
+} from "./format.js";
 import { NO_SCHEDULE, Period, createPanel } from "./period.js";
+import { hasFeederPrice } from "./site.js";
 
 const ACCOUNT_PARTS = {
   drift:
@@ -17,7 +26,7 @@ const ACCOUNT_PARTS = {
 export const isMarketUsed = (market, intervals) =>
   market !== "heat" || intervals.some(({ markets: { heat } }) => heat.scheduled_kw || heat.metered_kw);
 
-export function renderMarket(market, intervals, openPrices, view) {
+export function renderMarket(market, intervals, siteIntervals, openPrices, view) {
   const title = formatName(market);
   if (!intervals.length) return [createHeading(title), createPlaceholder(NO_SCHEDULE)];
   const period = new Period(intervals, view);
@@ -33,10 +42,15 @@ export function renderMarket(market, intervals, openPrices, view) {
     { tone: "neutral dashed", kind: "steps", points: period.listPoints(getOpenPrice) },
     { label: "Price", tone: "accent", kind: "steps", points: listPoints("price_per_kwh"), format },
   ];
+  if (hasFeederPrice(siteIntervals, market)) {
+    const pricesByStart = new Map(siteIntervals.map((item) => [item.start, item.price_per_kwh[market]]));
+    const points = period.listPoints(({ start }) => pricesByStart.get(start));
+    prices.push({ label: "Your price", tone: "warning", kind: "steps", points, format });
+  }
   return [
     createHeading(
       title,
-      createNote(openPrices ? "Dashed: the open solve's prices" : "All sites' draw, and the price"),
+      createNote(openPrices ? "Dashed: the open solve's prices, before any cap" : "All sites' draw, and the price"),
     ),
     period.createChart(`Draw and price of ${market}`, [
       createPanel(draw, { height: 130, hasZero: view.range === "day", stepCount: 5 }),
@@ -45,7 +59,7 @@ export function renderMarket(market, intervals, openPrices, view) {
   ];
 }
 
-export function renderResponse({ intervals, balancing_account: account }, view) {
+export function renderResponse({ intervals, balancing_account: account, balancing_account_time: time }, view) {
   const title = "Demand response";
   if (!intervals.length || !account) return [createHeading(title), createPlaceholder(NO_SCHEDULE)];
   const period = new Period(intervals, { ...view, range: "near" });
@@ -67,7 +81,7 @@ export function renderResponse({ intervals, balancing_account: account }, view) 
     createHeading(title),
     createNote("When sites draw more than planned, the next two hours cut their draw by as much."),
     period.createChart("Cuts in draw", [createPanel(series, { height: 100, hasZero: true, minStep: 10 })]),
-    createTable(["Energy", ...markets.map(formatName)], rows),
+    createTable([time ? `Energy until ${formatDayTime(time)}` : "Energy", ...markets.map(formatName)], rows),
     createGlossary("What the rows mean", [...terms, ["Repaid electricity", gridText]]),
   ];
 }

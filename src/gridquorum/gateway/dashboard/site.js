@@ -20,6 +20,16 @@ export function listSiteMarkets({ intervals }) {
   return MARKETS.some(isUsed) ? MARKETS.filter(isUsed) : MARKETS.slice(0, 1);
 }
 
+// Returns why a price is not the district's shadow price.
+export const explainPrice = (price, shadowPrice, districtPrice) =>
+  [
+    price !== districtPrice && `Your feeder is full; the district's price is ${formatPriceNumber(districtPrice)}`,
+    price !== shadowPrice && `Capped from ${formatPriceNumber(shadowPrice)}`,
+  ].filter(Boolean);
+
+export const hasFeederPrice = (intervals, market) =>
+  intervals.some((item) => item.price_per_kwh[market] !== item.district_price_per_kwh[market]);
+
 function listSeries(period, market) {
   const listMeterPoints = (isEstimated) =>
     period.listPoints(({ bill, metered_kw: kw }) => (bill?.is_estimated === isEstimated ? kw[market] : null));
@@ -58,5 +68,7 @@ export function renderSite(site, view) {
       createPanel(series, { height: 130, hasZero: true, stepCount: 5 }),
     ]),
     createUpcomingTable(site, markets, view),
+    markets.some((market) => hasFeederPrice(listUpcomingIntervals(site.intervals, view), market)) &&
+      createNote("While your feeder is full, you pay its own price instead of the district's."),
   ];
 }

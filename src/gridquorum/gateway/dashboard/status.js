@@ -4,8 +4,8 @@
 // present; and optionally a `notice` with a `title`, `paragraphs` and a `nextStep`.
 
 import { createNextStep, createParagraph, html } from "./dom.js";
-import { describeStreak } from "./failures.js";
-import { formatDayTime, formatSentence, formatTime } from "./format.js";
+import { describeStreak, formatSites } from "./failures.js";
+import { formatCount, formatDayTime, formatSentence, formatTime } from "./format.js";
 import { summarizeValidators } from "./validators.js";
 
 // The state or the streak of failures explains these.
@@ -35,8 +35,14 @@ export function getErrorState(error, district) {
   return createFrozenState("Gateway unreachable", "The gateway does not answer", [frozenText], nextStep);
 }
 
+function getRecordedState({ recording, height }) {
+  if (!recording?.halt || height < recording.last_height) return { label: "Recorded run", tone: "neutral" };
+  const notice = { title: "The run ended in a halt", paragraphs: [formatSentence(recording.halt)] };
+  return { label: "Recorded run, halted", tone: "bad", isHalted: true, notice };
+}
+
 export function getState({ district, validators: health, plan }) {
-  if (!district.is_live) return { label: "Recorded run", tone: "neutral" };
+  if (!district.is_live) return getRecordedState(district);
   const findProblem = (code) => district.problems.find((problem) => problem.code === code);
   const problem = findProblem("halted") ?? findProblem("no_quorum");
   if (problem) {
@@ -54,11 +60,11 @@ export function getState({ district, validators: health, plan }) {
       const label = district.time ? `No quorum, last block ${formatTime(district.time)}` : "No quorum";
       return createFrozenState(label, "Too few validators answer the gateway", paragraphs, nextStep);
     }
-    const title = `The district has been halted since ${formatDayTime(district.time)}`;
-    return {
-      ...createFrozenState(`Halted since ${formatTime(district.time)}`, title, paragraphs, nextStep),
-      isHalted,
-    };
+    // An idle ledger's last block can be minutes older than the halt.
+    const since = district.stalled_since;
+    const label = since ? `Halted since ${formatTime(since)}` : `Halted, last block ${formatTime(district.time)}`;
+    const title = since ? `The district has been halted since ${formatDayTime(since)}` : "The district is halted";
+    return { ...createFrozenState(label, title, paragraphs, nextStep), isHalted };
   }
   if (!district.height) return { label: "Waiting for the first block", tone: "warning", isFrozen: true };
   if (!plan || !district.ledger_time) return { label: "Connecting", tone: "neutral", isFrozen: true };
@@ -83,13 +89,23 @@ function createNotice(key, { title, paragraphs = [], nextStep }, tone) {
   );
 }
 
-export function renderNotices(state, problems, latestStreak, lacksHistory) {
+function describeHeldSites({ solve, held_site_count: count, held_site_ids: siteIds }) {
+  const names = siteIds.length ? formatSites(siteIds, count) : "them";
+  return {
+    title: `${formatCount(count, "site")} ${count === 1 ? "is" : "are"} held`,
+    paragraphs: [`Solve ${solve} accepted no bid of ${names}. A held site keeps its earlier plan.`],
+    nextStep: "The owner of each checks its agent and its cases.",
+  };
+}
+
+export function renderNotices(state, problems, latestStreak, schedule, lacksHistory) {
   const remedy = problems.find(({ code }) => code === "solve_failed")?.remedy;
   const nextStep = remedy && formatSentence(remedy);
   return [
     state.notice && createNotice("state", state.notice, state.tone),
     latestStreak?.recovery_solve === null &&
       createNotice("failure", { ...describeStreak(latestStreak), nextStep }, "bad"),
+    schedule?.held_site_count > 0 && createNotice("held", describeHeldSites(schedule), "warning"),
     lacksHistory && createNotice("history", HISTORY_NOTICE, "neutral"),
     ...problems
       .filter(({ code }) => !EXPLAINED_CODES.includes(code))

@@ -105,5 +105,10 @@ export const ACCOUNT_TERMS = {
     name: "Your money with the district",
     text: "What you paid in or were credited, less cleared invoices.",
   },
-  due: { name: "To pay now", text: "Invoices, arrears and collateral, less your money with the district." },
+  due: {
+    name: "To pay now",
+    text:
+      "The invoices that you owe, arrears and required collateral, less your money with the district; " +
+      "or the collateral call, if that is more. It is rounded up, and the excess stays yours.",
+  },
 };

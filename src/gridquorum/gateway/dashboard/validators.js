@@ -33,9 +33,11 @@ export function summarizeValidators({ validators, quorum, tolerable_failure_coun
     countCondition(validators, name),
   );
   const note = `A block needs the votes of ${quorum} of ${size}`;
-  if (faultCount)
-    return { value: describeShare(faultCount, "has a fault", "have a fault"), note, tone: "warning" };
-  if (spareCount === null) return { value: `${size - quorum} of ${size} may fail`, note, tone: "ink" };
+  if (faultCount) {
+    const tone = size - faultCount < quorum ? "bad" : "warning";
+    return { value: describeShare(faultCount, "has a fault", "have a fault"), note, tone };
+  }
+  if (spareCount === null && !isHalted) return { value: `${size - quorum} of ${size} may fail`, note, tone: "ink" };
   if (downCount === size) return { value: "None answers", note, tone: "bad" };
   if (size - downCount < quorum)
     return { value: describeShare(downCount, "is down", "are down"), note, tone: "bad" };

@@ -128,6 +128,10 @@ class Output:
             path.touch(PRIVATE_MODE)
             path.write_bytes(encode_key_file(key, KeyRole.AUDITOR if key is keys.auditor else KeyRole.OWNER))
 
+    def remove_report(self) -> None:
+        """Readers take a directory with a report for that of a run that has ended."""
+        (self._directory / REPORT_FILE_NAME).unlink(missing_ok=True)
+
     def write_report(self, report: Report) -> None:
         data = msgspec.json.format(msgspec.json.encode(report), indent=2)
         (self._directory / REPORT_FILE_NAME).write_bytes(data + b"\n")

@@ -108,6 +108,8 @@ class _Run:
         if checkpoint is None:
             self._output.write_keys(district.keys)
             self._output.write_genesis(district.genesis)
+        else:
+            self._output.remove_report()
         await self._wait_until(self._are_validators_ready, "the validators to connect")
         if options.records_history:
             self._history_recorder = HistoryRecorder(options.output_directory, district, fleet, self._history)
