@@ -10,4 +10,4 @@
 
 **Cost.** A site pays up to one step more, which stays in its deposit.
 
-**Test.** `tests/gateway/test_dashboard_figures.py`: `test_paying_a_shown_amount_leaves_no_debt`. `tests/district/test_member_commands.py` checks `account`.
+**Test.** `tests/gateway/test_dashboard_figures.py`: `test_paying_a_shown_amount_leaves_no_debt`. `test_day_old_district_shows_its_invoice_and_a_gap_in_words` compares the page with `account`.

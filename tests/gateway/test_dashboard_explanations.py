@@ -5,8 +5,10 @@ from decimal import ROUND_CEILING, Decimal
 from pathlib import Path
 
 import gridquorum.market
+from gridquorum.cli.payments import _list_balances
 from gridquorum.gateway.health import Condition
 from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.outcome import FailureCause, Trigger
 from tests.gateway import incidents
 from tests.gateway.support import (
@@ -130,6 +132,9 @@ def test_day_old_district_shows_its_invoice_and_a_gap_in_words(tmp_path):
         name = f"Invoice for Mon 11 Jan 00:00 to Tue 12 Jan 00:00, due Thu 11 Feb {due_time}"
         assert rows[name] == format_debt(amount)
         assert rows["To pay now"] == format_debt(account["due"]) and float(account["due"]) > 100
+        bill = api.follower.documents.settled[-1].bill
+        _, due_micros = next(_list_balances(bill, bill.account, AccountUnit()))
+        assert bill.due_micros < due_micros == 10**6 * Decimal(re.sub(r"[^\d.]", "", rows["To pay now"]))
         assert re.search(r"meter showed [\d.]+ kWh more electricity than", page.inner_text("#cases"))
         assert page.locator("#electricity .date").all_text_contents()[-2:] == ["Tue 12 Jan", "Wed 13 Jan"]
         assert list_overflowing_texts(page) == []

@@ -26,6 +26,7 @@ from gridquorum.protocol.errors import InputError, ServiceError
 if TYPE_CHECKING:
     from gridquorum.protocol.bills import Account, Bill
     from gridquorum.protocol.members import Members
+    from gridquorum.protocol.money import AccountUnit
     from gridquorum.protocol.payments import Payment
 
 _NUMBER_USED: Final = (
@@ -69,7 +70,7 @@ def run_account(
         f"Site {name!r} until {format_time((bill.interval + 1) * INTERVAL_MS)}, "
         f"after payment batch {summary.payment_batch_number}"
     )
-    for label, amount_micros in _list_balances(bill, latest[1].account):
+    for label, amount_micros in _list_balances(bill, latest[1].account, members.parameters.account_unit):
         amount = members.parameters.account_unit.format_micros(amount_micros)
         typer.echo(f"{amount:>18} {members.parameters.currency:3} {label}")
 
@@ -141,11 +142,11 @@ def _parse_payment(
     )
 
 
-def _list_balances(bill: "Bill", account: "Account") -> Iterator[tuple[str, int]]:
+def _list_balances(bill: "Bill", account: "Account", unit: "AccountUnit") -> Iterator[tuple[str, int]]:
     from gridquorum.config.times import format_time
     from gridquorum.protocol.units import INTERVAL_MS
 
-    yield "to pay for invoices and collateral", bill.due_micros
+    yield "to pay for invoices and collateral, rounded up", unit.round_up_payment(bill.due_micros)
     yield "can be paid out", account.payable_micros
     for invoice in account.invoices:
         start, end = (
@@ -156,7 +157,8 @@ def _list_balances(bill: "Bill", account: "Account") -> Iterator[tuple[str, int]
     yield "deposited", bill.deposit_micros
     yield "required as collateral", account.required_collateral_micros
     if account.called_micros:
-        yield f"called as collateral, due {format_time(account.call_due_ms)}", account.called_micros
+        called_micros = unit.round_up_payment(account.called_micros)
+        yield f"called as collateral, due {format_time(account.call_due_ms)}", called_micros
     if account.arrears_micros:
         yield "in default", account.arrears_micros
     if bill.held_micros:
