@@ -1,11 +1,14 @@
 import dataclasses
 
+import numpy as np
 import pytest
 from msgspec import structs
 
 from gridquorum.client import ReadError
 from gridquorum.gateway.documents import DocumentLoader
+from gridquorum.market.schedule import compute_totals
 from gridquorum.protocol.client_messages import Query
+from gridquorum.protocol.units import VECTOR_SHAPE
 from tests.audit.ledgers import get_ledger
 from tests.gateway.incidents import create_busy_ledger
 from tests.gateway.support import PrunedReader, serve_ledger
@@ -37,6 +40,11 @@ async def test_totals_of_a_schedule_without_any_are_summed_from_its_rows(ledger_
         for reader_type in (OldReader, PrunedReader)
     ]
     assert old.schedule.totals == new.schedule.summary.totals is not None
+
+
+def test_site_that_has_left_does_not_count_as_held():
+    totals = compute_totals(np.zeros((4, *VECTOR_SHAPE), np.int64), np.array([3, 0, 0, 0]), [0], {2})
+    assert (totals.held_site_count, totals.first_held_sites) == (2, (1, 3))
 
 
 @run_in_loop

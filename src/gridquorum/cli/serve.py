@@ -73,6 +73,7 @@ def run_serve(
 def create_follower(
     district_path: Path, fingerprint: str | None, key_path: Path | None, site_id: str | None
 ) -> "Follower":
+    from gridquorum.config.genesis_file import format_fingerprint
     from gridquorum.gateway.follower import Follower
     from gridquorum.gateway.replay import Recording
     from gridquorum.simulation.launcher.output import REPORT_FILE_NAME
@@ -86,14 +87,14 @@ def create_follower(
 
     @lru_cache(1)
     def load_recording(report_time_ns: int) -> Recording:
-        report = load_run(district_path).report
+        report = load_run(district_path, format_fingerprint(credentials.genesis.fingerprint)).report
         halt_message = report.halt.message if report.halt else None
         return Recording(create_reader(district_path, credentials), report.events, halt_message)
 
     def find_recording() -> Recording | None:
         try:
             return load_recording((district_path / REPORT_FILE_NAME).stat().st_mtime_ns)
-        except (OSError, InputError):  # No report is complete, or the ledger is on other machines.
+        except (OSError, InputError):  # No report of this district is complete, or the ledger is elsewhere.
             return None
 
     return Follower(credentials, reader, find_recording)
