@@ -3,7 +3,8 @@
 import numpy as np
 from msgspec.structs import replace
 
-from gridquorum.market.metering.usage import Deliveries
+from gridquorum.market.metering.deliveries import create_usage, settle_usage
+from gridquorum.market.metering.estimates import Feeders
 from gridquorum.market.settlement.amounts import share_amount
 from gridquorum.market.settlement.billing import bill_interval, get_position
 from gridquorum.market.settlement.waterfall import allocate_default
@@ -39,8 +40,9 @@ def deliver_positions(topology, accounts):
         interval, position = accounts.unsettled_interval, get_position(topology, accounts)
         sites_wh = position.power_w // QWH_PER_WH
         net_wh = np.vstack((sites_wh, *(sites_wh[sites].sum(0) for sites in topology.feeder_sites)))
-        zeros, falses = np.zeros_like(net_wh), np.zeros(len(net_wh), bool)
-        deliveries = Deliveries(net_wh, np.abs(net_wh), zeros, zeros, falses, falses, zeros[:, 0], zeros)
+        counts, feeders = np.ones(len(net_wh), np.int64), Feeders(np.full(len(sites_wh), -1), 0)
+        _, absent = settle_usage(create_usage(len(net_wh), 0), 0, sites_wh, counts, feeders)
+        deliveries = absent._replace(net_wh=net_wh, gross_wh=np.abs(net_wh))
         end_ms = (interval + 1) * INTERVAL_MS
         accounts = bill_interval(topology, accounts, position, deliveries, (), [b""] * len(sites_wh), end_ms)[
             0

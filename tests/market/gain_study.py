@@ -16,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.metering import gap_checks
+from gridquorum.market.metering.meter_table import IS_SUSPENDED
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, QWH_PER_WH
 from gridquorum.simulation.scenario import load_scenario
 from tests.market.metered_district import NOISE
@@ -39,23 +40,26 @@ class Lie(NamedTuple):
 
 
 def record_intervals(scenario, day_count):
-    """Return the topology, and each interval's deliveries and scheduled power."""
+    """Return the topology, and each interval's deliveries, scheduled power and meter table."""
     with patch.object(gap_checks, "check_gaps", wraps=gap_checks.check_gaps) as spy:
         run_metering(scenario, day_count)
-    return spy.call_args.args[0], [call.args[2:4] for call in spy.call_args_list]
+    return spy.call_args.args[0], [call.args[2:5] for call in spy.call_args_list]
 
 
-def check_interval(topology, checks, deliveries, scheduled_w, suspended_site=None):
+def check_interval(topology, checks, deliveries, scheduled_w, table, suspended_site=None):
     is_suspended = np.arange(len(scheduled_w)) == suspended_site
     net_wh = np.where(is_suspended[:, None], scheduled_w // QWH_PER_WH, deliveries.net_wh)
     deliveries = deliveries._replace(
         net_wh=net_wh,
         gross_wh=np.where(is_suspended[:, None], np.abs(net_wh), deliveries.gross_wh),
         is_estimated=is_suspended,
+        is_awaited=is_suspended,
+        is_measured=~is_suspended,
         uncertain_ms=INTERVAL_MS * is_suspended,
         uncertain_wh=net_wh * is_suspended[:, None],
     )
-    return gap_checks.check_gaps(topology, checks, deliveries, scheduled_w, is_suspended, is_suspended, 1)[:2]
+    table[:, IS_SUSPENDED] = is_suspended
+    return gap_checks.check_gaps(topology, checks, deliveries, scheduled_w, table, 1)[:2]
 
 
 def replay_honestly(topology, intervals):
@@ -75,7 +79,7 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
     checks = history[0 if lie.is_since_founding else start - lie.suspended_count]
     result, suspects, has_honest_suspect = "undetected", (), False
     for index in range(-lie.suspended_count, interval_count):
-        deliveries, scheduled_w = intervals[start + index]
+        deliveries, scheduled_w, table = intervals[start + index]
         gains = np.ones((len(scheduled_w), 1))
         gains[lie.meter] = 1 if index < 0 else lie.gain ** (1 if index else lie.first_share)
         net_wh, gross_wh, lowered_w = (
@@ -84,7 +88,9 @@ def replay_lie(topology, intervals, history, start, lie, interval_count):
         )
         deliveries = deliveries._replace(net_wh=net_wh, gross_wh=gross_wh)
         scheduled_w = lowered_w if lie.bids_as_metered else scheduled_w
-        checks, findings = check_interval(topology, checks, deliveries, scheduled_w, lie.suspended_site)
+        checks, findings = check_interval(
+            topology, checks, deliveries, scheduled_w, table, lie.suspended_site
+        )
         if findings and index < 0:
             return "false alarm", False
         for flag, new_suspects in findings:
@@ -101,7 +107,7 @@ def draw_trials(topology, window, generator):
     """Yield a name, a lie and a number of intervals, for one feeder and market."""
     feeder, market = generator.randrange(len(topology.feeder_sites)), generator.randrange(2)
     sites = np.array(topology.feeder_sites[feeder])
-    energies_wh = sum(deliveries.gross_wh[sites, market] for deliveries, _ in window)
+    energies_wh = sum(deliveries.gross_wh[sites, market] for deliveries, *_ in window)
     shares, first_share = energies_wh / max(energies_wh.sum(), 1), generator.random()
     for site in generator.sample(sites[(shares >= 0.05) & (shares < LARGE_SHARE)].tolist() or [None], 1):
         if site is not None:

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market.metering import estimates
 from gridquorum.market.metering import usage as usage_rules
+from gridquorum.market.metering.deliveries import create_usage, settle_usage
 from gridquorum.market.metering.meter_table import create_rows
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import MeterService
@@ -255,15 +257,16 @@ def test_absurd_rating_cannot_overflow_a_bill():
 
 def test_correction_of_years_at_the_highest_rating_is_exact_and_billed_in_parts():
     interval_count, step_wh, scheduled_w = 200_000, (1 << 31) - 1, np.zeros((1, 2), np.int64)
-    estimated_wh = np.array([[3 << 40, 0]])
+    estimate = estimates.create_estimates(np.array([0]), 0, interval_count * INTERVAL_MS)
+    estimate[:, estimates.ESTIMATED_WH] = 3 << 40, 0
     spans = [
         (0, 40_000 * i * INTERVAL_MS, 40_000 * (i + 1) * INTERVAL_MS, step_wh, 0, 0, 0) for i in range(5)
     ]
-    usage = replace(usage_rules.create_usage(1, 0), estimated_wh=estimated_wh)
-    usage = usage_rules.add_spans(usage, np.array(spans))
-    usage, deliveries = usage_rules.settle_usage(usage, interval_count, scheduled_w, (0, 0), np.array([True]))
-    assert deliveries.correction_wh[0, 0] == -usage_rules.MAX_CORRECTION_WH
-    assert deliveries.correction_wh[0, 0] + usage.deferred_correction_wh[0, 0] == 5 * step_wh - (3 << 40)
+    usage = usage_rules.add_spans(replace(create_usage(1, 0), estimates=estimate), np.array(spans))
+    usage, deliveries = settle_usage(usage, interval_count, scheduled_w, np.array([0]))
+    assert deliveries.correction_wh[0, 0] == -estimates.MAX_CORRECTION_WH
+    due_wh = usage.estimates[0, estimates.DUE_WH][0]
+    assert deliveries.correction_wh[0, 0] + due_wh == 5 * step_wh - (3 << 40)
 
 
 @pytest.mark.parametrize("sequence", [1, 2], ids=["same sequence", "broken chain"])

@@ -161,7 +161,8 @@ class Members:
                 self.join_heights[len(self.sites)] = applied.height
                 self._add_site(change.card)
             case SiteExit(site=site):
-                self.final_intervals[site] = self.unmetered_intervals[site] = next_interval + HORIZON
+                self.final_intervals[site] = next_interval + HORIZON
+                self.unmetered_intervals[site] = self.final_intervals[site] + 1
             case KeyReplacement():
                 self._replace_key(change.revoked_key, change.new_key)
             case SeatReplacement():

@@ -54,6 +54,8 @@ def collect_bills(district, history, ledger, verdict):
 
 
 def check_bills(district, signed, positions, documents, timeline, verdict):
+    for site in range(len(district.sites)):
+        _check_corrected_adders(district, signed, documents, site, verdict)
     for document in documents:
         verdict.count("billed")
         amounts_micros = [amount for bill in document.bills for *_, amount in bill.lines]
@@ -85,6 +87,28 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
                 errors.append("a penalty or restitution, although the site is honest")
             for error in errors:
                 verdict.fail("billed", f"site {site}'s bill for interval {document.interval} has {error}")
+
+
+def _check_corrected_adders(district, signed, documents, site, verdict):
+    """Once a run of estimated bills is over, its fees are those of the energies that the readings show."""
+    run, adder = [], district.deviation_adder_micros_per_kwh * (not district.sites[site].is_grid_connection)
+    for document in documents:
+        if document.bills[site].is_estimated:
+            run.append((document.bills[site], adder * (not document.summary.is_unplanned)))
+            continue
+        energies_wh = [signed.interpolate_metered_wh(site, bill.interval) for bill, _ in run]
+        if any(any(bill.correction_wh) for bill, _ in run):
+            billed = sum(line[2] for bill, _ in run for line in bill.lines if line[0] == DEVIATION_ADDER)
+            expected = sum(
+                abs(4 * energy_wh - row_w) * rate // QWH_PER_KWH
+                for (bill, rate), pair_wh in zip(run, energies_wh, strict=True)
+                for energy_wh, row_w in zip(pair_wh or bill.metered_wh, bill.scheduled_w, strict=True)
+            )
+            # An interval that readings cover only in part has an unknown fee, but no negative one.
+            is_known = sum(pair_wh is not None for pair_wh in energies_wh) == len(run)
+            if billed != expected if is_known else billed < 0:
+                verdict.fail("billed", f"site {site} has paid {billed} in line 2 up to {document.interval}")
+        run = []
 
 
 def check_deposits(documents, verdict):
@@ -170,10 +194,10 @@ def _list_errors(district, signed, position, summary, bill):
             MISSED_ROW: max(missed_qwh * premium // QWH_PER_KWH, 0),
             TRADE: position.traded_micros[bill.site, market],
             DEVIATION: deviation_qwh * price // QWH_PER_KWH,
-            DEVIATION_ADDER: (abs(deviation_qwh) + 4 * abs(bill.correction_wh[market]))
-            * adder
-            // QWH_PER_KWH,
+            DEVIATION_ADDER: abs(deviation_qwh) * adder // QWH_PER_KWH,
         }
+        if bill.is_estimated and bill.correction_wh[market]:  # See `_check_corrected_adders`.
+            del expected_micros[DEVIATION_ADDER]
         errors += [
             f"{amounts_micros[kind, market]} in line {kind} of market {market}, expected {amount_micros}"
             for kind, amount_micros in expected_micros.items()

@@ -1,5 +1,7 @@
 """The bids, bounds and fallbacks that sites signed, and their meters' readings."""
 
+from itertools import pairwise
+
 import numpy as np
 from msgspec.msgpack import decode
 
@@ -89,6 +91,21 @@ class SignedEntries:
         if start_wh is None or end_wh is None:
             return None
         steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
+        return (steps_wh[::2] - steps_wh[1::2]).tolist()
+
+    def interpolate_metered_wh(self, site, interval):
+        """Return the net energy by market, or None without readings on both sides of `interval`."""
+        readings = self._readings.get(self._district.sites[site].meter_key, ())
+        readings, values_wh = sorted((item[1:] for item in readings), key=lambda item: item[0]), []
+        for time_ms in (interval * wire.INTERVAL_MS, (interval + 1) * wire.INTERVAL_MS):
+            for (start_ms, start_wh), (end_ms, end_wh) in pairwise(readings):
+                if start_ms <= time_ms <= end_ms and start_ms < end_ms:
+                    steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
+                    values_wh.append(start_wh + steps_wh * (time_ms - start_ms) // (end_ms - start_ms))
+                    break
+        if len(values_wh) < 2:
+            return None
+        steps_wh = (values_wh[1] - values_wh[0]) % wire.REGISTER_MODULUS
         return (steps_wh[::2] - steps_wh[1::2]).tolist()
 
     def project_mean_w(self, key, solve):

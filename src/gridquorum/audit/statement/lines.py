@@ -45,7 +45,8 @@ def _describe_line(
         )
     energy_qwh = {
         LineKind.TRADE: bill.scheduled_w[market],
-        LineKind.DEVIATION_ADDER: abs(deviation_qwh) + abs(correction_qwh),
+        # With a correction, it also adjusts the fees of earlier intervals.
+        LineKind.DEVIATION_ADDER: None if correction_qwh else abs(deviation_qwh),
         LineKind.CORRECTION: correction_qwh,
     }.get(kind)
     price = round(amount_micros * QWH_PER_KWH / energy_qwh) if energy_qwh else None

@@ -11,18 +11,21 @@ from gridquorum.audit.statement.collection import Records
 from gridquorum.audit.statement.trades import iterate_positions
 from gridquorum.market.members.terms import rewind_parameters
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.usage import add_spans, create_usage, settle_usage
+from gridquorum.market.metering.deliveries import create_usage, settle_usage
+from gridquorum.market.metering.usage import add_spans
 from gridquorum.market.settlement.amounts import compute_values
 from gridquorum.market.settlement.bills import (
     LineKey,
     compute_energy_lines,
     compute_weights,
+    create_terms,
 )
+from gridquorum.market.settlement.deviations import record_terms
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import Reading
-from gridquorum.protocol.registers import compute_steps_wh
+from gridquorum.protocol.registers import compute_steps_wh, is_unset_base
 from gridquorum.protocol.stored_parameters import store_parameters
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MARKET_COUNT, Int64Array
 
@@ -56,15 +59,13 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             if service_count != base_service_count:
                 base, base_service_count = None, service_count
             if base is not None and reading.time_ms > base.time_ms:
-                usage = add_spans(usage, _create_span(topology.meter_cards[0], base, reading))
+                usage = add_spans(usage, _list_spans(topology.meter_cards[0], base, reading))
             if base is None or reading.time_ms > base.time_ms:
                 base = reading
         position = next(positions)
-        is_present = bill.interval < members.unmetered_intervals.get(site, bill.interval + 1)
+        departed_count = max(1 + bill.interval - members.unmetered_intervals.get(site, bill.interval + 1), 0)
         prices = np.array([position.prices_micros_per_kwh], np.int64)
-        usage, deliveries = settle_usage(
-            usage, bill.interval, position.power_w, prices, np.array([is_present])
-        )
+        usage, deliveries = settle_usage(usage, bill.interval, position.power_w, np.array([departed_count]))
         if index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             # This bill is exact, although its first reading was not read.
             usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)
@@ -73,10 +74,10 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
             is_member and position.row_count > 0,
         )
         reference_prices = summary.reference_prices_micros_per_kwh or summary.prices_micros_per_kwh
-        amounts = compute_energy_lines(
-            position, prices, deliveries, np.array([has_row]), adder, reference_prices
-        )
-        if is_present:
+        terms = create_terms(position, prices, np.array([has_row]), adder, reference_prices)
+        amounts = compute_energy_lines(position, terms, deliveries)
+        usage = record_terms(usage, bill.interval, deliveries, terms, 0, *np.zeros((2, 1), np.int64))
+        if not departed_count:
             amounts |= _compute_shares(summary, feeder, is_member, deliveries.gross_wh)
         if feeder is not None and height > records.earlier_rules_height:
             rate = summary.loss_rates_micros_per_kwh[feeder][-1]
@@ -127,6 +128,13 @@ def _compute_shares(
     return {key: compute_values(compute_weights(gross_wh, key[1]), rate) for key, rate in rates.items()}
 
 
-def _create_span(card: MeterCard, base: Reading, reading: Reading) -> Int64Array:
-    steps_wh = compute_steps_wh(base.registers_wh, reading.registers_wh, max(card.rating_w))
-    return np.array([[0, base.time_ms, reading.time_ms, *steps_wh]], np.int64)
+def _list_spans(card: MeterCard, base: Reading, reading: Reading) -> Int64Array:
+    """Return the span between two accepted readings, or none if `reading` has replaced a base of zeros."""
+    elapsed_ms, pairs = (
+        reading.time_ms - base.time_ms,
+        zip(base.registers_wh, reading.registers_wh, strict=True),
+    )
+    steps_wh = compute_steps_wh(base.registers_wh, reading.registers_wh, max(card.rating_w), elapsed_ms)
+    spans = np.array([[0, base.time_ms, reading.time_ms, *steps_wh]], np.int64)
+    is_rebased = any(is_unset_base(*pair, card.rating_w[i // 2], elapsed_ms) for i, pair in enumerate(pairs))
+    return spans[:0] if is_rebased else spans

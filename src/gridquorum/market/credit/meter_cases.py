@@ -32,7 +32,7 @@ def record_findings(
 
 
 def _flag_silent_meters(topology: Topology, cases: Cases, metering: Metering, height: int) -> Cases:
-    counts = metering.usage.incomplete_counts
+    counts = metering.usage.silent_counts
     for flag in case_rules.list_flags(cases):
         index = topology.site_count + (flag.feeder or 0) if flag.site is None else flag.site
         if flag.rule == RULE_SILENT_METER and not counts[index]:

@@ -43,10 +43,12 @@ def _insert_meter(state: State, index: int, start_ms: int) -> State:
     )
     # Both arrays are new.
     metering.table[index] = create_rows((meter,), start_ms)
-    metering.usage.estimate_start_ms[index] = state.accounts.unsettled_interval * INTERVAL_MS
-    batches = tuple(spans.copy() for spans in metering.usage.span_batches)
-    for spans in batches:
-        spans[:, METER] += spans[:, METER] >= index
+    metering.usage.covered_until_ms[index] = state.accounts.unsettled_interval * INTERVAL_MS
+    estimates, *batches = (rows.copy() for rows in (metering.usage.estimates, *metering.usage.span_batches))
+    for rows in (estimates, *batches):
+        rows[:, METER] += rows[:, METER] >= index
     metering = replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index:]))
-    metering = replace(metering, usage=replace(metering.usage, span_batches=batches))
+    metering = replace(
+        metering, usage=replace(metering.usage, span_batches=tuple(batches), estimates=estimates)
+    )
     return replace(state, accounts=replace(state.accounts, metering=metering))

@@ -11,12 +11,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
-from gridquorum.market.arrays import Mask
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import gaps, suspects
+from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.gaps import SIGNS, Balances, Monitor, Result, Sample
+from gridquorum.market.metering.meter_table import IS_SUSPENDED
+from gridquorum.market.metering.readings import compute_rounding_wh
 from gridquorum.market.metering.suspects import Evidence
-from gridquorum.market.metering.usage import Deliveries, sum_rows
+from gridquorum.market.metering.usage import sum_rows
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.outcome import Clearance, Flag
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_MS, MARKET_COUNT, QWH_PER_WH, Int64Array
@@ -33,6 +35,8 @@ class GapChecks(Record, frozen=True):
     district: Monitor
     feeder_evidence: Evidence
     district_evidence: Evidence
+    # The loss that the feeders' baselines are net of; None before the first check.
+    feeder_loss_ppm: int | None = None
 
 
 class Finding(NamedTuple):
@@ -44,7 +48,8 @@ class Finding(NamedTuple):
 def create_gap_checks(topology: Topology) -> GapChecks:
     shapes = [(len(topology.meter_cards), count) for count in (1 + len(topology.feeder_sites), 1)]
     feeders, district = (gaps.create_monitor(*shape) for shape in shapes)
-    return GapChecks(feeders, district, *(suspects.create_evidence(*shape) for shape in shapes))
+    feeder_evidence, district_evidence = (suspects.create_evidence(*shape) for shape in shapes)
+    return GapChecks(feeders, district, feeder_evidence, district_evidence)
 
 
 def check_gaps(
@@ -52,15 +57,20 @@ def check_gaps(
     checks: GapChecks,
     deliveries: Deliveries,
     scheduled_w: Int64Array,
-    is_incomplete: Mask,
-    is_suspended: Mask,
+    meter_table: Int64Array,
     height: int,
 ) -> tuple[GapChecks, list[Finding], set[int | None]]:
     """Also return the feeders whose gap may yet be corrected or lead to a finding; None is the district."""
     feeders, district = _create_feeder_balances(topology), _create_district_balance(topology)
     parameters, slack_wh = topology.parameters, _compute_slack_wh(topology, feeders, deliveries)
-    sample = Sample(deliveries, scheduled_w // QWH_PER_WH, slack_wh, is_incomplete, is_suspended)
-    feeder_monitor, result = gaps.check_balances(checks.feeders, feeders, sample, parameters)
+    # The next interval offsets an interpolation between two readings near the boundary, as it does rounding.
+    rounding_wh = slack_wh.max(axis=0) * (deliveries.is_measured & ~deliveries.is_awaited)[:, None]
+    rounding_wh += compute_rounding_wh(meter_table)
+    is_suspended = meter_table[:, IS_SUSPENDED] > 0
+    sample = Sample(deliveries, scheduled_w // QWH_PER_WH, slack_wh, rounding_wh, is_suspended)
+    feeder_monitor, result = gaps.check_balances(
+        _restate_losses(checks, feeders, parameters.feeder_loss_ppm), feeders, sample, parameters
+    )
     sample = sample._replace(slack_wh=_narrow_check_meter_slack(topology, feeders, sample))
     # A feeder's gap may be its check meter's error, which has the opposite sign in the district's balance.
     has_witness, steps_wh = district.signs.sum(axis=0) < 0, -SIGNS * result.step_wh
@@ -73,6 +83,7 @@ def check_gaps(
         district_monitor,
         suspects.add_evidence(checks.feeder_evidence, feeders, result, witness, has_witness, height),
         suspects.add_evidence(checks.district_evidence, district, witness, None, has_witness, height),
+        parameters.feeder_loss_ppm,
     )
     findings = [
         *_list_findings(topology, checks.feeder_evidence, result, deliveries.gross_wh, height),
@@ -95,6 +106,16 @@ def record_service(topology: Topology, checks: GapChecks, meter: int) -> GapChec
         feeders=gaps.allow_gain_change(checks.feeders, balance, meter, parameters),
         district=gaps.allow_gain_change(checks.district, 0, meter, parameters),
     )
+
+
+def _restate_losses(checks: GapChecks, feeders: Balances, loss_ppm: int) -> Monitor:
+    """Return the feeders' monitor with its recent residuals net of `loss_ppm`."""
+    monitor, change_ppm = (
+        checks.feeders,
+        0 if checks.feeder_loss_ppm is None else loss_ppm - checks.feeder_loss_ppm,
+    )
+    change_wh = feeders.sum_meters(monitor.baseline_wh[gaps.GROSS] * (feeders.signs < 0)) * change_ppm // PPM
+    return replace(monitor, baseline_residual_wh=monitor.baseline_residual_wh - change_wh)
 
 
 def _create_feeder_balances(topology: Topology) -> Balances:

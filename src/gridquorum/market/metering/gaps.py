@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_BALANCE_AND_MARKET, BY_METER_AND_MARKET
-from gridquorum.market.metering.usage import Deliveries
+from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.protocol.encoding import Record
 from gridquorum.protocol.parameters import MeteringParameters
 from gridquorum.protocol.units import MARKET_COUNT, Int64Array
@@ -72,8 +72,8 @@ class Sample(NamedTuple):
     scheduled_wh: Int64Array
     # How far above and how far below its estimate the true energy can be.
     slack_wh: Int64Array
-    # Whether it lacks a reading at the interval's end.
-    is_incomplete: Mask
+    # The largest error of its energy in any run of intervals, such as its registers' resolution.
+    rounding_wh: Int64Array
     is_suspended: Mask
 
 
@@ -137,7 +137,7 @@ def check_balances(
     doubt_wh: Int64Array | int = 0,
 ) -> tuple[Monitor, Result]:
     """Add one interval. `doubt_wh` is further slack, by sign and balance."""
-    deliveries, scheduled_wh, slack_wh, is_incomplete, is_suspended = sample
+    deliveries, scheduled_wh, slack_wh, meter_rounding_wh, is_suspended = sample
     rows, is_member = balances.indexes, balances.signs != 0
     sample_wh = np.stack((deliveries.net_wh, deliveries.gross_wh, scheduled_wh - deliveries.net_wh))
     sample_wh *= is_member
@@ -145,7 +145,7 @@ def check_balances(
     # From here on, slack is how far the meter can raise the residual, and how far lower it.
     slack_wh = np.where(balances.signs < 0, slack_wh, slack_wh[::-1]) * is_member
     is_lost = monitor.is_lost | monitor.is_ruled[rows] | (is_suspended | deliveries.has_gap)[:, None]
-    is_awaited = is_incomplete[:, None].repeat(MARKET_COUNT, 1) & is_member
+    is_awaited = deliveries.is_awaited[:, None].repeat(MARKET_COUNT, 1) & is_member
     lost_wh = balances.sum_meters((monitor.open_slack_wh + slack_wh) * is_lost)
     open_slack_wh = (monitor.open_slack_wh + slack_wh) * (is_awaited & ~is_lost)
     open_wh, immediate_wh = balances.sum_meters(open_slack_wh), balances.sum_meters(slack_wh)
@@ -154,6 +154,10 @@ def check_balances(
     # The losses and the gain errors of corrected energy were not in any earlier bound.
     rates_ppm = balances.losses_ppm + parameters.meter_tolerance_ppm + LOSS_UNCERTAINTY_PPM
     lost_wh += balances.sum_meters(np.abs(corrections_wh) * rates_ppm // PPM)
+    # The slack of a time that readings had skipped is spent, so its correction is no evidence.
+    corrections = deliveries.corrections
+    unexpected_wh = np.abs(corrections.energy_wh) * corrections.is_unexpected[:, None]
+    lost_wh += balances.sum_meters(corrections.sum_meters(unexpected_wh, len(rows)) * is_member)
 
     # The residual, both references and their bounds.
     losses_wh = sample_wh[GROSS] * balances.losses_ppm // PPM
@@ -169,6 +173,10 @@ def check_balances(
     band_wh, mix_wh = (_bound_errors_wh(balances, values, parameters) for values in (sample_wh, changes_wh))
     step_wh = residual_wh - (monitor.baseline_residual_wh * scale >> SCALE_BITS)
     step_bound_wh = mix_wh + noise_wh * NOISE_MARGINS[monitor.baseline_counts] // 16
+    # Rounding errors do not add up over time, so the mean of the baseline's samples has a part of one.
+    rounding_wh = _bound_sums(balances, meter_rounding_wh * is_member)
+    sample_counts = monitor.baseline_counts.clip(1, BASELINE_SAMPLE_COUNT // 2)
+    step_bound_wh += (rounding_wh * scale >> SCALE_BITS) // sample_counts
     baseline_slack_wh = monitor.baseline_slack_wh[::-1] * scale >> SCALE_BITS
 
     # The accumulated excess. Open slack counts in the honest meters' favour at both of its limits.
@@ -178,8 +186,10 @@ def check_balances(
     pending_wh = np.stack((np.zeros_like(open_wh), open_wh))[:, None]
     alarm_wh = np.maximum(ALARM_NOISE_MULTIPLE * noise_wh, monitor.alarm_wh)
     excess_wh = monitor.excess_wh + increments_wh + adjustments_wh
-    excess_wh = excess_wh.clip(-pending_wh[:, :, ::-1], pending_wh + alarm_wh) * ~monitor.is_ruled
-    certain_wh = (excess_wh - pending_wh).max(axis=(0, 1, 2))
+    excess_wh = (
+        excess_wh.clip(-pending_wh[:, :, ::-1], pending_wh + rounding_wh + alarm_wh) * ~monitor.is_ruled
+    )
+    certain_wh = (excess_wh - pending_wh).max(axis=(0, 1, 2)) - rounding_wh
     has_excess = certain_wh > 0
 
     # A sample with slack blurs the baseline, so it is used only if the baseline's age costs more.
@@ -226,12 +236,15 @@ def allow_gain_change(monitor: Monitor, balance: int, meter: int, parameters: Me
 
 
 def _bound_errors_wh(balances: Balances, sample_wh: Int64Array, parameters: MeteringParameters) -> Int64Array:
-    """Independent gain errors are bounded by their sum, and by 3.5 standard deviations if that is less."""
-    energies_wh = np.abs(sample_wh[:SHORTFALL]).max(axis=0)
-    exposure_wh = np.minimum(balances.sum_meters(energies_wh), 2 * _compute_norms(balances, energies_wh))
+    exposure_wh = _bound_sums(balances, np.abs(sample_wh[:SHORTFALL]).max(axis=0))
     drawn_wh = np.abs(balances.sum_meters(sample_wh[GROSS] * (balances.signs < 0)))
     bound: Int64Array = exposure_wh * parameters.meter_tolerance_ppm + drawn_wh * LOSS_UNCERTAINTY_PPM
     return bound // PPM
+
+
+def _bound_sums(balances: Balances, limits: Int64Array) -> Int64Array:
+    """Independent errors are bounded by the sum of their limits, and by 3.5 standard deviations if less."""
+    return np.minimum(balances.sum_meters(limits), 2 * _compute_norms(balances, limits))
 
 
 def _compute_norms(balances: Balances, values: Int64Array) -> Int64Array:

@@ -15,7 +15,8 @@ from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_FEEDER
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.usage import Deliveries, sum_rows
+from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.usage import sum_rows
 from gridquorum.protocol.units import ELECTRICITY, HEAT, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 GRID_LIMIT: Final = 0

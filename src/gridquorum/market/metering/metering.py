@@ -12,7 +12,9 @@ from gridquorum.market.columns import BY_METER
 from gridquorum.market.members.topology import Topology
 from gridquorum.market.metering import drift as drift_rules
 from gridquorum.market.metering import gap_checks
+from gridquorum.market.metering.deliveries import Deliveries, create_usage, settle_usage
 from gridquorum.market.metering.drift import Drift, Positions, ScheduledInterval
+from gridquorum.market.metering.estimates import Feeders
 from gridquorum.market.metering.gap_checks import Finding, GapChecks
 from gridquorum.market.metering.limit_flows import FlowErrors, create_flow_errors, record_flow_errors
 from gridquorum.market.metering.meter_table import (
@@ -27,7 +29,7 @@ from gridquorum.market.metering.meter_table import (
     create_rows,
 )
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
-from gridquorum.market.metering.usage import METER, Deliveries, Usage, add_spans, create_usage, settle_usage
+from gridquorum.market.metering.usage import METER, Usage, add_spans
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
 from gridquorum.protocol.entries import Entry
@@ -164,16 +166,20 @@ def measure_interval(
     topology: Topology, metering: Metering, interval: int, position: ScheduledInterval, height: int
 ) -> tuple[Metering, MeasuredInterval]:
     """Take the oldest unsettled interval's energy from the meters, and check it."""
-    is_present = np.ones(len(metering.meters), np.bool_)
-    if departed_sites := list(topology.get_departed_sites(interval)):
+    departed_counts, site_count = np.zeros(len(metering.meters), np.int64), topology.site_count
+    for site in topology.get_departed_sites(interval):
+        departed_counts[site] = 1 + interval - topology.members.unmetered_intervals[site]
+    power_w, site_feeders = position.power_w.astype(np.int64), topology.meter_feeders[:site_count]
+    feeders = Feeders(
+        np.where(site_feeders < 0, -1, site_count + site_feeders), topology.parameters.feeder_loss_ppm
+    )
+    usage, deliveries = settle_usage(metering.usage, interval, power_w, departed_counts, feeders)
+    if departed_counts.any():
         metering = replace(metering, table=metering.table.copy())
-        metering.table[departed_sites, IS_SUSPENDED], is_present[departed_sites] = True, False
-    scheduled_w = gap_checks.compute_feeder_flows(topology, position.power_w.astype(np.int64))
-    prices = position.spread_prices(topology.meter_feeders)[0]
-    usage, deliveries = settle_usage(metering.usage, interval, scheduled_w, prices, is_present)
-    is_incomplete, is_suspended = usage.incomplete_counts > 0, metering.table[:, IS_SUSPENDED] > 0
+        metering.table[(departed_counts > 0) & ~deliveries.is_awaited, IS_SUSPENDED] = True
+    scheduled_w = gap_checks.compute_feeder_flows(topology, power_w)
     checks, findings, undecided_feeders = gap_checks.check_gaps(
-        topology, metering.gap_checks, deliveries, scheduled_w, is_incomplete, is_suspended, height
+        topology, metering.gap_checks, deliveries, scheduled_w, metering.table, height
     )
     errors_w = metering.flow_errors_w
     if any(position.draw_w):  # An interval without a plan has no forecast.

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from gridquorum.market.credit.claims import Claim, Liability, list_liabilities
 from gridquorum.market.credit.ranges import record_deliveries, suspend_credit
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.usage import Deliveries
+from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.settlement import clearing as clearing_rules
 from gridquorum.market.settlement.accounts import Accounts, update_clearing
 from gridquorum.market.settlement.amounts import sum_amounts
@@ -146,6 +146,7 @@ def bill_interval(
         positions={key: item for key, item in accounts.positions.items() if key != interval},
         cases=replace(cases, resolutions=()),
         funds=funds,
+        metering=replace(accounts.metering, usage=draft.record_estimates(accounts.metering.usage)),
         credit=record_deliveries(
             topology, credit, position.power_w, metered_w, is_measured, has_failed_solve
         ),

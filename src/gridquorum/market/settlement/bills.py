@@ -16,7 +16,9 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.columns import BY_FEEDER, BY_SITE
 from gridquorum.market.credit.cases import Cases, get_flagged_sites, has_gap_account, list_flags
 from gridquorum.market.members.topology import Topology
-from gridquorum.market.metering.usage import Deliveries
+from gridquorum.market.metering import estimates
+from gridquorum.market.metering.deliveries import Deliveries
+from gridquorum.market.metering.usage import Usage
 from gridquorum.market.settlement.amounts import (
     compute_rate,
     compute_values,
@@ -25,12 +27,19 @@ from gridquorum.market.settlement.amounts import (
     split_amount,
     sum_amounts,
 )
+from gridquorum.market.settlement.deviations import (
+    Terms,
+    compute_corrected_costs,
+    compute_deviation_costs,
+    record_terms,
+)
 from gridquorum.market.settlement.positions import Position
 from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros, compute_undue_rent
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.cases import Verdict
 from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.outcome import Clearance
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
 
 # The balancing account first has to buy back the drift that it was paid for, so it pays out gradually.
@@ -86,40 +95,43 @@ def create_funds(topology: Topology) -> Funds:
     return Funds(zeros, np.zeros(len(topology.feeder_sites), np.int64), zeros, zeros, zeros)
 
 
-def compute_energy_lines(
-    position: Position,
-    prices: Int64Array,
-    deliveries: Deliveries,
-    has_row: Mask,
-    adder: int,
-    reference_prices: Sequence[int],
-) -> dict[LineKey, Int64Array]:
-    """Return the lines that follow from a site's own trades and meter. `deliveries` begins with the sites.
+def create_terms(
+    position: Position, prices: Int64Array, has_row: Mask, adder: int, reference_prices: Sequence[int]
+) -> Terms:
+    """Return the terms by meter, as `prices` is. `has_row` is by site.
 
     Without `has_row` a site has promised nothing, and so pays no adder and forfeits no premium. If unused
     energy were refunded at any price, a phantom bid could set everyone's price at no cost.
     """
-    sites = slice(len(has_row))
-    row_w, is_bound = position.power_w, has_row[:, None]
-    deviation_qwh = QWH_PER_WH * deliveries.net_wh[sites] - row_w
-    missed_qwh = (-deviation_qwh).clip(np.minimum(row_w, 0), np.maximum(row_w, 0)) * is_bound
-    correction_qwh = QWH_PER_WH * deliveries.correction_wh[sites]
-    correction_prices = deliveries.correction_prices_micros_per_kwh[sites]
-    correction_premiums = compute_premiums(correction_prices, reference_prices, adder) * is_bound
+    padding = ((0, len(prices) - len(has_row)), (0, 0))
+    is_bound = np.pad(has_row[:, None], padding)
+    premiums = compute_premiums(prices, reference_prices, adder) * is_bound
+    return Terms(np.pad(position.power_w, padding), prices, premiums, adder * is_bound)
+
+
+def compute_energy_lines(
+    position: Position, terms: Terms, deliveries: Deliveries
+) -> dict[LineKey, Int64Array]:
+    """Return the lines that follow from a site's own trades and meter."""
+    traded_micros, corrections = position.traded_micros, deliveries.corrections
+    costs = compute_deviation_costs(QWH_PER_WH * deliveries.net_wh - terms.row_w, terms)
+    corrected = compute_corrected_costs(corrections)
+    correction_micros, adder_micros = (
+        corrections.sum_meters(item, len(deliveries.net_wh))
+        for item in (corrected.energy_micros + corrected.missed_row_micros, corrected.adder_micros)
+    )
     amounts = {
-        LineKind.TRADE: position.traded_micros,
-        LineKind.DEVIATION: compute_values(deviation_qwh, prices),
-        LineKind.DEVIATION_ADDER: compute_values(
-            (np.abs(deviation_qwh) + np.abs(correction_qwh)) * is_bound, adder
-        ),
-        LineKind.CORRECTION: compute_values(correction_qwh, correction_prices)
-        + compute_values(-correction_qwh, correction_premiums).clip(0),
-        LineKind.MISSED_ROW: compute_values(
-            missed_qwh, compute_premiums(prices, reference_prices, adder)
-        ).clip(0),
+        LineKind.TRADE: traded_micros,
+        LineKind.DEVIATION: costs.energy_micros,
+        LineKind.DEVIATION_ADDER: costs.adder_micros + adder_micros,
+        LineKind.CORRECTION: correction_micros,
+        LineKind.MISSED_ROW: costs.missed_row_micros,
     }
+    sites = slice(len(traded_micros))
     return {
-        (kind, market): item[:, market] for market in range(MARKET_COUNT) for kind, item in amounts.items()
+        (kind, market): item[sites, market]
+        for market in range(MARKET_COUNT)
+        for kind, item in amounts.items()
     }
 
 
@@ -160,9 +172,11 @@ class Draft:
         # The last, lowest and highest billed prices by site; and the last ones by check meter.
         meter_prices = position.spread_prices(topology.meter_feeders)
         self.prices, self._feeder_prices = meter_prices[:, :site_count], meter_prices[0, site_count:]
-        self._lines = compute_energy_lines(
-            position, self.prices[0], deliveries, has_row, adder, reference_prices
-        )
+        self._terms = create_terms(position, meter_prices[0], has_row, adder, reference_prices)
+        self._lines = compute_energy_lines(position, self._terms, deliveries)
+        # By meter: the columns SILENT_PREMIUM and GAP_PREMIUM of this interval's estimates.
+        self._estimate_premiums = np.zeros((2, len(meter_prices[0])), np.int64)
+        self._interval = interval
         premiums = compute_premiums(meter_prices[0], reference_prices, adder)
         self.premiums, self._feeder_premiums = premiums[:site_count], premiums[site_count:]
         # The sum of the positive rents, and that of all rents with the shortfalls that were covered.
@@ -273,16 +287,15 @@ class Draft:
         is_in_doubt = _create_mask(len(self._unexplained), (item for item in in_doubt if item is not None))
         is_in_doubt |= self._sum_by_feeder(self._is_present.astype(np.int64)) == 0
         prices = self._feeder_prices
-        corrections = compute_values(
-            QWH_PER_WH * deliveries.correction_wh, deliveries.correction_prices_micros_per_kwh
-        )
-        for market in range(MARKET_COUNT):
-            corrections[: topology.site_count, market] = self._lines[LineKind.CORRECTION, market]
-        values = compute_values(self._metered_w, np.concatenate((self.prices[0], prices))) + corrections
+        corrections, district_corrections = self._value_corrections()
+        values = compute_values(self._metered_w, self._terms.prices) + corrections
         gaps = self._compute_gaps(values)
         # Energy that the sites' meters invent may be refunded later, but like a missed row without a premium.
         premiums = compute_values(-self._compute_gaps(self._metered_w), self._feeder_premiums).clip(0)
         gaps += premiums * is_in_doubt[:, None]
+        is_uncovered = (deliveries.uncovered_ms[: topology.site_count] > 0) & self._is_member
+        shares = premiums.sum(1) * is_in_doubt // self._sum_by_feeder(is_uncovered.astype(np.int64)).clip(1)
+        self._estimate_premiums[1, : topology.site_count] = np.append(shares, 0)[self._feeders] * is_uncovered
         has_estimate = self._sum_by_feeder(self.is_unverified.astype(np.int64)) > 0
         has_invented_energy = is_in_doubt & premiums.any(1) & ~has_estimate
         self.is_unverified |= (
@@ -290,13 +303,16 @@ class Draft:
         )
         expected_wh = self._sum_by_feeder(self._gross_wh) * topology.parameters.feeder_loss_ppm // PPM
         losses = compute_values(QWH_PER_WH * expected_wh, prices)
-        charges = np.where(is_in_doubt[:, None], losses, gaps)
+        # Corrections offset the earlier gap, and are shared as that is.
+        charges = np.where(is_in_doubt[:, None], losses, gaps - self._compute_gaps(corrections))
         unexplained = self._unexplained + (gaps - charges).sum(1)
         self._unexplained = unexplained * is_in_doubt
         released = unexplained - self._unexplained
         # This gap arises outside the feeders, so it has the district's price.
         price = self._position.prices_micros_per_kwh[ELECTRICITY]
-        district_gaps = self._compute_district_gap(compute_values(self._metered_w, price) + corrections)
+        district_gaps = self._compute_district_gap(
+            compute_values(self._metered_w, price) + district_corrections
+        )
         district_gap = self._district_gap + int(district_gaps[ELECTRICITY])
         is_district_in_doubt = None in in_doubt
         # A false check meter shows as a gap in its feeder, and as the opposite one in the district.
@@ -361,16 +377,30 @@ class Draft:
                     # The gap has other suspects, so this site's broken meter makes it only one of them.
                     amount = min(amount, self._topology.required_deposits_micros[flag.site])
                 disputed[flag.site] = max(disputed[flag.site], amount)
-        is_flagged = _create_mask(len(disputed), get_flagged_sites(cases))
+        # Silence is no lie, so it leaves a site its earnings.
+        open_cases = {
+            number: case
+            for number, case in cases.open_cases.items()
+            if case.flag.clearance != Clearance.COMPLETE_READINGS
+        }
+        is_flagged = _create_mask(len(disputed), get_flagged_sites(replace(cases, open_cases=open_cases)))
         amounts = disputed - self._held
         amounts = np.where(is_flagged, np.maximum(amounts, -self.sum_lines()).clip(0), amounts)
         self.add_line(LineKind.HELD, None, amounts)
         self._held = self._held + amounts
 
     def find_released_sites(self, cases: Cases, required_micros: Int64Array) -> Mask:
-        """Return the sites that have left, and whose collateral is released or no open case can claim."""
+        """Return the sites that have left, and whose collateral is released or free of claims."""
+        final_intervals = self._topology.members.final_intervals
+        final_sites = [site for site, final in final_intervals.items() if final == self._interval]
         is_released = ~self._is_present
+        is_released[final_sites] = True
+        may_owe = self._deliveries.has_open_premium | (self._estimate_premiums[0] > 0)
+        is_released &= ~may_owe[: len(is_released)]
         for flag in list_flags(cases) if is_released.any() else ():
+            # A leaver's own silence ends with its final bill.
+            if flag.clearance == Clearance.COMPLETE_READINGS and flag.site in final_sites:
+                continue
             if flag.site is not None:
                 is_released[flag.site] = False
             if has_gap_account(flag):
@@ -450,7 +480,7 @@ class Draft:
         self._rulings = waiting
 
     def _has_estimate(self, feeder: int | None) -> bool:
-        return bool(self._deliveries.is_estimated[self._list_meters(feeder)].any())
+        return bool(self._deliveries.is_awaited[self._list_meters(feeder)].any())
 
     def _list_meters(self, feeder: int | None) -> list[int]:
         """Return the meters whose difference is the gap of `feeder`, or of the district."""
@@ -459,13 +489,35 @@ class Draft:
             return topology.district_meters + topology.grid_sites
         return [*topology.feeder_sites[feeder], topology.site_count + feeder]
 
+    def record_estimates(self, usage: Usage) -> Usage:
+        """Keep with this interval's estimates what their corrections will need."""
+        price = self._position.prices_micros_per_kwh[ELECTRICITY]
+        return record_terms(
+            usage, self._interval, self._deliveries, self._terms, price, *self._estimate_premiums
+        )
+
+    def _value_corrections(self) -> tuple[Int64Array, Int64Array]:
+        """Return by meter the corrections' value in a feeder's gap, and in the district's."""
+        corrections, count = self._deliveries.corrections, len(self._metered_w)
+        rows, costs = corrections.estimates, compute_corrected_costs(corrections)
+        # The gap was valued without a premium that the correction of a measured interval makes obsolete.
+        values = costs.energy_micros + costs.missed_row_micros * (
+            (rows[:, [estimates.GAP_PREMIUM]] > 0)
+            & (corrections.is_ended & ~corrections.is_measured)[:, None]
+        )
+        values[:, ELECTRICITY] += rows[:, estimates.GAP_PREMIUM] * corrections.is_measured
+        district_values = compute_values(
+            QWH_PER_WH * corrections.energy_wh, rows[:, [estimates.DISTRICT_PRICE]]
+        )
+        return corrections.sum_meters(values, count), corrections.sum_meters(district_values, count)
+
     def _charge_silent_sites(
         self, unpaid: Int64Array, losses_wh: Int64Array, is_in_doubt: Mask
     ) -> Int64Array:
         """Return by feeder what silent sites pay of `unpaid`, the gaps that are no longer in doubt.
 
-        A correction has the mean price of its time, so a site could draw at a high price and withhold its
-        readings. The next meter up shows that energy, and the sites that were estimated pay for it first.
+        Energy is spread evenly between two readings, so a site could draw at a high price and withhold those
+        between. The next meter up shows that energy, and the sites without readings of it pay for it first.
         `unpaid` and `is_in_doubt` are by feeder, and end with the district, for the sites without one.
         """
         topology, deliveries, feeders = self._topology, self._deliveries, self._feeders
@@ -479,11 +531,19 @@ class Draft:
         excess_w = QWH_PER_WH * (gaps_wh - gaps_wh.clip(-tolerance_wh, tolerance_wh))
         spans_w = topology.connections_w.sum(2)
         values = compute_values(excess_w[feeders].clip(-spans_w, spans_w), self.prices[0]).clip(0).sum(1)
-        values = self._silent_premiums + values * (deliveries.is_estimated[: len(feeders)] & self._is_member)
+        sites, corrections = slice(len(feeders)), deliveries.corrections
+        values *= ~deliveries.is_measured[sites] & self._is_member
+        # An estimate's part is owed only once its readings have failed to measure the interval.
+        self._estimate_premiums[0, sites] = values * (deliveries.uncovered_ms[sites] > 0)
+        owed = corrections.estimates[:, estimates.SILENT_PREMIUM] * (
+            corrections.is_ended & ~corrections.is_measured
+        )
+        values += (corrections.sum_meters(owed, len(self._metered_w)) - self._estimate_premiums[0])[sites]
+        values += self._silent_premiums
         charges = np.zeros_like(values)
         for feeder in np.unique(feeders[(values > 0) & (unpaid[feeders] > 0)]).tolist():
-            sites = feeders == feeder
-            charges[sites] = scale_amounts(values[sites], int(unpaid[feeder]), sum_amounts(values[sites]))
+            rows = feeders == feeder
+            charges[rows] = scale_amounts(values[rows], int(unpaid[feeder]), sum_amounts(values[rows]))
         self.add_line(LineKind.SILENT_PREMIUM, None, charges)
         self._silent_premiums = values * is_in_doubt[feeders]
         return self._sum_by_feeder(charges)

@@ -46,7 +46,11 @@ def settle_due_interval(
         topology, accounts.metering, accounts.unsettled_interval
     ):
         return replace(accounts, settlement_deadline_ms=deadline_ms), None
-    return _settle(topology, accounts, time_ms, height)
+    accounts, document = _settle(topology, accounts, time_ms, height)
+    # After a halt, the meters have had the same timeout for every interval that had ended when it began.
+    if end_ms + INTERVAL_MS + READING_TIMEOUT_MS <= deadline_ms <= time_ms:
+        accounts = replace(accounts, settlement_deadline_ms=deadline_ms)
+    return accounts, document
 
 
 def _settle(topology: Topology, accounts: Accounts, time_ms: int, height: int) -> tuple[Accounts, Document]:

@@ -11,8 +11,9 @@ from gridquorum.market.metering.gap_checks import create_gap_checks
 from gridquorum.market.metering.limit_flows import create_flow_errors
 from gridquorum.market.metering.meter_table import Meter
 from gridquorum.market.metering.metering import Metering
-from gridquorum.market.metering.usage import SPAN_COLUMN_COUNT, Usage
+from gridquorum.market.metering.usage import METER, SPAN_COLUMN_COUNT, Usage
 from gridquorum.market.migration.copying import Fields, copy_record
+from gridquorum.market.migration.estimates import migrate_usage
 from gridquorum.market.migration.from_rules_1 import layout
 from gridquorum.market.migration.sequences import add_reading_verdicts
 from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
@@ -20,13 +21,21 @@ from gridquorum.protocol.units import INTERVAL_MS, MARKET_COUNT, Int64Array
 
 def migrate_account_fields(old: layout.State, roster: Roster) -> Fields:
     meters = tuple(copy_record(meter, Meter) for meter in old.accounts.meters)
+    usage, checks = _migrate_usage(old.accounts, roster), create_gap_checks(roster.topology)
+    # The new checks have not seen the gaps that the corrections of earlier estimates will offset.
+    is_lost = checks.feeders.is_lost.copy()
+    is_lost[usage.estimates[:, METER]] = True
     metering = Metering(
         meters,
         old.accounts.meter_by_key,
         add_reading_verdicts(np.concatenate(list(map(_migrate_readings, old.accounts.meters, meters)))),
-        _migrate_usage(old.accounts),
+        usage,
         _migrate_drift(old.accounts.drift, len(roster.sites)),
-        create_gap_checks(roster.topology),
+        replace(
+            checks,
+            feeders=replace(checks.feeders, is_lost=is_lost),
+            district=replace(checks.district, is_lost=is_lost),
+        ),
         create_flow_errors(roster.topology),
         sum(meter.service_count for meter in meters),
     )
@@ -51,7 +60,7 @@ def _migrate_readings(old: layout.Meter, meter: Meter) -> Int64Array:
     return rows
 
 
-def _migrate_usage(old: layout.Accounts) -> Usage:
+def _migrate_usage(old: layout.Accounts, roster: Roster) -> Usage:
     usages = [meter.usage for meter in old.meters]
     spans = [
         (meter, span.start_ms, span.end_ms, *span.steps_wh)
@@ -61,7 +70,9 @@ def _migrate_usage(old: layout.Accounts) -> Usage:
     no_estimate = layout.Estimate(old.unsettled_interval * INTERVAL_MS, ZERO_PAIR, ZERO_PAIR)
     estimates = [astuple(usage.estimate or no_estimate) for usage in usages]
     starts_ms, estimated_wh, prices = (np.array(column, np.int64) for column in zip(*estimates, strict=True))
-    return Usage(
+    return migrate_usage(
+        roster.topology,
+        old.unsettled_interval,
         (np.array(spans, np.int64).reshape(-1, SPAN_COLUMN_COUNT),),
         starts_ms,
         estimated_wh,

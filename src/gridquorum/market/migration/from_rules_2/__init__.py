@@ -1,8 +1,11 @@
 """The migration from rules version 2. Each part of the market migrates its fields in a module of its own."""
 
+from msgspec.structs import astuple
+
 from gridquorum.market.members.roster import Roster
 from gridquorum.market.metering.metering import Metering
 from gridquorum.market.migration.copying import copy_record
+from gridquorum.market.migration.estimates import migrate_usage
 from gridquorum.market.migration.from_rules_2 import layout, money
 from gridquorum.market.migration.from_rules_2.sequences import iterate_used_sequences
 from gridquorum.market.migration.sequences import add_reading_verdicts, migrate_histories
@@ -17,7 +20,10 @@ def migrate_state(genesis: Genesis, data: bytes) -> State:
     old = decode_snapshot(genesis, data, layout.State)
     roster = Roster(genesis, decode(old.encoded_changes, tuple[AppliedChange, ...]))
     old_metering = old.accounts.metering
-    metering = copy_record(old_metering, Metering, table=add_reading_verdicts(old_metering.table))
+    usage = migrate_usage(roster.topology, old.accounts.unsettled_interval, *astuple(old_metering.usage))
+    metering = copy_record(
+        old_metering, Metering, usage=usage, table=add_reading_verdicts(old_metering.table)
+    )
     accounts = copy_record(
         old.accounts, Accounts, metering=metering, **money.migrate_account_fields(old, roster)
     )

@@ -1,0 +1,200 @@
+"""The settled intervals whose bills estimated some of a meter's energy, and how late readings correct them.
+
+Each keeps the terms of its own bill. A correction therefore charges what timely readings would have, however
+they are split between bills.
+
+A check meter's estimate is the energy of its sites' meters. It follows their corrections, and gives way only
+to readings that cover the whole interval, so that an estimate never shows a gap.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
+from gridquorum.market.metering.usage import (
+    END_MS,
+    METER,
+    START_MS,
+    cut_spans,
+    get_net_wh,
+    scale_rows,
+    sum_rows,
+)
+from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MARKET_COUNT, MINUTE_MS, QWH_PER_WH, Int64Array
+
+# An estimate is a row that begins like a span. Rows are ordered by meter, and then by time.
+# EXPIRY_MS is 0 until the meter's readings have skipped the uncovered time.
+UNCOVERED_MS, EXPIRY_MS, IS_INTERPOLATED = range(END_MS + 1, END_MS + 4)
+# Prices are in micros per kWh. The last two are in micros: the site's `silent_premium` unless readings
+# measure the interval, and its part of the premium that the feeder's gap was valued without.
+ADDER, DISTRICT_PRICE, SILENT_PREMIUM, GAP_PREMIUM = range(IS_INTERPOLATED + 1, IS_INTERPOLATED + 5)
+# By market: the energy of the uncovered time; measured energy that is not billed yet; the billed deviation
+# from the row; the row; its price; and the premium on a missed row.
+ESTIMATED_WH, DUE_WH, DEVIATION_QWH, ROW_W, PRICES, PREMIUMS = (
+    slice(start, start + MARKET_COUNT) for start in range(GAP_PREMIUM + 1, GAP_PREMIUM + 13, MARKET_COUNT)
+)
+ESTIMATE_COLUMN_COUNT: Final = GAP_PREMIUM + 1 + 6 * MARKET_COUNT
+
+# Keeps the product of an energy and a price within int64. The rest of a correction follows in later bills.
+MAX_CORRECTION_WH: Final = 1 << 30
+# Beyond this and four per meter, the oldest estimates are merged, and then have their mean price.
+MAX_ESTIMATE_COUNT: Final = 1 << 17
+# A span that reaches further beyond an interval could move energy to another price.
+MAX_OVERHANG_MS: Final = 3 * MINUTE_MS
+# For this long, a skipped time of a check meter still follows the corrections of its sites.
+SKIPPED_RETENTION_MS: Final = 7 * DAY_MS
+# Times are below 2^44 ms, and meter indexes below 2^19.
+_TIME_BITS: Final = 44
+
+
+class Feeders(NamedTuple):
+    # By site: the index of its check meter, or -1.
+    check_meters: Int64Array
+    loss_ppm: int
+
+    def add_losses(self, values: Int64Array) -> Int64Array:
+        return np.asarray(values + np.abs(values) * self.loss_ppm // PPM)
+
+
+class Corrections(NamedTuple):
+    """By estimate that one interval's bills correct or end."""
+
+    # With the deviation before the correction.
+    estimates: Int64Array
+    energy_wh: Int64Array
+    # Whether the wait for readings ends now, and if so whether they have measured the interval by itself.
+    is_ended: Mask
+    is_measured: Mask
+    # Whether it had ended before.
+    is_unexpected: Mask
+
+    def sum_meters(self, values: Int64Array, meter_count: int) -> Int64Array:
+        return sum_rows(values, self.estimates[:, METER], meter_count)
+
+
+def create_estimates(meters: Int64Array, starts_ms: Int64Array | int, end_ms: int) -> Int64Array:
+    estimates = np.zeros((len(meters), ESTIMATE_COLUMN_COUNT), np.int64)
+    estimates[:, METER], estimates[:, START_MS], estimates[:, END_MS] = meters, starts_ms, end_ms
+    estimates[:, UNCOVERED_MS] = end_ms - starts_ms
+    return estimates
+
+
+def find_awaited_rows(estimates: Int64Array) -> Mask:
+    is_awaited: Mask = (estimates[:, UNCOVERED_MS] > 0) & (estimates[:, EXPIRY_MS] == 0)
+    return is_awaited
+
+
+def apply_spans(estimates: Int64Array, spans: Int64Array, site_count: int) -> Int64Array:
+    """Replace estimated energy with that of `spans`, which have not been applied before."""
+    first_rows = _find_rows(estimates, END_MS, spans[:, METER], spans[:, START_MS] + 1)
+    counts = (_find_rows(estimates, START_MS, spans[:, METER], spans[:, END_MS]) - first_rows).clip(0)
+    rows = np.arange(counts.sum()) + (first_rows + counts - counts.cumsum()).repeat(counts)
+    spans, starts_ms, ends_ms = spans.repeat(counts, 0), estimates[rows, START_MS], estimates[rows, END_MS]
+    overlaps_ms = np.minimum(spans[:, END_MS], ends_ms) - np.maximum(spans[:, START_MS], starts_ms)
+    is_long = np.maximum(starts_ms - spans[:, START_MS], spans[:, END_MS] - ends_ms) > MAX_OVERHANG_MS
+    measured_wh = sum_rows(get_net_wh(cut_spans(spans, starts_ms, ends_ms)), rows, len(estimates))
+    uncovered_ms = estimates[:, UNCOVERED_MS]
+    covered_ms = np.minimum(sum_rows(overlaps_ms, rows, len(estimates)), uncovered_ms)
+    replaced_wh = np.where(
+        ((estimates[:, METER] >= site_count) & (covered_ms < uncovered_ms))[:, None],
+        measured_wh,
+        scale_rows(estimates[:, ESTIMATED_WH], covered_ms, uncovered_ms.clip(1)),
+    )
+    estimates = estimates.copy()
+    estimates[:, UNCOVERED_MS] -= covered_ms
+    estimates[:, ESTIMATED_WH] -= replaced_wh
+    estimates[:, DUE_WH] += measured_wh - replaced_wh
+    estimates[rows[is_long], IS_INTERPOLATED] = 1
+    return estimates
+
+
+def correct_estimates(
+    estimates: Int64Array, spans: Int64Array, awaited_from_ms: Int64Array, feeders: Feeders, time_ms: int
+) -> tuple[Int64Array, Corrections]:
+    """Return the remaining estimates. `awaited_from_ms` is by meter: readings skip earlier times."""
+    was_awaited, old_due_wh = find_awaited_rows(estimates), estimates[:, DUE_WH]
+    estimates = apply_spans(estimates, spans, len(feeders.check_meters))
+    _follow_sites(estimates, old_due_wh, feeders)
+    is_skipped = find_awaited_rows(estimates) & (estimates[:, END_MS] <= awaited_from_ms[estimates[:, METER]])
+    estimates[is_skipped, EXPIRY_MS] = time_ms + SKIPPED_RETENTION_MS
+    energy_wh, is_ended = _limit_corrections(estimates), was_awaited & ~find_awaited_rows(estimates)
+    is_measured = is_ended & ~is_skipped & (estimates[:, IS_INTERPOLATED] == 0)
+    rows = is_ended | energy_wh.any(1)
+    corrections = Corrections(
+        estimates[rows], energy_wh[rows], is_ended[rows], is_measured[rows], ~was_awaited[rows]
+    )
+    estimates[:, DUE_WH] -= energy_wh
+    estimates[:, DEVIATION_QWH] += QWH_PER_WH * energy_wh
+    is_retained = (estimates[:, UNCOVERED_MS] > 0) & (estimates[:, EXPIRY_MS] > time_ms)
+    return estimates[find_awaited_rows(estimates) | is_retained | estimates[:, DUE_WH].any(1)], corrections
+
+
+def append_estimates(estimates: Int64Array, new_estimates: Int64Array, meter_count: int) -> Int64Array:
+    if len(estimates) > max(MAX_ESTIMATE_COUNT, 4 * meter_count):
+        estimates = _merge_oldest(estimates)
+    estimates = np.concatenate((estimates, new_estimates))
+    return estimates[np.argsort(estimates[:, METER], kind="stable")]
+
+
+def _find_rows(estimates: Int64Array, column: int, meters: Int64Array, times_ms: Int64Array) -> Int64Array:
+    """Return the first row of each of `meters` whose `column` is at least its time, or the row after them."""
+    keys = estimates[:, METER] << _TIME_BITS | estimates[:, column]
+    return np.searchsorted(keys, meters << _TIME_BITS | times_ms)
+
+
+def _follow_sites(estimates: Int64Array, old_due_wh: Int64Array, feeders: Feeders) -> None:
+    """Add in place the sites' new corrections to their check meters' estimates of the same intervals."""
+    is_changed = (estimates[:, METER] < len(feeders.check_meters)) & (estimates[:, DUE_WH] != old_due_wh).any(
+        1
+    )
+    sites = estimates[is_changed]
+    billed_wh = (sites[:, ROW_W] + sites[:, DEVIATION_QWH]) // QWH_PER_WH
+    changes_wh = feeders.add_losses(billed_wh + sites[:, DUE_WH])
+    changes_wh -= feeders.add_losses(billed_wh + old_due_wh[is_changed])
+    check_meters = feeders.check_meters[sites[:, METER]]
+    rows = _find_rows(estimates, END_MS, check_meters, sites[:, END_MS]).clip(max=len(estimates) - 1)
+    found = estimates[rows]
+    is_estimated = (found[:, METER] == check_meters) & (found[:, UNCOVERED_MS] > 0)
+    is_estimated &= (found[:, START_MS] < sites[:, END_MS]) & (sites[:, END_MS] <= found[:, END_MS])
+    for columns in (ESTIMATED_WH, DUE_WH):
+        np.add.at(estimates[:, columns], rows[is_estimated], changes_wh[is_estimated])
+
+
+def _limit_corrections(estimates: Int64Array) -> Int64Array:
+    """Return the due energy that each meter's MAX_CORRECTION_WH allows, oldest first."""
+    magnitudes_wh = np.abs(estimates[:, DUE_WH]).clip(max=MAX_CORRECTION_WH)
+    earlier_wh = magnitudes_wh.cumsum(0) - magnitudes_wh
+    earlier_wh = earlier_wh - earlier_wh[np.searchsorted(estimates[:, METER], estimates[:, METER])]
+    limits_wh = (MAX_CORRECTION_WH - earlier_wh).clip(0)
+    energy_wh: Int64Array = estimates[:, DUE_WH].clip(-limits_wh, limits_wh)
+    return energy_wh
+
+
+def _merge_oldest(estimates: Int64Array) -> Int64Array:
+    """Merge pairs of one meter's awaited estimates in the older half, and drop the skipped ones there."""
+    is_old = estimates[:, END_MS] <= np.sort(estimates[:, END_MS])[len(estimates) // 2]
+    is_kept = ~is_old | find_awaited_rows(estimates) | estimates[:, DUE_WH].any(1)
+    estimates, is_mergeable = estimates[is_kept], (is_old & find_awaited_rows(estimates))[is_kept]
+    rows = np.arange(1, len(estimates), 2)
+    is_adjacent = (estimates[rows, METER] == estimates[rows - 1, METER]) & (
+        estimates[rows, START_MS] == estimates[rows - 1, END_MS]
+    )
+    rows = rows[is_adjacent & is_mergeable[rows] & is_mergeable[rows - 1]]
+    earlier, later = estimates[rows - 1], estimates[rows]
+    merged = earlier + later
+    merged[:, :END_MS], merged[:, END_MS] = earlier[:, :END_MS], later[:, END_MS]
+    for columns in (slice(ADDER, DISTRICT_PRICE + 1), PRICES, PREMIUMS):
+        changes = later[:, columns] - earlier[:, columns]
+        merged[:, columns] = earlier[:, columns] + scale_rows(
+            changes, later[:, UNCOVERED_MS], merged[:, UNCOVERED_MS]
+        )
+    estimates[rows - 1] = merged
+    return np.asarray(np.delete(estimates, rows, 0))
+
+
+def find_newest_rows(estimates: Int64Array, interval: int) -> Mask:
+    """Return the estimates of `interval`, the last settled one."""
+    is_newest: Mask = estimates[:, START_MS] == interval * INTERVAL_MS
+    return is_newest

@@ -1,0 +1,222 @@
+"""A member's total does not depend on when readings arrive, and no metered energy is dropped."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.market.metering import estimates
+from gridquorum.market.settlement.interval_end import READING_TIMEOUT_MS
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
+from gridquorum.simulation.physics.meters import SimulatedMeter
+from tests.market.metered_district import MeteredDistrict, create_scenario
+
+SITE_COUNT, GRID, CHECK_METER = 3, 3, 4
+INTERVAL_COUNT = 24
+OWN_KINDS = (
+    LineKind.TRADE,
+    LineKind.DEVIATION,
+    LineKind.DEVIATION_ADDER,
+    LineKind.CORRECTION,
+    LineKind.MISSED_ROW,
+)
+GAP_KINDS = (LineKind.FEEDER_LOSS, LineKind.SILENT_PREMIUM, LineKind.HELD)
+
+
+class ExactDistrict(MeteredDistrict):
+    """A lossless feeder whose schedules, prices and true energies are random. Readings wait in `queues`."""
+
+    def __init__(
+        self, seed, deviating_sites=range(SITE_COUNT), resolution_wh=1, scale_w=400_000, **parameters
+    ):
+        super().__init__(create_scenario([scale_w // 1000] * SITE_COUNT), **parameters)
+        generator, self.resolution_wh = np.random.default_rng(seed), resolution_wh
+        power_w = np.zeros((SITE_COUNT + 1, 2, HORIZON), np.int64)
+        power_w[:-1, 0] = 4 * generator.integers(0, scale_w // 4, (SITE_COUNT, HORIZON))
+        self.publish(power_w, generator.choice([0.05, 0.1, 0.2, 0.3, 0.9], HORIZON))
+        # By meter and interval.
+        self.true_wh = power_w[:-1, 0] // 4
+        for site in deviating_sites:
+            self.true_wh[site] = generator.integers(0, scale_w // 4, HORIZON)
+        self.true_wh = np.vstack((self.true_wh, *[self.true_wh.sum(0)] * 2))
+        self.meters, self.index = [*self.physics.meters[: GRID + 1], self.physics.get_check_meter(0)], 0
+        self.queues = [[] for _ in self.meters]
+        self.sign_readings(0)
+        self.deliver(self.start_ms)
+
+    def sign_readings(self, offset_ms, dead_meters=()):
+        """Sign at `offset_ms` into the interval in progress."""
+        for index, meter in enumerate(self.meters):
+            energy_wh = self.true_wh[index, : self.index].sum()
+            energy_wh += self.true_wh[index, self.index] * offset_ms // INTERVAL_MS + 7_000_001 * (1 + index)
+            value_wh = int(energy_wh - energy_wh % self.resolution_wh)
+            registers_wh = (0, value_wh, 0, 0) if index == GRID else (value_wh, 0, 0, 0)
+            if index not in dead_meters:
+                time_ms = self.start_ms + self.index * INTERVAL_MS + offset_ms
+                self.queues[index].append(meter.sign_reading(time_ms, registers_wh))
+
+    def deliver(self, time_ms, counts=None):
+        """`counts` limits the number of readings by meter."""
+        for index, queue in enumerate(self.queues):
+            count = (counts or {}).get(index, len(queue))
+            assert self.commit(queue[:count], max(time_ms, self.time_ms)) == []
+            del queue[:count]
+
+    def run_interval(self, counts=None, dead_meters=(), offsets_ms=(5 * MINUTE_MS,), end_offset_ms=0):
+        for offset_ms in offsets_ms:
+            self.sign_readings(offset_ms, dead_meters)
+        self.index += 1
+        self.sign_readings(end_offset_ms, dead_meters)
+        self.deliver(self.start_ms + self.index * INTERVAL_MS + end_offset_ms, counts)
+        self.commit(time_ms=self.accounts.settlement_deadline_ms)
+
+    def exchange_meter(self, index):
+        """Install a meter now, and return the entries of its service record."""
+        key = SigningKey(bytes([index]) * 32)
+        card = replace(self.topology.meter_cards[index], key=key.public_key)
+        record = MeterService(0, index, 0, card, self.start_ms + self.index * INTERVAL_MS)
+        self.meters[index] = SimulatedMeter(key, self.genesis.fingerprint)
+        self.sign_readings(0, set(range(len(self.meters))) - {index})
+        return [self.sign(record, keys.owner) for keys in self.keys.validators[:3]]
+
+    def list_totals(self, *kinds):
+        return [self.sum_lines(site, *kinds) for site in range(SITE_COUNT + 1)]
+
+    def sum_billed_wh(self, site):
+        return sum(bills[site].metered_wh[0] + bills[site].correction_wh[0] for bills in self.bills)
+
+    def check_no_gap(self):
+        assert self.list_totals(*GAP_KINDS) == pytest.approx([0] * (SITE_COUNT + 1), abs=20_000)
+        assert self.accounts.funds.unexplained_micros.tolist() == [0]
+        assert {flag.rule for flag in self.flags} <= {"meter_silent"}
+
+
+def run_with_backlogs(seed):
+    district, generator = ExactDistrict(seed), np.random.default_rng(seed)
+    for _ in range(INTERVAL_COUNT):
+        counts = generator.choice([0, 0, 0, 0, 1, 3, 7], len(district.meters))
+        district.run_interval(dict(enumerate(counts.tolist())))
+    district.run_interval()
+    return district
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_totals_do_not_depend_on_when_readings_arrive(seed):
+    timely, late = ExactDistrict(seed), run_with_backlogs(seed)
+    for _ in range(INTERVAL_COUNT + 1):
+        timely.run_interval()
+    assert late.list_totals(*OWN_KINDS) == timely.list_totals(*OWN_KINDS)
+    assert late.list_totals(LineKind.DEVIATION_ADDER) == timely.list_totals(LineKind.DEVIATION_ADDER)
+    assert (
+        list(map(late.sum_billed_wh, range(SITE_COUNT))) == late.true_wh[:GRID, : late.index].sum(1).tolist()
+    )
+    late.check_no_gap()
+    assert len(late.accounts.metering.usage.estimates) == 0
+
+
+def test_merged_estimates_are_bounded_and_lose_no_energy(monkeypatch):
+    monkeypatch.setattr(estimates, "MAX_ESTIMATE_COUNT", 0)
+    district = ExactDistrict(0)
+    for _ in range(40):
+        district.run_interval({0: 0, 1: 0, CHECK_METER: 0})
+        assert len(district.accounts.metering.usage.estimates) <= 5 * len(district.meters)
+    district.run_interval()
+    assert [district.sum_billed_wh(site) for site in (0, 1)] == district.true_wh[:2, :41].sum(1).tolist()
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("delay_count", [1, 6])
+def test_late_service_record_bills_the_new_meters_energy_and_the_schedule_before_it(seed, delay_count):
+    district = ExactDistrict(seed, deviating_sites=(1, 2))
+    for index in range(8):
+        district.run_interval(dead_meters=[0] * (index > 1))
+    entries = district.exchange_meter(0)
+    district.true_wh[[0, GRID, CHECK_METER], 8:] += 9_000
+    for _ in range(delay_count):
+        district.run_interval({0: 0})
+    assert district.commit(entries) == []
+    district.run_interval()
+    district.run_interval()
+    assert district.sum_billed_wh(0) == district.true_wh[0, : district.index].sum()
+    district.check_no_gap()
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("late_count", [0, 5, 10])
+def test_time_without_a_check_meter_shows_no_loss(seed, late_count):
+    """Site 0's readings may arrive before or after those of the new check meter."""
+    district = ExactDistrict(seed)
+    for index in range(14):
+        if index == 7:
+            assert district.commit(district.exchange_meter(CHECK_METER)) == []
+        district.run_interval({0: 0} if index < late_count else {}, [CHECK_METER] * (1 < index < 7))
+    district.check_no_gap()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_late_readings_that_measure_each_interval_pay_nothing_for_a_neighbour(seed):
+    district = ExactDistrict(seed, deviating_sites=())
+    district.true_wh[[0, GRID, CHECK_METER], 2:8] += 50_000
+    for index in range(12):
+        if index == 8:
+            assert district.commit(district.exchange_meter(0)) == []
+        district.run_interval({1: 0} if 1 < index < 8 else {}, [0] * (1 < index < 8))
+    assert district.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
+    assert district.sum_lines(1, LineKind.SILENT_PREMIUM) == 0
+
+
+def test_silent_supplier_keeps_its_earnings():
+    district = ExactDistrict(0, deviating_sites=())
+    for _ in range(12):
+        district.run_interval({GRID: 0})
+    assert [(flag.rule, flag.site) for flag in district.flags] == [("meter_silent", GRID)]
+    assert [bills[GRID].held_micros for bills in district.bills] == [0] * 12
+
+
+@pytest.mark.parametrize("second", [6, 30, 59])
+def test_meters_that_sign_at_any_second_raise_no_flag_and_leave_no_gap_in_doubt(second):
+    district, offset_ms = ExactDistrict(second), 1000 * second
+    for index in range(INTERVAL_COUNT):
+        # Only site 0 lacks the readings at the boundaries.
+        district.sign_readings(14 * MINUTE_MS + offset_ms)
+        district.index += 1
+        district.sign_readings(0, [0])
+        district.sign_readings(offset_ms)
+        district.deliver(district.start_ms + (index + 1) * INTERVAL_MS + offset_ms)
+        assert district.accounts.funds.unexplained_micros.tolist() == [0]
+    assert district.flags == []
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("resolution_wh", [100, 1_000, 2_500, 10_000])
+def test_coarse_registers_open_no_case(seed, resolution_wh):
+    district = ExactDistrict(seed, resolution_wh=resolution_wh, scale_w=40_000)
+    if seed % 2:
+        district.true_wh[:] = district.true_wh[:, :1]
+    for _ in range(60):
+        district.run_interval()
+    assert district.flags == []
+
+
+def test_theft_behind_coarse_registers_opens_a_case():
+    district = ExactDistrict(0, resolution_wh=1_000, scale_w=80_000)
+    district.true_wh[0, 8:] = district.true_wh[0, 8:] * 3 // 4
+    for _ in range(24):
+        district.run_interval()
+    assert "feeder_gap" in [flag.rule for flag in district.flags]
+
+
+def test_one_timeout_settles_all_intervals_of_a_halt():
+    district = ExactDistrict(0)
+    for _ in range(8):
+        district.index += 1
+        district.sign_readings(0, [0])
+    district.deliver(district.start_ms + 8 * INTERVAL_MS + 1000)
+    time_ms = district.time_ms + READING_TIMEOUT_MS
+    for _ in range(8):
+        district.commit(time_ms=time_ms)
+    assert len(district.bills) == 8
+    district.commit(time_ms=district.start_ms + 9 * INTERVAL_MS)
+    assert len(district.bills) == 8
