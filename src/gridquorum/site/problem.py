@@ -28,7 +28,8 @@ from gridquorum.site.specification import Device, Grid, SiteSpecification
 _logger = logging.getLogger(__name__)
 
 W_PER_KW = 1000.0
-CONNECTION_PENALTY = 1e3  # A device's energy requirement gives way before the connection limit does.
+# A device's energy requirement, or a whole day past a hard limit, gives way before the connection limit does.
+CONNECTION_PENALTY = 1e5
 TRACKING_STEP_W = 0.1  # A marginal cost of 5 per kWh moves the result by less than its rounding.
 SELF_SCHEDULE_STEP_PER_WIDTH = 1024.0  # Costs above 0.001 per kWh outweigh the smoothing.
 FALLBACK_STEP_PER_WIDTH = 1 / 4  # Comfort and curtailment costs outweigh a repeat of the last plan.

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from zoneinfo import ZoneInfo
 
 from gridquorum.protocol.units import ELECTRICITY, INTERVAL_HOURS, INTERVAL_SECONDS
-from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling, State, require_state
+from gridquorum.site.devices.model import MIN_REPORTED_SHORTFALL_KWH, Coupling
 from gridquorum.site.devices.windowed_load import Window, WindowedLoadModel
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.specification import ChargingSession, EvCharger
@@ -31,14 +31,6 @@ class EvChargerModel(WindowedLoadModel[EvCharger]):
         """Return the window of the latest session whose first interval is not after `interval`."""
         begun = [item for item in self._windows if item.intervals.start <= interval]
         return max(begun, key=lambda item: item.intervals.start, default=None)
-
-    def limit_controls(
-        self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
-    ) -> list[float]:
-        """A vehicle that has left, or has its energy, takes no more."""
-        windows = self.find_windows(forecast.timezone, interval, interval + 1)
-        remaining_kwh = max(windows[0].energy_kwh - require_state(state), 0.0) if windows else 0.0
-        return [min(controls_kw[0], remaining_kwh / (INTERVAL_HOURS * fraction))]
 
 
 def get_session_intervals(session: ChargingSession) -> range:

@@ -17,18 +17,12 @@ from gridquorum.site.devices.model import (
     require_state,
 )
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Relaxation, Term, create_durations
+from gridquorum.site.solver.program import BoundRelaxation, Term, create_durations
 from gridquorum.site.specification import Storage
 
 # A battery reports its charge to a few percent.
 STATE_TOLERANCE_PER_CAPACITY = 0.05
 _LAST_INTERVAL_MASK = np.arange(HORIZON) == HORIZON - 1
-_FINAL_LEVEL_RELAXATION = Relaxation(
-    "the storage's final level", _LAST_INTERVAL_MASK, ENERGY_SHORTFALL_PENALTY
-)
-_MIN_LEVEL_RELAXATION = Relaxation(
-    "the storage's `min_kwh` or final level", np.ones(HORIZON, bool), ENERGY_SHORTFALL_PENALTY
-)
 
 
 class StorageModel(DeviceModel[Storage]):
@@ -70,7 +64,17 @@ class StorageModel(DeviceModel[Storage]):
                 Term(discharge, -self._discharge_gain),
             ],
             create_first_interval_values(kept_kwh / INTERVAL_HOURS),
-            _MIN_LEVEL_RELAXATION if store.min_kwh else _FINAL_LEVEL_RELAXATION,
+        )
+        # Only its losses may take the store below `min_kwh`, since its set-points never do.
+        idle_kwh = np.minimum(kept_kwh * self._retention ** np.arange(HORIZON), store.min_kwh)
+        builder.bound_relaxations.append(
+            BoundRelaxation(
+                "the storage's `min_kwh` or final level" if store.min_kwh else "the storage's final level",
+                energy,
+                -1,
+                (lowest_kwh - idle_kwh).clip(0) / INTERVAL_HOURS,
+                ENERGY_SHORTFALL_PENALTY / HORIZON,
+            )
         )
         return [charge, discharge]
 

@@ -7,7 +7,7 @@ import numpy as np
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, MARKETS
 from gridquorum.site.devices.model import Coupling, DeviceModel, PlanContext, State, require_state
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.solver.program import Relaxation, Term, Values
+from gridquorum.site.solver.program import BoundRelaxation, Term, Values
 from gridquorum.site.specification import ThermalZone
 
 MIN_REPORTED_VIOLATION_K = 0.01
@@ -15,7 +15,7 @@ STATE_TOLERANCE_K = 1.0
 # Keeps rounding from making a bound infeasible that only full power meets.
 REACH_MARGIN_K = 1e-6
 # A hard limit gives way after other devices' energy requirements, and before the connection limit.
-_HARD_LIMIT_RELAXATION = Relaxation("the thermal_zone's hard limit", np.ones(HORIZON, dtype=bool), 30.0)
+HARD_LIMIT_PENALTY = 30.0
 
 
 class ThermalZoneModel(DeviceModel[ThermalZone]):
@@ -53,7 +53,13 @@ class ThermalZoneModel(DeviceModel[ThermalZone]):
             terms += [Term(variable, sign), Term(variable, -sign * self._retention, lag=1)]
         right_side = zone.conductance_kw_per_k * (context.get_series(zone.ambient_c) - start_c)
         right_side[0] *= context.first_fraction
-        builder.add_row(terms, right_side, _HARD_LIMIT_RELAXATION if self._has_hard_limit else None)
+        builder.add_row(terms, right_side)
+        if self._has_hard_limit and zone.gain:
+            # The zone may lack power, but its own power never drives it past a limit.
+            excess, penalty = above if zone.gain < 0 else below, HARD_LIMIT_PENALTY / abs(zone.gain)
+            builder.bound_relaxations.append(
+                BoundRelaxation("the thermal_zone's hard limit", excess, 1, np.inf, penalty)
+            )
         return [power]
 
     def advance_state(

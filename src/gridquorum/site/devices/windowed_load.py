@@ -62,7 +62,12 @@ class WindowedLoadModel(DeviceModel[LoadT]):
         builder.add_row(
             [Term(power, 1.0), Term(delivered, 1.0, lag=1), Term(delivered, -1.0)],
             required,
-            Relaxation(f"the {self.device.type_name}'s `energy_kwh`", is_last, ENERGY_SHORTFALL_PENALTY),
+            Relaxation(
+                f"the {self.device.type_name}'s `energy_kwh`",
+                is_last,
+                ENERGY_SHORTFALL_PENALTY,
+                may_increase=False,
+            ),
         )
         return [power]
 
@@ -86,15 +91,25 @@ class WindowedLoadModel(DeviceModel[LoadT]):
     ) -> State:
         return require_state(state) + INTERVAL_HOURS * fraction * controls_kw[0]
 
+    def limit_controls(
+        self, forecast: Forecast, interval: int, state: State, controls_kw: list[float], fraction: float
+    ) -> list[float]:
+        """A load that is outside its windows, or has its energy, takes no more."""
+        windows = self.find_windows(forecast.timezone, interval, interval + 1)
+        remaining_kwh = max(self._compute_remaining_kwh(windows[0], state), 0.0) if windows else 0.0
+        return [min(controls_kw[0], remaining_kwh / (INTERVAL_HOURS * fraction))]
+
     def describe_state(self, forecast: Forecast, interval: int, state: State) -> dict[str, float | None]:
         """Return what the window in progress still needs, if there is one."""
-        for window, energy_kwh in self.find_windows(forecast.timezone, interval, interval + 1):
-            if window.start < interval or state:
-                counted_count = window.stop - max(window.start, self.start_interval)
-                return {
-                    "remaining_kwh": energy_kwh * counted_count / len(window) - float(require_state(state))
-                }
+        for window in self.find_windows(forecast.timezone, interval, interval + 1):
+            if window.intervals.start < interval or state:
+                return {"remaining_kwh": self._compute_remaining_kwh(window, state)}
         return {"remaining_kwh": None}
+
+    def _compute_remaining_kwh(self, window: Window, state: State) -> float:
+        intervals, energy_kwh = window
+        counted_count = intervals.stop - max(intervals.start, self.start_interval)
+        return energy_kwh * counted_count / len(intervals) - float(require_state(state))
 
     def _limit_energy(self, context: PlanContext, energy_kwh: float, interval_count: float) -> float:
         reachable_kwh = self.device.max_kw * INTERVAL_HOURS * interval_count

@@ -39,6 +39,20 @@ class Relaxation(NamedTuple):
     description: str
     mask: NDArray[np.bool_]
     penalty: float
+    # Otherwise the right side can only decrease.
+    may_increase: bool = True
+
+
+class BoundRelaxation(NamedTuple):
+    """Lets a variable pass one of its bounds if the program is infeasible. Its rows keep holding."""
+
+    description: str
+    variable: int
+    # -1 for the lower bound, and 1 for the upper one.
+    direction: int
+    max_change: Values
+    # Per interval in which the bound moves.
+    penalty: float
 
 
 class Solution(NamedTuple):
@@ -57,6 +71,7 @@ class Program:
     matrix: SparseMatrix
     right_side: FloatArray
     relaxations: Sequence[Relaxation | None]
+    bound_relaxations: Sequence[BoundRelaxation] = ()
 
     @property
     def row_count(self) -> int:
@@ -81,6 +96,7 @@ class ProgramBuilder:
         self._terms: list[tuple[int, Term]] = []
         self._right_sides: list[Values] = []
         self._relaxations: list[Relaxation | None] = []
+        self.bound_relaxations: list[BoundRelaxation] = []
 
     def add_variable(self, lower: Values, upper: Values, cost: Values = 0.0, curvature: Values = 0.0) -> int:
         self._variables.append((lower, upper, cost, curvature))
@@ -126,7 +142,9 @@ class ProgramBuilder:
         coefficients = _stack_values([term.coefficient for _, term in self._terms]).ravel()
         matrix = SparseMatrix(pattern.column_starts, pattern.rows, coefficients[order], pattern.band_width)
         right_side = _stack_values(self._right_sides).T.ravel()
-        return Program(lower, upper, cost, curvature, matrix, right_side, self._relaxations)
+        return Program(
+            lower, upper, cost, curvature, matrix, right_side, self._relaxations, self.bound_relaxations
+        )
 
 
 def create_durations(first_fraction: float) -> FloatArray:

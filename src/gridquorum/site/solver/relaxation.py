@@ -1,44 +1,78 @@
-"""Makes an infeasible program feasible by the smallest weighted change of its right side."""
+"""Makes an infeasible program feasible by the smallest weighted change of its right side and bounds."""
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.optimize import linprog
-from scipy.sparse import eye_array, hstack
+from scipy.sparse import csc_array, eye_array, hstack
 
-from gridquorum.protocol.units import HORIZON
-from gridquorum.site.solver.program import Program
+from gridquorum.protocol.units import HORIZON, FloatArray
+from gridquorum.site.solver.program import BoundRelaxation, Program, Values
 
 MIN_REPORTED_CHANGE = 1e-3  # 1 W
 
 
+class _Slacks(NamedTuple):
+    """Nonnegative variables, one per interval, that move a row or a bound in one direction."""
+
+    description: str
+    columns: csc_array
+    upper: Values
+    penalty: float
+
+
 def relax_program(program: Program) -> tuple[Program, list[str]]:
-    """Return the nearest feasible program, and the descriptions of the rows that had to move.
+    """Return the nearest feasible program, and the descriptions of the rows and bounds that had to move.
 
     The change is a constant, not a penalized variable, so no price can buy a larger violation.
     """
-    matrix, penalties = program.create_scipy_matrix(), np.zeros((HORIZON, program.row_count))
-    for row, relaxation in enumerate(program.relaxations):
-        if relaxation is not None:
-            penalties[relaxation.mask, row] = relaxation.penalty
-    relaxable = np.flatnonzero(penalties)
-    slack_columns = eye_array(penalties.size, format="csc")[:, relaxable]
-    slack_bounds = np.tile((0.0, np.inf), (2 * len(relaxable), 1))
-    # The simplex method ends on a vertex, so rows that need no change get exactly none.
+    matrix, variable_count = program.create_scipy_matrix(), len(program.cost)
+    slacks = [
+        _Slacks(
+            item.description, item.direction * matrix[:, _get_indexes(item)], item.max_change, item.penalty
+        )
+        for item in program.bound_relaxations
+    ] + _list_row_slacks(program)
+    upper = np.concatenate([program.upper, *(np.broadcast_to(item.upper, HORIZON) for item in slacks)])
+    # The simplex method ends on a vertex, so rows and bounds that need no change get exactly none.
     result = linprog(
-        np.concatenate((np.zeros_like(program.cost), np.tile(penalties.flat[relaxable], 2))),
-        A_eq=hstack((matrix, slack_columns, -slack_columns)),
+        np.concatenate((np.zeros(variable_count), np.repeat([item.penalty for item in slacks], HORIZON))),
+        A_eq=hstack((matrix, *(item.columns for item in slacks))),
         b_eq=program.right_side,
-        bounds=np.vstack((np.column_stack((program.lower, program.upper)), slack_bounds)),
+        bounds=np.column_stack((np.pad(program.lower, (0, HORIZON * len(slacks))), upper)),
         method="highs-ds",
     )
     if not result.success:
         raise ArithmeticError(f"the relaxation of an infeasible program failed: {result.message}")
-    right_side = matrix @ np.clip(result.x[: len(program.cost)], program.lower, program.upper)
-    changes = np.abs(right_side - program.right_side).reshape(HORIZON, -1).max(axis=0)
-    descriptions = [
-        relaxation.description
-        for relaxation, change in zip(program.relaxations, changes, strict=True)
-        if relaxation is not None and change >= MIN_REPORTED_CHANGE
+    values: FloatArray = np.clip(result.x[:variable_count], program.lower, program.upper)
+    changes = result.x[variable_count:].reshape(-1, HORIZON).clip(0)
+    for item, change in zip(program.bound_relaxations, changes, strict=False):
+        values[_get_indexes(item)] += item.direction * change
+    descriptions = dict.fromkeys(
+        item.description
+        for item, change in zip(slacks, changes, strict=True)
+        if change.max() >= MIN_REPORTED_CHANGE
+    )
+    lower, upper = np.minimum(program.lower, values), np.maximum(program.upper, values)
+    return replace(program, lower=lower, upper=upper, right_side=matrix @ values), list(descriptions)
+
+
+def _get_indexes(relaxation: BoundRelaxation) -> NDArray[np.intp]:
+    return relaxation.variable * HORIZON + np.arange(HORIZON)
+
+
+def _list_row_slacks(program: Program) -> list[_Slacks]:
+    identity = eye_array(len(program.right_side), format="csc")
+    return [
+        _Slacks(
+            item.description,
+            sign * identity[:, row :: program.row_count],
+            np.where(item.mask, np.inf, 0.0),
+            item.penalty,
+        )
+        for row, item in enumerate(program.relaxations)
+        if item is not None
+        for sign in ((1, -1) if item.may_increase else (1,))
     ]
-    return replace(program, right_side=right_side), descriptions

@@ -60,7 +60,14 @@ class SequenceSolver:
         """Return the optimum, with values within their bounds. An infeasible program is relaxed, once."""
         base, start = self._program, self._last
         program = Program(
-            base.lower, base.upper, cost, curvature, base.matrix, base.right_side, base.relaxations
+            base.lower,
+            base.upper,
+            cost,
+            curvature,
+            base.matrix,
+            base.right_side,
+            base.relaxations,
+            base.bound_relaxations,
         )
         if start is None:
             guess = program.compute_unconstrained_guess()
@@ -73,7 +80,7 @@ class SequenceSolver:
         solution = solve_with_piqp(program)
         if not is_feasible(program, solution.values):
             program, descriptions = relax_program(program)
-            self._program = replace(self._program, right_side=program.right_side)
+            self._program = replace(program, cost=self._program.cost, curvature=self._program.curvature)
             for description in descriptions:
                 self._report_relaxation(description)
             solution = solve_with_piqp(program)
