@@ -20,6 +20,7 @@ from gridquorum.simulation.scenario import Scenario
 from gridquorum.site.control.messages import Measurement, SetPoints
 from gridquorum.site.devices.model import State
 from gridquorum.site.inputs.input_checks import list_column_names
+from gridquorum.site.live.forecasts import RepeatingForecast
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.specification import Storage, ThermalZone
 
@@ -53,9 +54,11 @@ class Building:
     ) -> None:
         self._scenario, self._site, self._clock, self._on_power = scenario, site, clock, on_power
         self._specification = specification = scenario.sites[site]
-        time_ms = self._get_time_ms()
+        time_ms, profiles = self._get_time_ms(), scenario.forecast
+        # A trial runs until it is stopped, which can be after the profiles' end.
+        self._forecast = RepeatingForecast(profiles.first_interval, profiles.columns, profiles.timezone)
         self.devices = [
-            SimulatedDevice(device, scenario.forecast, time_ms, states[index] if states else None)
+            SimulatedDevice(device, self._forecast, time_ms, states[index] if states else None)
             for index, device in enumerate(specification.devices)
         ]
         self._readings: list[Entry] = []
@@ -118,12 +121,12 @@ class Building:
 
     def _format_forecast(self, interval: int) -> bytes:
         """The first row also stands for the intervals before the scenario's start."""
-        forecast, names = self._scenario.forecast, sorted(list_column_names([self._specification]))
-        if not names or self._scenario.end_interval is None:
+        forecast, names = self._forecast, sorted(list_column_names([self._specification]))
+        if not names:
             return b""
         lines = [",".join(["timestamp", *(f'"{name}"' for name in names)])]
-        for index in range(interval, min(interval + FORECAST_INTERVAL_COUNT, self._scenario.end_interval)):
-            values = (forecast.columns[name][max(index - forecast.first_interval, 0)] for name in names)
+        for index in range(interval, interval + FORECAST_INTERVAL_COUNT):
+            values = (forecast.get_series(name, max(index, forecast.first_interval), 1)[0] for name in names)
             lines.append(",".join([format_time(index * INTERVAL_MS), *map(str, values)]))
         return "\n".join(lines).encode()
 
@@ -158,8 +161,7 @@ class Building:
         self._report_power()
 
     def _report_power(self) -> None:
-        end_interval = min(self._end_interval, self._scenario.end_interval or self._end_interval)
-        if intervals := range(self._get_time_ms() // INTERVAL_MS, end_interval):
+        if intervals := range(self._get_time_ms() // INTERVAL_MS, self._end_interval):
             draw_kw = np.zeros((MARKET_COUNT, len(intervals)))
             for device in self.devices:
                 draw_kw += device.compute_draw_kw(intervals)
