@@ -108,3 +108,14 @@ def test_format_of_the_forecasts_does_not_apply_to_a_plain_tariff(grid, tmp_path
     )
     prices = _read_tariff(setup, Tariff("spot", 0.0), path, range(START, START + 2))
     assert list(prices.get_series("spot", START, 2)) == [0.1, 0.2]
+
+
+@pytest.mark.parametrize("placeholder", ["n/a", 0, 1999, -999, 1e9])
+@pytest.mark.parametrize("is_first", [True, False])
+def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
+    forecasts = ForecastStore(grid, START)
+    if not is_first:
+        forecasts.accept("test", create_forecast(START, 400, row_count=8), START)
+    rows = {interval: placeholder if interval < START else 400 for interval in range(START - 96, START + 48)}
+    forecasts.accept("test", create_rows(rows), START)
+    assert set(forecasts.forecast.get_series("base", START, 200)) == {400}

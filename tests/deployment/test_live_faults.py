@@ -309,8 +309,8 @@ async def test_agent_reads_the_schedule_that_it_has_missed(monkeypatch):
         core.adopt_row(*reader.rows[index])
     monkeypatch.setattr(ledger_reads, "Reader", lambda *_: reader)
     monkeypatch.setattr(ledger_reads, "RETRY_DELAY_S", 0.01)
-    reads = ledger_reads.LedgerReads(None, 0)
-    agent = SimpleNamespace(core=core, client=SimpleNamespace(verifier=None))
+    reads = ledger_reads.LedgerReads(None, 0, None)
+    agent = SimpleNamespace(core=core, client=SimpleNamespace(verifier=None, header=None))
     reader.is_reachable = False
     changed.set()
     with closing(SimpleNamespace(close=asyncio.create_task(reads.run(agent, changed)).cancel)):

@@ -28,7 +28,9 @@ def compare(*devices, electricity=0.2, heat=0.0, tariff=TARIFF, **columns):
         states,
         outage_lengths,
     )
-    return compare_costs(create_genesis([1] * 4), planner.specification, planner.forecast, tariff, day)
+    return compare_costs(
+        create_genesis([1] * 4).parameters, planner.specification, planner.forecast, tariff, day
+    )
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,7 @@ class ProblemCode(StrEnum):
     NO_FORECAST = "no_forecast"
     NO_BROKER = "no_broker"
     SITE_HELD = "site_held"
+    SITE_LEFT = "site_left"
     SCHEDULE_MISSED = "schedule_missed"
     OPTIMIZER_STALLED = "optimizer_stalled"
     # Of one validator.
@@ -90,6 +91,10 @@ _DESCRIPTIONS: Final = {
     ProblemCode.SITE_HELD: (
         "the schedule in force has no bid of this site",
         "see the agent's log, and the flags on the dashboard; its bids may be late or rejected",
+    ),
+    ProblemCode.SITE_LEFT: (
+        "this site has left the district, so its devices get local set-points",
+        "keep its meter reporting until the final bill that `gridquorum member list` shows",
     ),
     ProblemCode.SCHEDULE_MISSED: (
         "a schedule that this site may have missed cannot be read",

@@ -25,6 +25,7 @@ from typing import Final
 
 from gridquorum.client import QueueFullError, SiteClient, SubmitResult, VerifiedRequest, VerifiedRow, Verifier
 from gridquorum.protocol.entries import Entry
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import Fallback, SolveRequest
 from gridquorum.protocol.payments import Tariff
 from gridquorum.site.agent_core import AgentCore
@@ -87,6 +88,16 @@ class SiteAgent:
         is_ready = is_connected and self.client.row is self._handled_row
         if header is not None and is_ready and (entry := self.core.request_solve(header)):
             self.submit_entry(entry)
+
+    def declare_limits(self) -> None:
+        """Call after each forecast, and about once a second."""
+        if (header := self.client.header) is not None and (entry := self.core.declare_limits(header)):
+            self.submit_entry(entry)
+
+    def record_members(self, members: Members) -> None:
+        self.core.record_members(members)
+        if self._handled_row is not None:
+            self._adopt_row(self._handled_row)
 
     def resume_planning(self) -> None:
         self._answer_request()

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from gridquorum.market.arrays import stack_bounds
 from gridquorum.network.clock import Clock
 from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.changes import ParameterChange
 from gridquorum.protocol.encoding import decode_power_vector, decode_vector64, encode_power_vector
 from gridquorum.protocol.entries import Entry, sign_entry
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import OpenSolve, Request, ScheduleReference, ScheduleRow
 from gridquorum.protocol.payloads import Bid, Fallback, Payload, RoundId, SolveRequest
 from gridquorum.protocol.payments import Tariff
@@ -23,6 +25,7 @@ from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.records import Commitment
 from gridquorum.site.cost_mask import derive_cost_factor
+from gridquorum.site.forecast import Forecast
 from gridquorum.site.planner import LocalPlan, LocalProblem, rotate_profile
 from gridquorum.site.problem import Remainder
 from gridquorum.site.tariff import create_tariff
@@ -71,6 +74,8 @@ class AgentCore:
         self.controller, self.planner = controller, (planner := controller.planner)
         self.record_site_count(len(genesis.sites))
         planner.account_unit_value = genesis.parameters.account_unit.value
+        # None if nothing reads them, as in a simulation.
+        self.members: Members | None = None
         # The latest adopted row.
         self.row: ScheduleRow | None = None
         stored_solve = store.read_solve()
@@ -86,6 +91,7 @@ class AgentCore:
         self._fallback_review_interval = 0
         self._tariff: Tariff | None = None
         self._tariff_solve = 0
+        self._tariff_forecast: Forecast | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = False
         self._held_request_times_ms: list[int] = []
@@ -97,6 +103,14 @@ class AgentCore:
         record, planner = self.controller.record, self.planner
         record.site_count = max(record.site_count, site_count)
         planner.demand_cost_factor = derive_cost_factor(planner.specification, record.site_count, self.key)
+
+    def record_members(self, members: Members) -> None:
+        """After a restart, the stored record can be newer than `members`."""
+        self.members, record = members, self.controller.record
+        changes = [item for item in members.changes if isinstance(item.change, ParameterChange)]
+        record.parameter_changes = max(record.parameter_changes, changes, key=len)
+        if self.site in members.final_intervals and record.exit_interval is None:
+            self.controller.set_exit_interval(members.final_intervals[self.site] - HORIZON)
 
     def skip_round(self, solve: OpenSolve) -> None:
         """Sign nothing for the open round of `solve`, or for an earlier one."""
@@ -166,6 +180,7 @@ class AgentCore:
         """Follow the plan behind the published bid, or else the feasible plan nearest to the row.
 
         Return False if the schedule does not bind yet, or if it is older than one that the site has followed.
+        A row that is held at 0 also waits for `record_members`, if `members` are outdated.
         """
         outcome, schedule = header.outcome, header.outcome.schedule
         if schedule is None or schedule.binding_interval is None or schedule.solve <= self._schedule_solve:
@@ -173,6 +188,10 @@ class AgentCore:
         # After a restart, a lagging relay may send an older schedule.
         known_height = self.controller.record.height
         if schedule.height < known_height:
+            return False
+        # Only the roster tells whether the site has left, and must not follow this row.
+        may_have_left = row.is_held and not any(row.power_w)
+        if may_have_left and self.members is not None and self.members.is_outdated(outcome.roster):
             return False
         self.advance_time()
         if self.row is None:
@@ -194,6 +213,8 @@ class AgentCore:
 
     def request_solve(self, header: Header) -> Entry | None:
         """Return a request if an input has changed or the site is held. `header` is the latest one."""
+        if self.planner.has_left:
+            return None
         if self.controller.record.needs_solve and not self._is_change_announced:
             self._is_change_announced, self._fallback_review_interval = True, 0
         elif not self._request_solve_if_held(header):
@@ -204,7 +225,8 @@ class AgentCore:
         """Return a new fallback at the start, and when it has changed materially."""
         first_interval = max(self.controller.interval, 0 if self.row is None else self.row.first_interval)
         # After the clock has stepped back, the review may be further away.
-        if 0 < self._fallback_review_interval - first_interval <= FALLBACK_REVIEW_INTERVAL_COUNT:
+        is_reviewed = 0 < self._fallback_review_interval - first_interval <= FALLBACK_REVIEW_INTERVAL_COUNT
+        if is_reviewed or self.planner.has_left:
             return None
         power_w = self.planner.compute_fallback(first_interval)
         self._fallback_review_interval = first_interval + FALLBACK_REVIEW_INTERVAL_COUNT
@@ -225,11 +247,27 @@ class AgentCore:
         if self._unsigned_plan is None or self._unsigned_plan[0][0] == self._tariff_solve:
             return None
         (self._tariff_solve, _), _, plan = self._unsigned_plan
+        return self._sign_tariff(plan, self._tariff_solve)
+
+    def declare_limits(self, header: Header) -> Entry | None:
+        """Return the tariff of a newer forecast, so that corrections keep its limits even without a solve.
+
+        An open solve keeps the tariff on which the site's bids are based.
+        """
+        schedule, planner = header.outcome.schedule, self.planner
+        if schedule is None or self.row is None or header.outcome.open_solve is not None or planner.has_left:
+            return None
+        return (
+            None if planner.forecast is self._tariff_forecast else self._sign_tariff(None, schedule.solve + 1)
+        )
+
+    def _sign_tariff(self, plan: LocalPlan | None, first_solve: int) -> Entry | None:
+        self._tariff_forecast = self.planner.forecast
         tariff = create_tariff(self.planner, self.site, plan, self.controller.interval)
         if tariff is None or tariff == self._tariff:
             return None
         self._tariff = tariff
-        return self.sign_payload(replace(tariff, sequence=self.take_sequence(), solve=self._tariff_solve))
+        return self.sign_payload(replace(tariff, sequence=self.take_sequence(), solve=first_solve))
 
     def prepare_roll(self) -> None:
         """Build the problem of the next roll, to shorten its first round."""

@@ -59,6 +59,8 @@ class SitePlanner:
         # Set while no schedule has been published for a whole interval. A ramp from the set-points in force
         # could then fail every solve, so a plan may begin beyond it. The set-points still keep the ramp.
         self.is_schedule_outdated = False
+        # A site that has left the district trades at none of its prices.
+        self.has_left = False
         # If set, no interval from this one on is discarded, and states are projected at most one day past it.
         self.present_interval = sys.maxsize
         # Gets a correction's input of the device at an index, its interval and its elapsed fraction. It
@@ -268,7 +270,7 @@ class SitePlanner:
         """Answer the last published prices by time of day, near the last row; without them, self-schedule."""
         problem = self._build_problem(first_interval)
         row = self._last_priced_row
-        if row is None:
+        if row is None or self.has_left:
             return problem.find_self_schedule()
         columns = (np.arange(HORIZON) + first_interval - row.first_interval) % HORIZON
         step_w = np.tile(problem.width_w * FALLBACK_STEP_PER_WIDTH, HORIZON).astype(np.int64)

@@ -14,6 +14,7 @@ from gridquorum.client import VerifiedRow
 from gridquorum.protocol.bills import MICROS_PER_CURRENCY
 from gridquorum.protocol.encoding import PowerVector, Vector64, decode_power_vector
 from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_HOURS, FloatArray
 from gridquorum.site.devices import create_model
 from gridquorum.site.devices.model import PlanContext, State
@@ -83,10 +84,10 @@ def create_day_plan(
 
 
 def compare_costs(
-    genesis: Genesis, site: SiteSpecification, forecast: Forecast, tariff: Tariff, day: DayPlan
+    parameters: MarketParameters, site: SiteSpecification, forecast: Forecast, tariff: Tariff, day: DayPlan
 ) -> DayCosts:
-    unit, power_w = genesis.parameters.account_unit, decode_power_vector(day.power_w)
-    cap = unit.value * genesis.parameters.billing.price_cap_micros_per_kwh / MICROS_PER_CURRENCY
+    unit, power_w = parameters.account_unit, decode_power_vector(day.power_w)
+    cap = unit.value * parameters.billing.price_cap_micros_per_kwh / MICROS_PER_CURRENCY
     prices = unit.convert_prices(day.prices).clip(-cap, cap)
     devices = [
         DeviceInput(create_model(device, day.origin_interval), state, outage_length)

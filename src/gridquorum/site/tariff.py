@@ -19,15 +19,22 @@ from gridquorum.site.specification import Grid
 _MAX_PRICE_MICROS_PER_KWH: Final = (1 << 31) - 1
 
 
-def create_tariff(planner: SitePlanner, site: int, plan: LocalPlan, current_interval: int) -> Tariff | None:
-    """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices."""
+def create_tariff(
+    planner: SitePlanner, site: int, plan: LocalPlan | None, current_interval: int
+) -> Tariff | None:
+    """Return None for a site without a grid. Of several grids, the rent starts beyond the widest prices.
+
+    Without `plan`, it is for the set-points in force, from the next interval on.
+    """
     grids = [device for device in planner.specification.devices if isinstance(device, Grid)]
     if not grids:
         return None
-    first_interval = plan.problem.first_interval
+    first_interval = current_interval + 1 if plan is None else plan.problem.first_interval
+    intervals = range(first_interval, first_interval + HORIZON)
+    planned_kw = planner.list_controls(intervals) if plan is None else plan.get_controls()
     values = _stack_terms(planner, grids, first_interval, HORIZON)
     prices, limits_kw = values[:, :2], values[:, 2:].sum(0)
-    limits_kw -= _compute_own_use_kw(planner, first_interval, plan.get_controls())
+    limits_kw -= _compute_own_use_kw(planner, first_interval, planned_kw)
     micros = (
         np.stack((prices[:, 0].max(0), prices[:, 1].min(0)))
         * MICROS_PER_CURRENCY

@@ -208,7 +208,7 @@ class SiteHost(ControlledProcess):
                 if tariff is not None and get_day_number(genesis, plan.first_interval) == day:
                     planner = core.planner
                     cost, standalone_cost, *series = compare_costs(
-                        genesis, planner.specification, planner.forecast, tariff, plan
+                        genesis.parameters, planner.specification, planner.forecast, tariff, plan
                     )
                     data = np.roll(np.array(series, "<f4"), plan.first_interval, axis=1).tobytes()
                     yield control.MemberCosts(core.site, cost, standalone_cost, data)

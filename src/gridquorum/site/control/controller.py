@@ -4,6 +4,7 @@ It has no clock, socket or file. A real site stores its record after each change
 """
 
 import logging
+import sys
 from collections.abc import Callable, Sequence
 from typing import Final
 
@@ -53,6 +54,7 @@ class Controller:
         planner.apply_exceptions = self._exceptions.apply_exceptions
         # The forecast on which the site's latest bids were based, as far as this run knows.
         self.frozen_forecast = planner.forecast
+        planner.has_left = record.exit_interval is not None
         self._load_devices(device_names, interval)
 
     @property
@@ -134,6 +136,12 @@ class Controller:
             self._plan_commitments(inserted[0].binding_interval)
         self.on_change()
 
+    def set_exit_interval(self, interval: int) -> None:
+        """The rows of a site that has left are 0, but its equipment must go on under local control."""
+        self.record.exit_interval, self.planner.has_left = interval, True
+        self.planner.discard_plan(max(interval, self.interval))
+        self.on_change()
+
     def apply_measurement(self, source: str, measurement: Measurement, time_ms: int) -> None:
         index, record = self.find_device(source, measurement.device)
         device, location = self._site.devices[index], f"{source}, device {measurement.device!r}"
@@ -150,6 +158,7 @@ class Controller:
         if state is None and is_in_service is None and sessions is None:
             later_time = format_time(max(record.report_times_ms))
             raise InputError(f"{location}: a later measurement, of {later_time}, is in use")
+        self._exceptions.record_issued(index, self.interval, time_ms)
         if sessions is not None:
             self._replace_sessions(location, index, record, sessions)
             record.sessions_ms = measured_ms
@@ -158,7 +167,10 @@ class Controller:
             self._exceptions.update_protection(measurement.device, device, state, measured_ms, time_ms)
         if state is not None:
             record.measured_state = state, measured_ms
-            self._record_state(index, state, min(measured_ms, time_ms))
+            state_ms = min(measured_ms, time_ms)
+            if is_in_service is not False:
+                state, state_ms = self._exceptions.advance_measurement(index, state, state_ms)
+            self._record_state(index, state, state_ms)
         if is_in_service is not None:
             return_time, record.measured_ms = measurement.expected_return, measured_ms
             return_interval = None if return_time is None else -(-convert_to_ms(return_time) // INTERVAL_MS)
@@ -244,7 +256,7 @@ class Controller:
         planned = [
             item for item in self.record.commitments if item.binding_interval <= self.interval + HORIZON
         ]
-        return planned[-1].end_interval if planned else 0
+        return self.record.get_end_interval(planned[-1]) if planned else 0
 
     def _set_present(self, interval: int) -> None:
         self.interval = self.record.interval = self.planner.present_interval = interval
@@ -283,8 +295,10 @@ class Controller:
     def _plan_commitment(self, commitment: Commitment, plan: LocalPlan | None) -> None:
         # A row that arrives late does not change the past.
         first_interval = max(commitment.binding_interval, self.interval)
-        if first_interval <= self.interval + HORIZON:
+        exit_interval = self.record.exit_interval or sys.maxsize
+        if first_interval <= self.interval + HORIZON and first_interval < exit_interval:
             self.planner.follow_row(first_interval, commitment.compute_power_w(first_interval), plan)
+            self.planner.discard_plan(exit_interval)
 
     def _advance_interval(self, interval: int) -> None:
         previous_interval = self.interval

@@ -3,15 +3,20 @@
 import logging
 from typing import Final
 
+from msgspec.structs import replace
+
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.control import device_inputs
 from gridquorum.site.control.messages import Source
-from gridquorum.site.control.records import DeviceRecord, SiteRecord, TimedControls
+from gridquorum.site.control.records import DeviceRecord, IssuedControls, SiteRecord, TimedControls
 from gridquorum.site.control.segments import Segment, has_exceptions, project_segments
+from gridquorum.site.devices.model import require_state
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.problem import DeviceInput
 from gridquorum.site.specification import ThermalZone
 from gridquorum.site.timeline import DeviceTimeline
+
+MAX_ISSUED_COUNT: Final = 64
 
 _logger: Final = logging.getLogger(__name__)
 
@@ -43,14 +48,49 @@ class ExceptionTracker:
         )
         return segment._replace(start_ms=time_ms, state=state)
 
+    def record_issued(self, index: int, first_interval: int, time_ms: int) -> None:
+        """Call before the set-points up to `time_ms` are replaced, or the state that they start from is."""
+        record, timeline = self._get_record(index), self._planner.timelines[index]
+        intervals = range(first_interval, min(-(-time_ms // INTERVAL_MS), timeline.end_interval))
+        forecast = self._planner.forecast
+        issued = [
+            IssuedControls(item.start_ms, min(item.end_ms, time_ms), list(map(float, item.controls_kw)))
+            for item in (
+                project_segments(record, timeline, forecast, intervals, time_ms) if intervals else ()
+            )
+            if item.start_ms < time_ms and item.state is not None
+        ]
+        start_ms = issued[0].start_ms if issued else time_ms
+        earlier = [
+            replace(item, end_ms=min(item.end_ms, start_ms))
+            for item in record.issued
+            if item.start_ms < start_ms
+        ]
+        min_ms = max(time_ms - device_inputs.MAX_MEASUREMENT_AGE_MS, min(record.report_times_ms[0], time_ms))
+        record.issued = [item for item in earlier + issued if item.end_ms > min_ms][-MAX_ISSUED_COUNT:]
+
+    def advance_measurement(self, index: int, state: float, measured_ms: int) -> tuple[float, int]:
+        """Return the state and the time to which the set-points since `measured_ms` have led."""
+        model, forecast = self._planner.timelines[index].model, self._planner.forecast
+        for item in self._get_record(index).issued:
+            if (duration_ms := item.end_ms - max(item.start_ms, measured_ms)) > 0:
+                advance = model.advance_within if item.end_ms % INTERVAL_MS else model.advance_part
+                interval, fraction = item.start_ms // INTERVAL_MS, duration_ms / INTERVAL_MS
+                state = require_state(advance(forecast, interval, state, item.controls_kw, fraction))
+                measured_ms = item.end_ms
+        return state, measured_ms
+
     def record_exceptions(self, index: int, first_interval: int, time_ms: int) -> None:
         """Record the state at `time_ms` if an override or a hard limit has led to it."""
         if has_exceptions(self._get_record(index), first_interval):
             self.record_projection(index, first_interval, time_ms)
+        else:
+            self.record_issued(index, first_interval, time_ms)
 
     def record_projection(self, index: int, first_interval: int, time_ms: int) -> None:
         if (segment := self._find_segment(index, first_interval, time_ms)) is None:
             return
+        self.record_issued(index, first_interval, time_ms)
         if not segment.is_protected:
             self._get_record(index).protection = None
         if segment.state is not None:

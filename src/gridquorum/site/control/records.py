@@ -1,5 +1,6 @@
 """What a site remembers across a restart, apart from its forecast and queued readings."""
 
+import sys
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -10,7 +11,11 @@ from msgspec.structs import replace
 
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
+from gridquorum.protocol.changes import AppliedChange
 from gridquorum.protocol.encoding import PowerVector, decode_power_vector
+from gridquorum.protocol.genesis import Genesis
+from gridquorum.protocol.members import Members
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, Int64Array
 from gridquorum.site.planner import rotate_profile
 from gridquorum.site.specification import Device, Sessions
@@ -48,6 +53,14 @@ class TimedControls(msgspec.Struct, frozen=True):
     start_ms: int = 0
 
 
+class IssuedControls(msgspec.Struct, frozen=True):
+    """Set-points that were in force in a part of one interval."""
+
+    start_ms: int
+    end_ms: int
+    controls_kw: list[float]
+
+
 class DeviceRecord(msgspec.Struct):
     type_name: str
     # At the point of the site record's `interval` when `elapsed_fraction` of it had passed.
@@ -71,6 +84,8 @@ class DeviceRecord(msgspec.Struct):
     definition: Device | None = None
     # Of the latest report of `sessions`.
     sessions_ms: int = 0
+    # Oldest first, as far back as a measurement can still be dated.
+    issued: list[IssuedControls] = []
 
     @property
     def report_times_ms(self) -> tuple[int, int, int]:
@@ -109,6 +124,10 @@ class SiteRecord(msgspec.Struct):
     removed_names: list[str] = []
     # The most sites that the district is known to have had.
     site_count: int = 0
+    # If the site has left the district: the first interval in which no schedule applies to it.
+    exit_interval: int | None = None
+    # Those that the agent has read from the ledger.
+    parameter_changes: list[AppliedChange] = []
 
     @property
     def height(self) -> int:
@@ -132,7 +151,16 @@ class SiteRecord(msgspec.Struct):
 
     def find_commitment(self, interval: int) -> Commitment | None:
         begun = [item for item in self.commitments if item.binding_interval <= interval]
-        return begun[-1] if begun and interval < begun[-1].end_interval else None
+        return begun[-1] if begun and interval < self.get_end_interval(begun[-1]) else None
+
+    def get_end_interval(self, commitment: Commitment) -> int:
+        return min(commitment.end_interval, self.exit_interval or commitment.end_interval)
+
+    def compute_parameters(self, genesis: Genesis, time_ms: int = sys.maxsize) -> MarketParameters:
+        """Return the district's parameters at `time_ms`, by default the latest."""
+        return Members(
+            genesis, (item for item in self.parameter_changes if item.time_ms <= time_ms)
+        ).parameters
 
     def _restore_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Inputs that were confirmed since then stay in force."""

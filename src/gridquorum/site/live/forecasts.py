@@ -16,6 +16,7 @@ import numpy as np
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.parameters import MarketParameters
 from gridquorum.protocol.units import HORIZON, PRICE_SCALE, FloatArray
 from gridquorum.site.control.device_inputs import MAX_TEMPERATURE_C, MIN_TEMPERATURE_C
 from gridquorum.site.control.records import SiteRecord
@@ -106,6 +107,8 @@ class ForecastStore:
         self._solar_names = {str(device.profile) for device in devices if isinstance(device, Pv)}
         self._solar_names |= {str(device.ambient_c) for device in devices if isinstance(device, ThermalZone)}
         self._row_spacing: int | None = None
+        # The district's, which a quorum can change.
+        self.parameters = setup.members.parameters
         # None before the first. After an edit of the devices it can lack columns.
         self.forecast: Forecast | None = None
         self.end_interval: int | None = None
@@ -245,6 +248,9 @@ class ForecastStore:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
         values = np.full(HORIZON + count, np.nan)
         values[: len(column.values)] = column.values[: len(values)]
+        # Past rows may hold placeholders, so they count only within the range of the rows that are planned.
+        past, planned = values[:HORIZON], values[HORIZON:][~np.isnan(values[HORIZON:])]
+        past[(past < planned.min(initial=np.inf)) | (past > planned.max(initial=-np.inf))] = np.nan
         if self.forecast is not None and self.end_interval is not None and name in self.forecast.columns:
             known = values[: max(self.end_interval - column.first_interval, HORIZON)]
             np.copyto(
@@ -268,7 +274,7 @@ class ForecastStore:
         setup = self._setup
         checker = SiteChecker(setup.resolve_path(setup.config.devices), profiles, forecast)
         checker.check_site(setup.specification)
-        _check_grid_prices(setup, profiles, forecast)
+        _check_grid_prices(setup.specification, self.parameters, profiles, forecast)
         _check_temperatures(setup.specification, profiles, forecast)
         return checker.warnings
 
@@ -280,11 +286,12 @@ class ForecastStore:
         self.end_interval, self._row_spacing = stored.end_interval, stored.row_spacing
 
 
-def _check_grid_prices(setup: SiteSetup, profiles: Profiles, forecast: Forecast) -> None:
+def _check_grid_prices(
+    site: SiteSpecification, parameters: MarketParameters, profiles: Profiles, forecast: Forecast
+) -> None:
     """A solve takes an interval that needs a higher price for infeasible, and then publishes nothing."""
-    parameters = setup.members.parameters
     limit = parameters.infeasible_price / PRICE_SCALE * parameters.account_unit.value
-    for device in setup.specification.devices:
+    for device in site.devices:
         for name in (device.import_price, device.export_price) if isinstance(device, Grid) else ():
             if isinstance(name, str) and (is_beyond := np.abs(forecast.columns[name]) >= limit).any():
                 index = int(is_beyond.argmax())

@@ -1,6 +1,7 @@
-"""Reads the schedules that a site has missed, since relays push only the latest."""
+"""Reads what relays do not push: the schedules that a site has missed, and the changes of the district."""
 
 import asyncio
+from collections.abc import Callable
 from contextlib import closing
 from typing import Final
 
@@ -34,27 +35,33 @@ async def fetch_missed_schedules(reader: Reader, controller: Controller, join_he
 
 
 class LedgerReads:
-    def __init__(self, members: Members, join_height: int) -> None:
-        self._members, self._join_height = members, join_height
+    def __init__(self, members: Members, join_height: int, on_members: Callable[[Members], None]) -> None:
+        self._members, self._join_height, self._on_members = members, join_height, on_members
         # While a schedule that the site may have missed cannot be read.
         self.problems: list[Problem] = []
 
     async def run(self, agent: SiteAgent, changed: asyncio.Event) -> None:
-        """`changed` must be set when the agent has a new row."""
+        """`changed` must be set when the agent has a new row or header."""
         while await changed.wait():
             changed.clear()
             try:
-                if agent.core.controller.may_lack_schedule:
-                    await self._read_schedules(agent)
+                await self._read_ledger(agent)
                 self.problems = []
             except ReadError as error:
-                cause = f"a schedule that this site may have missed cannot be read ({error})"
+                cause = f"a schedule or a change that this site may have missed cannot be read ({error})"
                 self.problems = [Problem(ProblemCode.SCHEDULE_MISSED, cause)]
                 await asyncio.sleep(RETRY_DELAY_S)
                 changed.set()
 
-    async def _read_schedules(self, agent: SiteAgent) -> None:
+    async def _read_ledger(self, agent: SiteAgent) -> None:
+        header, controller = agent.client.header, agent.core.controller
+        is_outdated = header is not None and self._members.is_outdated(header.outcome.roster)
+        if not is_outdated and not controller.may_lack_schedule:
+            return
         with closing(Reader(agent.client.verifier, agent.core.key)) as reader:
             reader.members = self._members
-            await fetch_missed_schedules(reader, agent.core.controller, self._join_height)
-            self._members = reader.members
+            if header is not None and is_outdated:
+                self._members = (await reader.read_members(header.context.height)).value
+                self._on_members(self._members)
+            if controller.may_lack_schedule:
+                await fetch_missed_schedules(reader, controller, self._join_height)

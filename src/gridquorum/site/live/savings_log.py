@@ -14,6 +14,7 @@ from gridquorum.config.times import format_offset_time
 from gridquorum.config.versioned_files import encode_versioned_file, read_versioned_file
 from gridquorum.protocol.errors import InputError
 from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
+from gridquorum.site.control.records import read_site_record
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.inputs.device_file import is_grid_connection
 from gridquorum.site.inputs.input_checks import list_column_names
@@ -87,14 +88,15 @@ def list_savings(
         )
     intervals = range(days[0].plan.first_interval, days[-1].plan.first_interval + HORIZON)
     prices = _read_tariff(setup, tariff, tariff_path, intervals)
-    savings = []
+    savings, record = [], read_site_record(setup.state_directory)
     for day in days:
         first_interval = day.plan.first_interval
         columns = {name: np.array(values) for name, values in day.columns.items()}
         for name, series in zip(_TARIFF_COLUMNS, (tariff.import_price, tariff.export_price), strict=True):
             columns[name] = prices.get_series(series, first_interval, HORIZON)
         forecast = Forecast(first_interval, columns, setup.timezone)
-        costs = compare_costs(setup.genesis, day.site, forecast, Tariff(*_TARIFF_COLUMNS), day.plan)
+        parameters = record.compute_parameters(setup.genesis, first_interval * INTERVAL_MS)
+        costs = compare_costs(parameters, day.site, forecast, Tariff(*_TARIFF_COLUMNS), day.plan)
         savings.append(
             DaySavings(
                 format_offset_time(first_interval * INTERVAL_MS, setup.timezone),

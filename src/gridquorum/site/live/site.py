@@ -14,6 +14,7 @@ from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.reading_queue import ReadingQueue
 from gridquorum.network import Clock
 from gridquorum.protocol.errors import InputError
+from gridquorum.protocol.members import Members
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.site.agent import SiteAgent
 from gridquorum.site.agent_core import AgentCore
@@ -58,7 +59,7 @@ class LiveSite:
         self._record = read_site_record(setup.state_directory)
         self._forecasts = ForecastStore(setup, clock.get_time_ms() // INTERVAL_MS, self._disk.start_operation)
         self._join_height = setup.members.join_heights.get(setup.index, 0)
-        self._ledger_reads = LedgerReads(setup.members, self._join_height)
+        self._ledger_reads = LedgerReads(setup.members, self._join_height, self._record_members)
         # A gateway adds the function that lists its problems.
         self.problem_sources: list[Callable[[], list[Problem]]] = []
         self.deviations = DeviationMonitor(setup)
@@ -143,6 +144,7 @@ class LiveSite:
     def get_status(self) -> Status:
         client = self._agent.client if self._agent else None
         commitments = self._controller.record.commitments if self._controller else []
+        schedule_end = self._record.get_end_interval(commitments[-1]) if commitments else None
         forecast_end = self._forecasts.end_interval
         plan_warnings = self._controller.planner.warnings if self._controller else []
         return Status(
@@ -150,7 +152,7 @@ class LiveSite:
             is_connected=client is not None and client.links.relay is not None,
             height=client.height if client else 0,
             solve=commitments[-1].solve if commitments else None,
-            schedule_expires=format_time(commitments[-1].end_interval * INTERVAL_MS) if commitments else None,
+            schedule_expires=None if schedule_end is None else format_time(schedule_end * INTERVAL_MS),
             forecast_expires=None if forecast_end is None else format_time(forecast_end * INTERVAL_MS),
             queued_reading_count=len(self._readings),
             input_errors=dict(self._input_errors),
@@ -210,7 +212,9 @@ class LiveSite:
                 effect = "the site neither bids, nor has set-points, nor forwards readings"
             cause = f"there is no forecast of {', '.join(map(repr, sorted(names)))}, so {effect}"
             problems.append(Problem(ProblemCode.NO_FORECAST, cause))
-        if (
+        if self._record.exit_interval is not None:
+            problems.append(Problem.from_code(ProblemCode.SITE_LEFT))
+        elif (
             self._held_since_ms is not None
             and self._clock.get_monotonic_ms() - self._held_since_ms > MAX_HELD_MS
         ):
@@ -264,13 +268,19 @@ class LiveSite:
         on_adoption = partial(self._record_adoption, planner)
         self._agent = SiteAgent(core, verifier, on_adoption=on_adoption, may_have_signed=True)
         self._has_agent.set()
+        self._record_members(setup.members)
+
+    def _record_members(self, members: Members) -> None:
+        if self._agent is not None:
+            self._agent.record_members(members)
+        self._forecasts.parameters = self._record.compute_parameters(members.genesis)
         self._save_change()
 
     def _record_adoption(self, planner: SitePlanner, verified: VerifiedRow) -> None:
         held_since_ms = self._held_since_ms or self._clock.get_monotonic_ms()
         self._held_since_ms = held_since_ms if verified.row.is_held else None
         self._saver.call_when_saved(partial(_log_adoption, verified))
-        if write_day := prepare_day_write(self.setup, planner, verified):
+        if not planner.has_left and (write_day := prepare_day_write(self.setup, planner, verified)):
             self._disk.start_operation(write_day)
             self._save_change()  # A failure of that write then ends the agent.
 
@@ -281,6 +291,7 @@ class LiveSite:
     def _advance_time(self) -> int:
         if self._agent is not None:
             self._agent.poll()
+            self._agent.declare_limits()
         time_ms = self._clock.get_time_ms()
         if self._set_points is not None and time_ms not in self._valid_times_ms:
             self._save_change()
