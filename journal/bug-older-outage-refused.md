@@ -7,7 +7,9 @@
 **Cause:** A device had one time for all its reports.
 
 **Fix:** The state, `in_service` and `sessions` each have their own. A key is ignored if a later report has set it, and a
-message is refused only if all its keys are.
+message is refused if that leaves nothing new.
+
+**Failed attempt:** Refusing only if all keys are older confirmed a retry whose temperature had the time of the one in use.
 
 **Cost:** None.
 

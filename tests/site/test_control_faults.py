@@ -184,10 +184,11 @@ def test_retry_from_a_sender_that_is_ahead_neither_confirms_a_spike_nor_undoes_a
         site.set_minute(minute)
         with pytest.raises(InputError, match="jumped"):
             site.measure("thermal_zone", age_minutes=minute - 0.5, temperature_c=85)
+    site.measure("thermal_zone", age_minutes=-0.2, temperature_c=-22, in_service=False)
     site.measure("thermal_zone", age_minutes=-0.5, in_service=True)
     site.set_minute(0.3)
     with pytest.raises(InputError, match="a later measurement"):
-        site.measure("thermal_zone", age_minutes=-0.1, in_service=False)
+        site.measure("thermal_zone", age_minutes=-0.1, temperature_c=-22, in_service=False)
 
 
 def test_local_control_covers_the_next_interval_too():

@@ -147,17 +147,7 @@ class Controller:
         device, location = self._site.devices[index], f"{source}, device {measurement.device!r}"
         state = device_inputs.check_measurement(location, device, measurement, time_ms)
         measured_ms = convert_to_ms(measurement.time)
-        # A recorded time that is further ahead is from before a step of the agent's clock.
-        max_time_ms = time_ms + device_inputs.MAX_MEASUREMENT_LEAD_MS
-        is_state_old, is_service_old, are_sessions_old = (
-            measured_ms < item <= max_time_ms for item in record.report_times_ms
-        )
-        state = None if is_state_old else state
-        is_in_service = None if is_service_old else measurement.in_service
-        sessions = None if are_sessions_old else measurement.sessions
-        if state is None and is_in_service is None and sessions is None:
-            later_time = format_time(max(record.report_times_ms))
-            raise InputError(f"{location}: a later measurement, of {later_time}, is in use")
+        state, is_in_service, sessions = _drop_outdated_values(location, record, measurement, state, time_ms)
         self._exceptions.record_issued(index, self.interval, time_ms)
         if sessions is not None:
             self._replace_sessions(location, index, record, sessions)
@@ -400,6 +390,31 @@ class Controller:
         max_cut_kw = MATERIAL_CUT_FRACTION * getattr(timeline.model.device, "max_kw", np.inf)
         if abs(error) > timeline.model.get_state_tolerance() or abs(total_cut_kw) > max_cut_kw:
             self.record.needs_solve = True
+
+
+def _drop_outdated_values(
+    location: str, record: DeviceRecord, measurement: Measurement, state: float | None, time_ms: int
+) -> tuple[float | None, bool | None, Sessions | None]:
+    """Return the state, `in_service` and `sessions`, with None for each that a later report has set.
+
+    Raise an InputError if that leaves nothing new.
+    """
+    measured_ms, values = (
+        convert_to_ms(measurement.time),
+        (state, measurement.in_service, measurement.sessions),
+    )
+    # A recorded time that is further ahead is from before a step of the agent's clock.
+    max_time_ms = time_ms + device_inputs.MAX_MEASUREMENT_LEAD_MS
+    times_ms = [item if item <= max_time_ms else 0 for item in record.report_times_ms]
+    used_times_ms = [item for item, value in zip(times_ms, values, strict=True) if value is not None]
+    if min(used_times_ms) >= measured_ms < max(used_times_ms):
+        raise InputError(f"{location}: a later measurement, of {format_time(max(used_times_ms))}, is in use")
+    state_ms, service_ms, sessions_ms = times_ms
+    return (
+        state if state_ms <= measured_ms else None,
+        measurement.in_service if service_ms <= measured_ms else None,
+        measurement.sessions if sessions_ms <= measured_ms else None,
+    )
 
 
 def _set_definition(record: DeviceRecord, device: Device) -> None:
