@@ -95,7 +95,7 @@ class VerifyingReader(ABC):
         """Read entries by their index in the block. A validator can omit some, but cannot invent any."""
         return await self._read_own(Query.OWN_ENTRIES, height, validator, answers.verify_own_entries)
 
-    async def read_all_own_entries(self, height: int) -> Verified[dict[int, Entry]]:
+    async def collect_own_entries(self, height: int) -> Verified[dict[int, Entry]]:
         """Like `read_own_entries`, but join the answers of more validators than may be Byzantine."""
         committee = self._verifier.committee
         needed_count = min(committee.size - committee.quorum + 1, len(self._order))

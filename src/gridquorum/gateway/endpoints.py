@@ -7,8 +7,7 @@ from typing import Annotated, Any, Final, Literal, TypeVar
 
 from msgspec import Meta, Struct
 
-from gridquorum.audit.statement.collection import Collector
-from gridquorum.audit.statement.table import create_statement
+from gridquorum.audit.statement.table import read_statement
 from gridquorum.client import Verified
 from gridquorum.config.genesis_file import format_fingerprint
 from gridquorum.gateway import case_views, models, site_views, solve_views, views
@@ -175,9 +174,8 @@ class Endpoints:
         if period in self._statements:
             return self._statements[period]
         with self._admit_read(None):
-            collector = Collector(self._follower.reader, self._follower.members, site, lambda _: None)
-            records = await collector.collect_records(period)
-        statement = create_statement(self._follower.members, site, records, period)
+            reader, members = self._follower.reader, self._follower.members
+            records, statement = await read_statement(reader, members, site, period, lambda _: None)
         total = self._unit.format_micros(statement.total_micros)
         answer = models.StatementAnswer(records.height, total, statement.differing_row_count, statement.rows)
         self._statements = {period: answer}

@@ -90,7 +90,7 @@ class Collector:
     ) -> None:
         self._reader, self._site, self._on_progress = reader, site, on_progress
         self._members, self._card = members, members.sites[site]
-        self._read_entries = reader.read_all_own_entries if is_cross_checked else reader.read_own_entries
+        self._read_entries = reader.collect_own_entries if is_cross_checked else reader.read_own_entries
         feeders: list[str | None] = [card.feeder for card in members.feeders]
         self._feeder = feeders.index(self._card.feeder) if self._card.feeder in feeders else None
         self._service_heights = [
