@@ -40,13 +40,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.validator }} does not answer at the address on its card."
-          remedy: Its owner should run `gridquorum validator status`, and check the firewall and port forwarding.
+          remedy: Its owner should run `gridquorum validator status validator.toml`, and check the firewall and port forwarding.
       - alert: ValidatorUnhealthy
         expr: gridquorum_validator_healthy == 0 and gridquorum_validator_up == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.validator }} is unhealthy; its owner should run `gridquorum validator status`."
+          summary: "{{ $labels.validator }} is unhealthy; its owner should run `gridquorum validator status validator.toml`."
       - alert: ValidatorKeyInUseTwice
         expr: gridquorum_validator_problem{problem="duplicate_key"} == 1
         labels: {severity: critical}

@@ -145,7 +145,7 @@ def test_validators_own_problem_and_a_missing_history_are_shown(site_api):
         change_answer(page, "district", lambda district: district.update(has_history=False))
         load_dashboard(page, site_api)
         assert "validator-02: its disk is almost full" in page.inner_text("#validators article")
-        assert page.inner_text("#validators code") == "validator move-segments"
+        assert page.inner_text("#validators code") == problem["remedy"].split("`")[1]
         assert "still reading earlier blocks" in page.inner_text("#notices")
 
 

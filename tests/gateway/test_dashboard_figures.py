@@ -4,10 +4,8 @@ import shlex
 from decimal import Decimal
 
 import pytest
-import typer
 from playwright.sync_api import expect
 
-from gridquorum.cli.main import app
 from gridquorum.protocol.money import AccountUnit
 from tests.gateway import incidents
 from tests.gateway.support import (
@@ -19,6 +17,7 @@ from tests.gateway.support import (
     seek_minute,
     serve_ledger,
 )
+from tests.health.support import parse_command
 
 
 @pytest.fixture(scope="module")
@@ -108,11 +107,8 @@ def test_each_command_of_a_case_is_complete_and_each_violation_has_evidence(inci
         page.click("#cases article:has-text('shop:') >> text=Evidence >> nth=-1")
         rows = read_table(page, "#cases article:has-text('shop:') tbody")
     assert {words[1] for words in commands} == {"ruling", "dispute", "member", "read"}
-    for _, *words in commands:
-        command = typer.main.get_command(app)
-        while hasattr(command, "commands"):
-            command = command.commands[words.pop(0)]
-        command.make_context("gridquorum", words)
+    for words in commands:
+        parse_command(words)
     flags = incident_api.get_json("v1/flags")["flags"]
     expected = [
         [str(flag["raised_height"]), str(flag["rejected_entries"][0]["entry_index"])]

@@ -7,6 +7,7 @@ from gridquorum.protocol.outcome import SolveEnd, SolveFailure, Trigger
 from gridquorum.protocol.units import HOUR_MS
 from gridquorum.protocol.votes import Committee
 from tests.client.fake_ledger import create_genesis
+from tests.health.support import parse_command
 
 COMMITTEE = Committee.from_genesis(create_genesis(range(1, 32)))
 TIME_MS = 1_800_000_000_000
@@ -46,3 +47,7 @@ def test_every_problem_has_a_cause_and_a_remedy(code):
     problem = Problem.from_code(code)
     assert problem.cause
     assert problem.remedy
+    for text in problem.remedy.split("`")[1::2]:
+        assert not text.startswith(("validator ", "site ", "meter ", "member "))
+        if text.startswith("gridquorum "):
+            parse_command(text.replace("HEIGHT", "1").split())

@@ -50,7 +50,7 @@ _CLOCK_REMEDY: Final = "check the machine's time server with `timedatectl` or `c
 _DESCRIPTIONS: Final = {
     ProblemCode.HALTED: (
         "no block is finalized although one is due",
-        "run `gridquorum validator status` on each validator, "
+        "run `gridquorum validator status validator.toml` on each validator, "
         "and restart or reconnect those that have a problem of their own or do not answer",
     ),
     ProblemCode.SOLVE_FAILED: (
@@ -94,7 +94,7 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.SITE_LEFT: (
         "this site has left the district, so its devices get local set-points",
-        "keep its meter reporting until the final bill that `gridquorum member list` shows",
+        "keep its meter reporting until the final bill that `gridquorum member list site.toml` shows",
     ),
     ProblemCode.SCHEDULE_MISSED: (
         "a schedule that this site may have missed cannot be read",
@@ -118,7 +118,8 @@ _DESCRIPTIONS: Final = {
     ),
     ProblemCode.REJOINING: (
         "its data directory is new, old or damaged, so it must rejoin before it votes",
-        "wait; at the founding, stop it, remove the directory and run `validator init`",
+        "wait; at the founding, stop it, remove the directory and run "
+        "`gridquorum validator init validator.toml`",
     ),
     ProblemCode.ALL_VALIDATORS_NEEDED: (
         "too many validators have lost votes, so the ledger resumes only once all are connected",
@@ -128,7 +129,7 @@ _DESCRIPTIONS: Final = {
         "a quorum of validators has lost votes, so the latest blocks may be on no disk any more",
         "bring back their latest data directories. If there are none, create the file `accept-loss` in the "
         "data directory of each validator that reports this; at the founding, stop each, remove its "
-        "directory and run `validator init`",
+        "directory and run `gridquorum validator init validator.toml`",
     ),
     ProblemCode.NOT_VOTING: ("it votes from the next term on", "wait"),
     ProblemCode.CATCHING_UP: ("it is fetching blocks that it lacks", "wait"),
@@ -136,14 +137,20 @@ _DESCRIPTIONS: Final = {
         "it refuses further clients",
         "raise `LimitNOFILE` or `ulimit -Hn`, and restart it",
     ),
-    ProblemCode.DISK_SPACE: ("its disk is almost full", "enlarge it or run `validator move-segments`"),
+    ProblemCode.DISK_SPACE: (
+        "its disk is almost full",
+        "enlarge it, or run "
+        "`gridquorum validator move-segments validator.toml DIRECTORY --below-height HEIGHT`",
+    ),
     ProblemCode.UPGRADE_NEEDED: (
         "the district has upgraded to a later release",
-        "install it beside this one, and run its `validator upgrade`",
+        "install it beside this one, and run its "
+        "`gridquorum validator upgrade validator.toml --from OLD_VENV`",
     ),
     ProblemCode.EARLIER_RELEASE_NEEDED: (
         "its next blocks need an earlier release",
-        "run that release until the upgrade is approved. Once it is, and for 0.1.0, run `validator upgrade` "
+        "run that release until the upgrade is approved. Once it is, and for 0.1.0, run "
+        "`gridquorum validator upgrade validator.toml --from OLD_VENV` "
         "and restart, or wait for a snapshot from validators that have upgraded",
     ),
     ProblemCode.PEERS_NOT_UPGRADED: (
