@@ -8,6 +8,6 @@
 
 **Fix.** Each site's energy is summed while the gap is in doubt, for a feeder and for the district. A bill states the feeder's weight.
 
-**Cost.** Bills gain a field. A statement does not recompute the share of the district's dismissed gap. If a meter is silent at that dismissal, the balancing account shares it as before.
+**Cost.** Bills gain a field. A statement does not recompute the share of the district's dismissed gap.
 
 **Test.** `tests/market/test_returned_money.py`: `test_dismissed_gap_is_shared_by_the_energy_of_its_time`.

@@ -73,6 +73,7 @@ def test_defaults_cost_nobody_anything_once_all_arrears_are_paid(seed):
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("feederless_sites", [(), (0, 1, 2)])
 def test_dismissed_gap_is_shared_by_the_energy_of_its_time(seed, feederless_sites):
+    """With an odd seed, a meter is silent at the ruling."""
     loads_kw = np.random.default_rng(seed).integers(100, 900, 3)
     district = create_district(loads_kw.tolist(), feederless_sites)
     meter = district.physics.meters[3] if feederless_sites else district.physics.get_check_meter(0)
@@ -82,6 +83,7 @@ def test_dismissed_gap_is_shared_by_the_energy_of_its_time(seed, feederless_site
     district.publish(create_power_w(0, *loads_kw[1:]))
     district.run(1)
     rule_on_cases(district, Verdict.DISMISSED)
+    district.run(seed % 2, lost_meters=(1,))
     district.run(4)
     kind = LineKind.BALANCING if feederless_sites else LineKind.FEEDER_LOSS
     expected_micros = 0.3 * loads_kw * 10 * KWH_MICROS

@@ -88,6 +88,8 @@ class Funds(Record, frozen=True):
     recent_rents_micros: tuple[int, ...] = ()
     # At most one for each feeder, and one for the district.
     provisional_rulings: tuple[ProvisionalRuling, ...] = ()
+    # Whether a case on the district's gap has been dismissed, and that gap is still to be shared.
+    is_district_gap_dismissed: bool = False
 
 
 def create_funds(topology: Topology) -> Funds:
@@ -165,6 +167,7 @@ class Draft:
         self._district_gap, self._rent = funds.district_gap_micros, funds.rent_micros
         self._recent_rents, self._rulings = funds.recent_rents_micros, funds.provisional_rulings
         self._feeder_weights, self._district_weights = funds.feeder_weights_qwh, funds.district_weights_qwh
+        self._is_dismissed = funds.is_district_gap_dismissed
         self.released_weights_qwh = np.zeros(site_count, np.int64)
         self.weights_qwh = compute_weights(self._gross_wh, None) * (self._is_present & self._is_member)
         has_row = self._is_member & (np.arange(site_count) < position.row_count)
@@ -321,12 +324,15 @@ class Draft:
             sum_amounts((-self._unexplained).clip(0)),
         )
         self._district_gap = district_gap if is_district_in_doubt else offset
-        self._district_weights = (self._district_weights + self.weights_qwh) * is_district_in_doubt
+        district_weights_qwh = self._district_weights + self.weights_qwh
+        self._district_weights = district_weights_qwh * is_district_in_doubt
         self._record_corrections((gaps - charges).sum(1), int(district_gaps[ELECTRICITY]))
         # This interval's gaps have the corrections that the late readings bring.
         unpaid = np.append(released + (charges - losses).sum(1), district_gap)
         is_waiting = np.append(is_in_doubt, is_district_in_doubt)
         released -= self._charge_silent_sites(unpaid * ~is_waiting, expected_wh, is_waiting)
+        if self._is_dismissed and not is_district_in_doubt:
+            self._share_district_gap(district_gap - offset, district_weights_qwh)
         weights_qwh = [compute_weights(self._gross_wh, item) * self._is_present for item in LOSS_RATE_MARKETS]
         doubt_weights_qwh = self._feeder_weights + weights_qwh[-1]
         self._feeder_weights = doubt_weights_qwh * np.append(is_in_doubt, False)[self._feeders]
@@ -353,7 +359,7 @@ class Draft:
                 if is_first and self._has_estimate(flag.feeder):
                     self._rulings += (ProvisionalRuling(flag.feeder, payer, gap),)
             elif has_gap_account(flag) and flag.feeder is None:
-                self._share_district_gap(cases)
+                self._is_dismissed = True
             if site is not None:
                 limit = self._topology.required_deposits_micros[site]
                 penalty = min(max(ruling.penalty_micros, limit // MIN_PENALTIES_PER_DEPOSIT), limit)
@@ -427,6 +433,7 @@ class Draft:
             default_fund_micros=old.default_fund_micros + sum_amounts(self.sum_lines(LineKind.DEFAULT)),
             recent_rents_micros=self._recent_rents,
             provisional_rulings=self._rulings,
+            is_district_gap_dismissed=self._is_dismissed,
         )
 
     def list_lines(self) -> list[tuple[Line, ...]]:
@@ -449,13 +456,12 @@ class Draft:
         if liable_site is None:
             self._district_gap += min(max(-self._district_gap, min(amount, 0)), max(amount, 0))
 
-    def _share_district_gap(self, cases: Cases) -> None:
-        """Charge a dismissed gap by the energy of its time, unless readings or a case may still change it."""
-        is_open = any(flag.feeder is None and has_gap_account(flag) for flag in list_flags(cases))
-        if not (is_open or self._has_estimate(None)):
-            shares = split_amount(self._district_gap, self._district_weights)
-            self.add_line(LineKind.BALANCING, ELECTRICITY, shares)
-            self._district_gap -= sum_amounts(shares)
+    def _share_district_gap(self, amount: int, weights_qwh: Int64Array) -> None:
+        """Charge a dismissed gap by the energy of its time, as far as silent sites have not paid it."""
+        has_no_feeder = self._feeders == len(self._unexplained)
+        amount -= sum_amounts(self.sum_lines(LineKind.SILENT_PREMIUM) * has_no_feeder)
+        self.add_line(LineKind.BALANCING, ELECTRICITY, split_amount(amount, weights_qwh))
+        self._is_dismissed = False
 
     def _record_corrections(self, feeder_gaps: Int64Array, district_gap: int) -> None:
         """The gaps are this interval's. A late reading may have moved earlier energy into its deviation."""
