@@ -2,9 +2,11 @@
 
 import contextlib
 import datetime
+import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.errors import InputError
@@ -13,7 +15,7 @@ from gridquorum.site.control.records import Commitment
 from gridquorum.site.problem import Remainder
 from tests.site.builders import answer_prices, create_planner
 from tests.site.random_sites import START_INTERVAL as START
-from tests.site.test_control import Site
+from tests.site.test_control import GENERATOR, Site
 from tests.site.test_control_faults import set_override
 from tests.site.test_member_devices import create_session
 
@@ -139,3 +141,29 @@ def test_devices_that_follow_their_set_points_keep_their_limits(seed):
         if minute % 15 == 14:
             modelled = site.controller.planner.project_states(site.controller.interval)
             assert modelled == pytest.approx(list(states.values()), abs=0.05)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(("minutes", "end_minute"), [(5, None), (10, None), (35, None), (60, 12), (60, 40)])
+def test_generator_ramps_up_from_the_output_of_its_override(minutes, end_minute, is_restarted):
+    site, outputs_kw = Site(GENERATOR, prices=0.3), []
+    for minute in range(150):
+        site.set_minute(minute)
+        if minute in (5, end_minute):
+            set_override(site, "generator", {"power_kw": 20} if minute == 5 else None, minutes)
+        if is_restarted and minute % 7 == 0:
+            site.restart()
+        outputs_kw.append(site.list_set_points("generator")[0])
+    steps_kw = [kw for kw, _ in itertools.groupby(outputs_kw)]
+    assert steps_kw == pytest.approx([300, 20, 70, 120, 170, 220, 270, 300], abs=0.01)
+
+
+def test_override_follows_a_lowered_rating():
+    site = Site(BATTERY)
+    set_override(site, "storage", {"charge_kw": 150, "discharge_kw": 50}, 5)
+    site._devices = (replace(BATTERY, max_kw=100),)
+    site.restart()
+    assert site.compute_set_points().devices["storage"][0].controls_kw == {
+        "charge_kw": 75,
+        "discharge_kw": 25,
+    }

@@ -418,7 +418,9 @@ def _drop_outdated_values(
 
 
 def _set_definition(record: DeviceRecord, device: Device) -> None:
-    """An enforced hard limit follows an edit of the zone's limits or rating."""
+    """An override and an enforced hard limit follow an edit of the device's limits or rating."""
+    if record.override is not None:
+        record.override = device_inputs.limit_override(device, record.override)
     if isinstance(device, ThermalZone) and record.definition != device and record.protection is not None:
         power_kw = device_inputs.compute_protection_kw(device, require_state(record.state), is_active=True)
         protection, record.protection = record.protection, None

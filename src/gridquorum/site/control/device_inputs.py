@@ -77,13 +77,25 @@ def check_override(location: str, device: Device, override: Override, time_ms: i
     names = create_model(device, start_interval=0).control_names
     if not override.controls_kw or not override.controls_kw.keys() <= set(names):
         raise InputError(f"{location}: the keys of `controls_kw` must be among {', '.join(names)}")
-    max_kw = device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", float("inf"))
-    if (total_kw := sum(override.controls_kw.values())) > max_kw:
+    if (total_kw := sum(override.controls_kw.values())) > (max_kw := _get_rating_kw(device)):
         raise InputError(f"{location}: {total_kw:g} kW exceeds the device's {max_kw:g} kW")
     if override.until is None or convert_to_ms(override.until) <= time_ms:
         raise InputError(f"{location}: `until` must be a time in the future")
     controls_kw = {name: override.controls_kw.get(name, 0.0) for name in names}
     return TimedControls(controls_kw, convert_to_ms(override.until), time_ms)
+
+
+def limit_override(device: Device, override: TimedControls) -> TimedControls:
+    """Scale it down to the device's rating, which an edit may have lowered."""
+    total_kw, max_kw = sum(override.controls_kw.values()), _get_rating_kw(device)
+    if total_kw <= max_kw:
+        return override
+    controls_kw = {name: kw * max_kw / total_kw for name, kw in override.controls_kw.items()}
+    return TimedControls(controls_kw, override.expiry_ms, override.start_ms)
+
+
+def _get_rating_kw(device: Device) -> float:
+    return device.peak_kw if isinstance(device, Pv) else getattr(device, "max_kw", float("inf"))
 
 
 def compute_protection_kw(zone: ThermalZone, temperature_c: float, is_active: bool) -> float | None:

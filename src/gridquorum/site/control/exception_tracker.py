@@ -96,6 +96,8 @@ class ExceptionTracker:
         if segment.state is not None:
             interval, elapsed_ms = divmod(time_ms, INTERVAL_MS)
             self._planner.timelines[index].record_state(interval, segment.state, elapsed_ms / INTERVAL_MS)
+        elif segment.output_kw is not None:
+            self._planner.timelines[index].record_state(time_ms // INTERVAL_MS, segment.output_kw)
 
     def apply_exceptions(
         self, index: int, device: DeviceInput, interval: int, fraction: float

@@ -12,7 +12,7 @@ from gridquorum.site.control.messages import Source
 from gridquorum.site.control.records import DeviceRecord, TimedControls
 from gridquorum.site.devices.model import State, require_state
 from gridquorum.site.forecast import Forecast
-from gridquorum.site.specification import Device, Storage, ThermalZone
+from gridquorum.site.specification import Chp, Device, Generator, Storage, ThermalZone
 from gridquorum.site.timeline import DeviceTimeline
 
 
@@ -28,6 +28,8 @@ class Segment(NamedTuple):
     state: State
     # Whether the zone is still past its hard limit, even if an override or an outage outranks that.
     is_protected: bool
+    # The output from which a generator's ramp goes on, if an override has come before.
+    output_kw: float | None
 
 
 def has_exceptions(record: DeviceRecord, first_interval: int) -> bool:
@@ -47,6 +49,7 @@ def project_segments(
     start_ms = min(round((intervals.start + elapsed_fraction) * INTERVAL_MS), time_ms)
     exceptions = [item for item in (override, protection) if item is not None]
     boundaries_ms = {ms for item in exceptions for ms in (min(item.start_ms, time_ms), item.expiry_ms)}
+    output_kw: float | None = None
     for interval in intervals:
         interval_end_ms = (interval + 1) * INTERVAL_MS
         for end_ms in [
@@ -70,7 +73,13 @@ def project_segments(
             if state is not None and (source is not Source.OVERRIDE or isinstance(model.device, Storage)):
                 fraction = (limited_end_ms - start_ms) / INTERVAL_MS
                 controls_kw = model.limit_controls(forecast, interval, state, controls_kw, fraction)
-            yield Segment(start_ms, end_ms, source, controls_kw, state, protection is not None)
+            if source is Source.OVERRIDE and isinstance(model.device, Generator | Chp):
+                output_kw = controls_kw[0]
+            elif output_kw is not None:
+                controls_kw = model.limit_controls(forecast, interval, output_kw, controls_kw, 1.0)
+            yield Segment(start_ms, end_ms, source, controls_kw, state, protection is not None, output_kw)
+            if output_kw is not None and end_ms == interval_end_ms:
+                output_kw = controls_kw[0]
             if state is not None:
                 advance = model.advance_part if end_ms == interval_end_ms else model.advance_within
                 state = advance(forecast, interval, state, controls_kw, (end_ms - start_ms) / INTERVAL_MS)
