@@ -70,7 +70,7 @@ def replay_honestly(topology, intervals):
         history.append(checks)
         finding_count += len(findings)
         for monitor in (checks.feeders, checks.district):
-            peak = max(peak, (monitor.excess_wh / monitor.alarm_wh.clip(1)).max())
+            peak = max(peak, (monitor.excess_wh * (monitor.alarm_wh > 0) / monitor.alarm_wh.clip(1)).max())
     return history, finding_count, peak
 
 

@@ -220,3 +220,28 @@ def test_one_timeout_settles_all_intervals_of_a_halt():
     assert len(district.bills) == 8
     district.commit(time_ms=district.start_ms + 9 * INTERVAL_MS)
     assert len(district.bills) == 8
+
+
+def test_site_pays_for_the_energy_between_two_meters_within_one_interval():
+    district = ExactDistrict(0, deviating_sites=())
+    district.true_wh[[0, GRID, CHECK_METER], 2] += 90_000
+    district.run_interval()
+    district.run_interval()
+    entries = district.exchange_meter(0)
+    assert district.commit(entries) == []
+    district.queues[0].clear()
+    district.run_interval(offsets_ms=(14 * MINUTE_MS,))
+    district.run_interval()
+    assert district.sum_lines(0, LineKind.SILENT_PREMIUM) > 9 * district.sum_lines(1, LineKind.FEEDER_LOSS)
+
+
+@pytest.mark.xfail(strict=True, reason="a service record revokes the old key for readings of any time")
+def test_backlog_of_an_exchanged_meter_is_billed():
+    district = ExactDistrict(0)
+    for _ in range(4):
+        district.run_interval({0: 0})
+    backlog, district.queues[0] = district.queues[0], []
+    district.commit(district.exchange_meter(0))
+    district.commit(backlog)
+    district.run_interval()
+    assert district.sum_billed_wh(0) == district.true_wh[0, :5].sum()

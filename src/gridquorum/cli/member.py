@@ -30,7 +30,7 @@ _APPROVAL_CAUSES: Final = {
 _SERVICE_CAUSES: Final = {
     "WRONG_KEY": "--key is not an owner's of the meter or of a validator, or the card's key was used before",
     "REPLAY": "another record for this meter has just taken effect",
-    "OUT_OF_BOUNDS": "the rating exceeds the approved one, or --time is in the future",
+    "OUT_OF_BOUNDS": "only a quorum can exceed the approved rating, or --time is in the future",
     "INVALID_CHANGE": "another meter has the card's serial, so only the validators' owners can install it",
 }
 

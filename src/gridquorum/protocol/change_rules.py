@@ -95,7 +95,16 @@ def _find_join_error(members: Members, card: SiteCard, replaces_grid: bool) -> s
 
 
 def _find_site_card_error(members: Members, card: SiteCard) -> str | None:
-    return find_amount_error([card], members.parameters.billing) if is_card_signed(card) else _UNSIGNED_CARD
+    if not is_card_signed(card):
+        return _UNSIGNED_CARD
+    for meter in (feeder.check_meter for feeder in members.feeders if feeder.feeder == card.feeder):
+        for bounds, rating_w in zip(card.bounds, meter.rating_w, strict=True):
+            if (limit_w := max(bounds.max_draw_w, bounds.max_supply_w)) > rating_w:
+                return (
+                    f"check meter {meter.serial!r} is rated {rating_w / 1000:g} kW, below the limit of "
+                    f"{limit_w / 1000:g} kW; a quorum can install a larger one with `member exchange-meter`"
+                )
+    return find_amount_error([card], members.parameters.billing)
 
 
 def _find_exit_error(members: Members, site: int) -> str | None:

@@ -220,8 +220,9 @@ class Members:
 
     def _exchange_meter(self, exchange: MeterExchange) -> None:
         index = self.get_meter_index(exchange.meter)
-        # The approved rating stays, since it limits that of every successor.
-        card = replace(exchange.card, rating_w=self.list_meters()[index].rating_w)
+        # The approved rating limits that of every successor, and only a quorum's record can exceed it.
+        ratings_w = tuple(map(max, exchange.card.rating_w, self.list_meters()[index].rating_w))
+        card = replace(exchange.card, rating_w=ratings_w)
         self.service_counts[exchange.meter] = exchange.service_count
         if card.key not in self.used_keys:
             self.used_keys.add(card.key)

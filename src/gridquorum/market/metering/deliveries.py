@@ -102,7 +102,9 @@ def settle_usage(
         return np.isin(np.arange(count), spans[is_selected, METER])
 
     is_complete = ~is_present | has_span(is_at_end & (offsets_ms <= BOUNDARY_TOLERANCE_MS))
-    is_awaited = ~is_complete & ~has_span(is_at_end & (lead_ms + lag_ms <= MAX_OVERHANG_MS))
+    is_awaited = (uncovered_ms > 0) | ~is_complete & ~has_span(
+        is_at_end & (lead_ms + lag_ms <= MAX_OVERHANG_MS)
+    )
     awaited = estimates[estimate_rules.find_awaited_rows(estimates)]
     is_awaited[awaited[:, METER]] = True
     is_interpolated = has_span(overhangs_ms > MAX_OVERHANG_MS)

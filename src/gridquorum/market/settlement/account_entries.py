@@ -192,10 +192,10 @@ def _apply_service(
     ratings_w = zip(service.card.rating_w, topology.meter_cards[index].rating_w, strict=True)
     if key != meter.card.key and (key in accounts.metering.meter_by_key or key in topology.members.used_keys):
         return Reason.WRONG_KEY
+    is_larger = any(new_w > approved_w for new_w, approved_w in ratings_w)
     if (
-        any(new_w > founding_w for new_w, founding_w in ratings_w)
-        or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS
-    ):
+        is_larger and signer not in topology.validator_owner_keys
+    ) or service.time_ms > time_ms + MAX_CLOCK_SKEW_MS:
         return Reason.OUT_OF_BOUNDS
     serial = service.card.serial
     if serial != meter.card.serial:
@@ -206,7 +206,7 @@ def _apply_service(
             return Reason.INVALID_CHANGE
     approvals = case_rules.add_approval(accounts.services.get(number, {}), signer, service)
     supporters = case_rules.list_supporters(approvals, signer)
-    is_agreed = owners <= supporters and meter.service_count < MAX_OWNER_SERVICE_COUNT
+    is_agreed = owners <= supporters and not is_larger and meter.service_count < MAX_OWNER_SERVICE_COUNT
     if not (is_agreed or case_rules.is_quorum(topology, supporters)):
         return replace(accounts, services={**accounts.services, number: approvals})
     return replace(

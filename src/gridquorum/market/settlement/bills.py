@@ -294,10 +294,14 @@ class Draft:
         values = compute_values(self._metered_w, self._terms.prices) + corrections
         gaps = self._compute_gaps(values)
         # Energy that the sites' meters invent may be refunded later, but like a missed row without a premium.
-        premiums = compute_values(-self._compute_gaps(self._metered_w), self._feeder_premiums).clip(0)
-        gaps += premiums * is_in_doubt[:, None]
+        gaps_w = self._compute_gaps(self._metered_w)
         is_uncovered = (deliveries.uncovered_ms[: topology.site_count] > 0) & self._is_member
-        shares = premiums.sum(1) * is_in_doubt // self._sum_by_feeder(is_uncovered.astype(np.int64)).clip(1)
+        uncovered_counts = self._sum_by_feeder(is_uncovered.astype(np.int64))
+        # Energy beyond an estimate is not invented, and neighbours may have to share it.
+        gaps_w = np.where(uncovered_counts[:, None], gaps_w.clip(max=0), gaps_w)
+        premiums = compute_values(-gaps_w, self._feeder_premiums).clip(0)
+        gaps += premiums * is_in_doubt[:, None]
+        shares = premiums.sum(1) * is_in_doubt // uncovered_counts.clip(1)
         self._estimate_premiums[1, : topology.site_count] = np.append(shares, 0)[self._feeders] * is_uncovered
         has_estimate = self._sum_by_feeder(self.is_unverified.astype(np.int64)) > 0
         has_invented_energy = is_in_doubt & premiums.any(1) & ~has_estimate
