@@ -30,7 +30,9 @@ class SignedEntries:
                 elif tag == wire.RESTRICTION_TAG and district.is_entry_signed_by(
                     entry, district.feeder_keys[site]
                 ):
-                    self._restrictions.setdefault((site, fields[1]), []).append((height, *fields[2:]))
+                    _, market, first_interval, pairs_w, repeat_count = fields
+                    restriction = (height, first_interval, pairs_w + pairs_w[-1:] * repeat_count)
+                    self._restrictions.setdefault((site, market), []).append(restriction)
                 elif tag == wire.READING_TAG:
                     self._readings.setdefault(entry[:32], []).append((height, fields[0], np.array(fields[1])))
                     if fields[0] % wire.INTERVAL_MS == 0:
