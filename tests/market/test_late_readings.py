@@ -8,8 +8,10 @@ from gridquorum.market.metering import estimates
 from gridquorum.market.settlement.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import MeterService
+from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.payments import Tariff
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, VECTOR_SHAPE
 from gridquorum.simulation.physics.meters import SimulatedMeter
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
@@ -35,6 +37,10 @@ class ExactDistrict(MeteredDistrict):
         generator, self.resolution_wh = np.random.default_rng(seed), resolution_wh
         power_w = np.zeros((SITE_COUNT + 1, 2, HORIZON), np.int64)
         power_w[:-1, 0] = 4 * generator.integers(0, scale_w // 4, (SITE_COUNT, HORIZON))
+        # Every price is at least the tariff, so the connection's rent is positive.
+        prices, limits_w = np.full(VECTOR_SHAPE, 50_000), np.full(VECTOR_SHAPE, 2 * scale_w)
+        tariff = Tariff(GRID, 1, 0, encode_vector32(prices), encode_power_vector(limits_w))
+        assert self.commit([self.sign(tariff, self.keys.sites[GRID].bidding)]) == []
         self.publish(power_w, generator.choice([0.05, 0.1, 0.2, 0.3, 0.9], HORIZON))
         # By meter and interval.
         self.true_wh = power_w[:-1, 0] // 4
@@ -112,6 +118,8 @@ def test_totals_do_not_depend_on_when_readings_arrive(seed):
     assert (
         list(map(late.sum_billed_wh, range(SITE_COUNT))) == late.true_wh[:GRID, : late.index].sum(1).tolist()
     )
+    assert late.sum_lines(GRID) == timely.sum_lines(GRID)
+    assert timely.sum_lines(GRID, LineKind.RENT) > 0
     late.check_no_gap()
     assert len(late.accounts.metering.usage.estimates) == 0
 

@@ -66,7 +66,13 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
         import_prices = signed.list_import_prices(document.interval, document.height)
         for error in _list_price_errors(district, position, document.summary, import_prices):
             verdict.fail("billed", f"interval {document.interval} has {error}")
-        lines = [line for bill in document.bills for line in bill.lines if line[1] == 0]
+        # A late reading of the grid connection may take back rent of an earlier interval.
+        lines = [
+            line
+            for bill in document.bills
+            for line in bill.lines
+            if line[1] == 0 and not (line[0] == RENT and bill.correction_wh[0])
+        ]
         if (
             sum(amount for kind, _, amount in lines if kind == MISSED_ROW or (kind == RENT and amount < 0))
             < 0

@@ -35,7 +35,9 @@ ADDER, DISTRICT_PRICE, SILENT_PREMIUM, GAP_PREMIUM = range(IS_INTERPOLATED + 1, 
 ESTIMATED_WH, DUE_WH, DEVIATION_QWH, ROW_W, PRICES, PREMIUMS = (
     slice(start, start + MARKET_COUNT) for start in range(GAP_PREMIUM + 1, GAP_PREMIUM + 13, MARKET_COUNT)
 )
-ESTIMATE_COLUMN_COUNT: Final = GAP_PREMIUM + 1 + 6 * MARKET_COUNT
+# Of a grid connection: its rent less that of its billed energy, and then the fields of its `GridTerms`.
+RENT: Final = slice(PREMIUMS.stop, PREMIUMS.stop + 5)
+ESTIMATE_COLUMN_COUNT: Final = RENT.stop
 
 # Keeps the product of an energy and a price within int64. The rest of a correction follows in later bills.
 MAX_CORRECTION_WH: Final = 1 << 30
@@ -184,6 +186,7 @@ def _merge_oldest(estimates: Int64Array) -> Int64Array:
     rows = rows[is_adjacent & is_mergeable[rows] & is_mergeable[rows - 1]]
     earlier, later = estimates[rows - 1], estimates[rows]
     merged = earlier + later
+    merged[:, RENT] = 0
     merged[:, :END_MS], merged[:, END_MS] = earlier[:, :END_MS], later[:, END_MS]
     for columns in (slice(ADDER, DISTRICT_PRICE + 1), PRICES, PREMIUMS):
         changes = later[:, columns] - earlier[:, columns]

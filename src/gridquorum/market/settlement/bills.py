@@ -30,7 +30,9 @@ from gridquorum.market.settlement.amounts import (
 from gridquorum.market.settlement.deviations import (
     Terms,
     compute_corrected_costs,
+    compute_corrected_rents,
     compute_deviation_costs,
+    record_rents,
     record_terms,
 )
 from gridquorum.market.settlement.positions import Position
@@ -179,6 +181,7 @@ class Draft:
         self._lines = compute_energy_lines(position, self._terms, deliveries)
         # By meter: the columns SILENT_PREMIUM and GAP_PREMIUM of this interval's estimates.
         self._estimate_premiums = np.zeros((2, len(meter_prices[0])), np.int64)
+        self._corrected_rents = compute_corrected_rents(deliveries.corrections, site_count)
         self._interval = interval
         premiums = compute_premiums(meter_prices[0], reference_prices, adder)
         self.premiums, self._feeder_premiums = premiums[:site_count], premiums[site_count:]
@@ -208,8 +211,8 @@ class Draft:
         # rent, or a false tariff could draw on the members.
         deficits, missed = (-rents).clip(0), sum_amounts(self._lines[LineKind.MISSED_ROW, ELECTRICITY])
         refunds = scale_amounts(deficits, missed, sum_amounts(deficits))
-        self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0) - refunds)
-        self._rent += sum_amounts(rents.clip(0))
+        self.add_line(LineKind.RENT, ELECTRICITY, rents.clip(0) - refunds + self._corrected_rents)
+        self._rent += sum_amounts(rents.clip(0) + self._corrected_rents)
 
     def collect_feeder_rent(self) -> None:
         """Move to the rent account what the sites pay beyond the district's prices.
@@ -247,9 +250,8 @@ class Draft:
         returns by the next day's energy, so a site that the price has curtailed counts with its `mean_qwh`.
         """
         metered_w = self._metered_w[: len(prices)]
-        rents = self._lines[LineKind.RENT, ELECTRICITY] - self._compute_rents(
-            district_prices[ELECTRICITY], metered_w
-        )
+        rents = self._lines[LineKind.RENT, ELECTRICITY] - self._corrected_rents
+        rents -= self._compute_rents(district_prices[ELECTRICITY], metered_w)
         surplus = (
             premium_micros
             + self._feeder_surplus
@@ -502,6 +504,7 @@ class Draft:
     def record_estimates(self, usage: Usage) -> Usage:
         """Keep with this interval's estimates what their corrections will need."""
         price = self._position.prices_micros_per_kwh[ELECTRICITY]
+        usage = record_rents(usage, self._interval, self._position)
         return record_terms(
             usage, self._interval, self._deliveries, self._terms, price, *self._estimate_premiums
         )

@@ -3,13 +3,15 @@
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from gridquorum.market.metering import estimates
 from gridquorum.market.metering.deliveries import Deliveries
 from gridquorum.market.metering.usage import METER, Usage
 from gridquorum.market.settlement.amounts import compute_values
-from gridquorum.protocol.units import QWH_PER_WH, Int64Array
+from gridquorum.market.settlement.positions import Position
+from gridquorum.market.settlement.rent import GridTerms, compute_rent_micros
+from gridquorum.protocol.units import ELECTRICITY, QWH_PER_WH, Int64Array
 
 
 class Terms(NamedTuple):
@@ -49,6 +51,37 @@ def compute_corrected_costs(corrections: estimates.Corrections) -> DeviationCost
     billed_qwh = rows[:, estimates.DEVIATION_QWH]
     corrected = compute_deviation_costs(billed_qwh + QWH_PER_WH * corrections.energy_wh, terms)
     return DeviationCosts(*np.subtract(corrected, compute_deviation_costs(billed_qwh, terms)))
+
+
+def compute_corrected_rents(corrections: estimates.Corrections, site_count: int) -> Int64Array:
+    """Return by site how late readings change the congestion rent that a grid connection has paid."""
+    changes_micros, has_rent = np.zeros(site_count, np.int64), corrections.estimates[:, estimates.RENT].any(1)
+    for row, energy_wh in zip(corrections.estimates[has_rent], corrections.energy_wh[has_rent], strict=True):
+        other_micros, *terms = row[estimates.RENT].tolist()
+        billed_w = int((row[estimates.ROW_W] + row[estimates.DEVIATION_QWH])[ELECTRICITY])
+        old, new = (
+            max(
+                other_micros
+                + compute_rent_micros(GridTerms(*terms), int(row[estimates.DISTRICT_PRICE]), power_w),
+                0,
+            )
+            for power_w in (billed_w, billed_w + QWH_PER_WH * int(energy_wh[ELECTRICITY]))
+        )
+        changes_micros[row[METER]] += new - old
+    return changes_micros
+
+
+def record_rents(usage: Usage, interval: int, position: Position) -> Usage:
+    """Keep the grid connections' rents of `interval` with its estimates."""
+    table, price = usage.estimates.copy(), position.prices_micros_per_kwh[ELECTRICITY]
+    is_newest = estimates.find_newest_rows(table, interval)
+    for site, rent in position.rents.items():
+        row_micros = compute_rent_micros(rent.terms, price, int(position.power_w[site, ELECTRICITY]))
+        table[is_newest & (table[:, METER] == site), estimates.RENT] = (
+            rent.amount_micros - row_micros,
+            *astuple(rent.terms),
+        )
+    return replace(usage, estimates=table)
 
 
 def record_terms(
