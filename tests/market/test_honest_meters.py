@@ -132,3 +132,11 @@ def test_rollback_is_flagged(seed):
         sample[1] -= rollback_wh * (1 + 50 * (seed % 2))
     district.submit(samples)
     assert district.list_rules() == ["meter_rollback"]
+
+
+@pytest.mark.xfail(strict=True, reason="only the last believed reading can be taken back")
+def test_high_value_in_several_believed_readings_has_no_lasting_effect():
+    samples = [
+        (MINUTE_MS * index, 5_000_001 + 500 * index + 2_000 * (5 <= index < 10), 0) for index in range(30)
+    ]
+    check_honest(SingleMeter(), samples, 500 * 29)

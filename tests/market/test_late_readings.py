@@ -253,3 +253,11 @@ def test_backlog_of_an_exchanged_meter_is_billed():
     district.commit(backlog)
     district.run_interval()
     assert district.sum_billed_wh(0) == district.true_wh[0, :5].sum()
+
+
+@pytest.mark.xfail(strict=True, reason="shares go by the energy that was known when they were billed")
+def test_shares_do_not_depend_on_when_readings_arrive():
+    timely, late = ExactDistrict(0), run_with_backlogs(0)
+    for _ in range(INTERVAL_COUNT + 1):
+        timely.run_interval()
+    assert late.list_totals(LineKind.RENT) == pytest.approx(timely.list_totals(LineKind.RENT), rel=0.001)
