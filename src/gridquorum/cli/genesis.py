@@ -39,7 +39,7 @@ def run_create(
 def run_show(path: Annotated[Path, typer.Argument(metavar="GENESIS")]) -> None:
     """Check every card in a genesis, and list its members, parameters and fingerprint."""
     from gridquorum.cli.member_text import describe_members
-    from gridquorum.config.assembly import check_genesis
+    from gridquorum.config.assembly import check_founding_terms, check_genesis
     from gridquorum.config.genesis_file import read_genesis_file
     from gridquorum.config.parameter_table import format_parameters
     from gridquorum.protocol.members import Members
@@ -51,6 +51,8 @@ def run_show(path: Annotated[Path, typer.Argument(metavar="GENESIS")]) -> None:
     parameters = format_parameters(dict(flatten_table(genesis.parameters)))
     typer.echo(f"\n{parameters}\nViews per term: {genesis.term_length}")
     _print_summary(genesis)
+    # Last, because the members of a district that already runs still need the fingerprint.
+    check_founding_terms(path, genesis)
 
 
 def _print_summary(genesis: "Genesis") -> None:

@@ -16,6 +16,7 @@ from gridquorum.config.cards import (
 )
 from gridquorum.config.charter import Charter
 from gridquorum.config.genesis_file import format_fingerprint
+from gridquorum.config.parameter_table import check_parameter_ranges
 from gridquorum.config.validation import suggest_name
 from gridquorum.protocol.amount_limits import find_amount_error
 from gridquorum.protocol.errors import InputError
@@ -53,7 +54,7 @@ def read_cards(paths: Iterable[Path]) -> list[LocatedCard]:
 def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> Genesis:
     """Each card must have passed `check_card`."""
     _check_membership(located_cards)
-    _check_feeder_ratings(located_cards)
+    _check_card_limits(located_cards)
     cards = sorted((card for _, card in located_cards), key=get_card_name)
     feeder_ids = {card.feeder for card in cards if isinstance(card, FeederCard)}
     for name in charter.feeder_ids:
@@ -75,13 +76,23 @@ def assemble_genesis(charter: Charter, located_cards: Sequence[LocatedCard]) -> 
 
 def check_genesis(path: Path, genesis: Genesis) -> None:
     """Repeat the checks of the assembly on a genesis that somebody else assembled."""
-    cards: list[Card] = [*genesis.validators, *genesis.sites, *genesis.feeders]
-    located_cards = [
-        LocatedCard(f"{path}, {get_card_role(card)} {get_card_name(card)!r}", card) for card in cards
-    ]
+    located_cards = _locate_cards(path, genesis)
     for location, card in located_cards:
         check_card(location, card)
     _check_membership(located_cards)
+
+
+def check_founding_terms(path: Path, genesis: Genesis) -> None:
+    """Refuse the limits and parameters that the assembly refuses. A district that has them can still run."""
+    _check_card_limits(_locate_cards(path, genesis))
+    check_parameter_ranges(str(path), genesis.parameters)
+    if error := find_amount_error(genesis.sites, genesis.parameters.billing):
+        raise InputError(f"{path}: {error}")
+
+
+def _locate_cards(path: Path, genesis: Genesis) -> list[LocatedCard]:
+    cards: list[Card] = [*genesis.validators, *genesis.sites, *genesis.feeders]
+    return [LocatedCard(f"{path}, {get_card_role(card)} {get_card_name(card)!r}", card) for card in cards]
 
 
 def _check_membership(located_cards: Sequence[LocatedCard]) -> None:
@@ -112,15 +123,19 @@ def _check_membership(located_cards: Sequence[LocatedCard]) -> None:
         raise InputError("there is no site card")
 
 
-def _check_feeder_ratings(located_cards: Sequence[LocatedCard]) -> None:
-    """The sites' limits may add up to more than the rating, since their peaks need not coincide."""
+def _check_card_limits(located_cards: Sequence[LocatedCard]) -> None:
+    """The sites' limits may add up to more than a check meter's rating: their peaks need not coincide."""
     check_meters = {
         card.feeder: (location, card.check_meter)
         for location, card in located_cards
         if isinstance(card, FeederCard)
     }
-    for _, card in located_cards:
-        if isinstance(card, SiteCard) and card.feeder is not None:
+    for location, card in located_cards:
+        if not isinstance(card, SiteCard):
+            continue
+        if not any(bounds.max_draw_w or bounds.max_supply_w for bounds in card.bounds):
+            raise InputError(f"{location}: all connection limits are 0, so the site could never trade")
+        if card.feeder is not None:
             check_meter_rating(*check_meters[card.feeder], card)
 
 

@@ -117,6 +117,15 @@ def convert_table(source: str, table: msgspec.Struct) -> ParameterValues:
     return values
 
 
+def check_parameter_ranges(source: str, parameters: MarketParameters) -> None:
+    """Apply the ranges of a `[parameters]` table to values that were not read from one."""
+    for name in _RANGE_BY_PARAMETER:
+        try:
+            msgspec.convert(value := getattr(parameters, name), _get_key_type(name))
+        except msgspec.ValidationError as error:
+            raise InputError(f"{source}, `{name}` = {value}: {error}") from error
+
+
 def _parse_fixed_point(location: str, number: float, scale: FixedPoint) -> int:
     """Release 0.1.0 printed and read the ledger's integers. Those beyond the documented range still count."""
     if scale.minimum <= number <= scale.maximum:
