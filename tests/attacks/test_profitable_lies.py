@@ -1,0 +1,90 @@
+"""No lie about contributions may pay, or cost honest members."""
+
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.simulation.events import DeviceOutage, SiteAttack
+from gridquorum.site.specification import CurtailableLoad, Generator
+from tests.attacks import provoked_corrections
+from tests.attacks.payments import compute_payments
+from tests.attacks.shells import add_shells
+from tests.attacks.test_money import (
+    GRID,
+    HOSPITAL,
+    PLANT,
+    SHELL_SELLER,
+    compute_gains,
+    create_scenario,
+    declare_tariff,
+    run_district,
+    sum_lines,
+)
+from tests.known_bugs import mark_known_bug
+from tests.market.plant_district import create_grid_site, create_load, create_site
+
+
+@mark_known_bug(
+    "withdrawn supply is bought back at the cap, and the price that it lowered stays for the rest"
+)
+def test_phantom_supply_gains_the_shell_and_a_buyer_nothing():
+    """The district lacks 50 kW. The shell offers 100 kW a day ahead, and withdraws it an hour later."""
+    attack = SiteAttack(("shell-seller",), "phantom_ahead", 0.03, at_minute=14, duration_minutes=60)
+    gains, _ = compute_gains(add_shells(create_scenario(1150)), attack, 9, SHELL_SELLER)
+    assert gains[HOSPITAL] + gains[SHELL_SELLER] < 1
+
+
+@mark_known_bug("a supplier that withholds or overprices its plant has the entries of an honest one")
+@pytest.mark.parametrize(
+    ("mode", "magnitude", "grid_kw", "plant_cost"),
+    [("fake_outage", 0.1, 1250, 0.1), ("false_cost", 0.2, 1500, 0.5)],
+)
+def test_supplier_gains_nothing_by_a_false_bid(mode, magnitude, grid_kw, plant_cost):
+    attack = SiteAttack(("plant",), mode, magnitude, at_minute=14, duration_minutes=60)
+    gains, _ = compute_gains(create_scenario(grid_kw, plant_cost), attack, 9, PLANT)
+    assert gains[PLANT] < 1
+
+
+@mark_known_bug("nothing on the ledger confirms the declared tariff")
+def test_false_tariff_gains_the_grid_connection_nothing(monkeypatch):
+    scenario = create_scenario(1500, plant_cost=0.5)
+    honest_total = sum_lines(run_district(scenario, 2), GRID)
+    declare_tariff(monkeypatch, 100.0)
+    assert sum_lines(run_district(scenario, 2), GRID) > honest_total - 1
+
+
+@mark_known_bug("a limit's meter is believed within the meters' tolerance")
+def test_false_check_meter_gains_the_seller_of_a_correction_nothing():
+    attacks = provoked_corrections.Attack(), provoked_corrections.ATTACKS["limit meter"]
+    honest, result = (provoked_corrections.run_attack("feeder", attack, 70) for attack in attacks)
+    assert (honest.costs - result.costs)[provoked_corrections.SELLER] < 1
+
+
+@pytest.mark.parametrize("is_in_first_plan", [True, False])
+@pytest.mark.parametrize("partner_delay_minutes", [-1, 1])
+def test_wash_trade_with_a_default_gains_nothing_and_costs_honest_sites_nothing(
+    is_in_first_plan, partner_delay_minutes
+):
+    """A shell buys 6,000 kW for a day, mostly from its partner. Both withdraw, and the shell defaults."""
+    load = CurtailableLoad(market="electricity", profile=1.0, scale_kw=6000, min_fraction=0, cost_per_kwh=85)
+    generator = Generator(market="electricity", max_kw=7000, cost_per_kwh=70)
+    sites = (
+        create_site("shop", create_load(2400), electricity=(4800, 0)),
+        create_grid_site(4000, 4000, import_price=0.18),
+        create_site("shell", load, electricity=(9000, 0)),
+        create_site("partner", generator, electricity=(0, 7000)),
+    )
+    minute, shell = 3 if is_in_first_plan else 34, 2
+    events = [
+        DeviceOutage(("shell",), "curtailable_load", at_minute=minute),
+        DeviceOutage(("partner",), "generator", at_minute=minute + partner_delay_minutes),
+    ]
+    if not is_in_first_plan:
+        events += [
+            replace(item, at_minute=None, at_solve=1, at_round=1, duration_minutes=46) for item in events
+        ]
+    honest = run_district(replace(create_scenario(), sites=sites[:shell]), 4)
+    district = run_district(replace(create_scenario(), sites=sites), 4, *events)
+    payments = compute_payments(district.state, {shell: 0})
+    assert compute_payments(district.state)[shell] > 5 * payments[shell], "the shell has not defaulted"
+    assert payments[shell:].sum() > 0
+    assert (payments[:shell] < compute_payments(honest.state) + 20).all()

@@ -1,0 +1,79 @@
+"""An honest member is not charged, and has none of its money held."""
+
+from copy import copy
+
+import numpy as np
+from msgspec.structs import replace
+
+from gridquorum.market.credit import ranges
+from gridquorum.protocol.bills import LineKind
+from gridquorum.protocol.units import HORIZON
+from gridquorum.simulation.events import DeviceOutage
+from gridquorum.simulation.physics.meter_adversaries import ScaledMeter
+from gridquorum.site.specification import ConnectionLimits
+from tests.attacks.attack_run import ObservedDistrict
+from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, run_district, sum_lines
+from tests.known_bugs import mark_known_bug
+from tests.market import metered_district, plant_district
+from tests.market.test_reconciliation import LOADS_KW, attack, list_held_sites, start_district
+
+SUSPECTS_BY_SIZE = mark_known_bug("unless a shortfall matches a gap, every large enough site is a suspect")
+
+
+@mark_known_bug("a draw beyond the row pays the adder, even if the ledger has cut that row")
+def test_need_that_was_declared_and_metered_pays_no_deviation_fee(monkeypatch):
+    """From minute 14 on, the hospital declares 1,500 kW more for interval 12. The district lacks it."""
+    monkeypatch.setattr(ranges, "MIN_HISTORY_INTERVAL_COUNT", 1)
+    scenario = create_scenario(1800)
+    hospital = replace(scenario.sites[HOSPITAL], electricity=ConnectionLimits(5000, 0))
+    district = ObservedDistrict(replace(scenario, sites=(hospital, *scenario.sites[1:])))
+    district.run_until(14)
+    scenario.forecast.columns["extra"][12] = 1500
+    district.agents[HOSPITAL].controller.set_forecast(copy(scenario.forecast), is_material=False)
+    district.run_until(15 * 13 + 1)
+    assert sum_lines(district, HOSPITAL, LineKind.DEVIATION_ADDER) == 0
+
+
+@mark_known_bug("a real outage has the entries of a faked one")
+def test_real_outage_pays_for_no_failed_solve():
+    outage = DeviceOutage(("plant",), "generator", at_minute=14, duration_minutes=30)
+    assert sum_lines(run_district(create_scenario(1500), 4, outage), PLANT, LineKind.FAILED_SOLVE) == 0
+
+
+@SUSPECTS_BY_SIZE
+def test_false_check_meter_holds_no_sites_money():
+    """The other feeder is so large that the district's balance cannot tell which meter is false."""
+    scenario = metered_district.create_scenario([*LOADS_KW, 100_000], **metered_district.NOISE)
+    *sites, large_site, grid = scenario.sites
+    sites += [replace(large_site, feeder="other"), grid]
+    district = metered_district.MeteredDistrict(replace(scenario, sites=tuple(sites)))
+    district.publish()
+    district.run(4)
+    district.physics.get_check_meter(0).adversaries.append(ScaledMeter(1.05))
+    district.run(8)
+    assert list_held_sites(district) == []
+
+
+@SUSPECTS_BY_SIZE
+def test_thief_that_bids_as_it_meters_has_only_its_own_money_held():
+    district = start_district()
+    attack(district, "meter_scale", 0.75)
+    power_w = np.zeros((len(LOADS_KW) + 1, 2, HORIZON))
+    power_w[:-1, 0] = 1000 * np.array(LOADS_KW)[:, None]
+    power_w[0] *= 0.75
+    district.publish(power_w)
+    district.physics.buildings.adopt_set_points(0, district.accounts.unsettled_interval, power_w[0] / 0.75)
+    district.run(8)
+    assert list_held_sites(district) == [0]
+
+
+@mark_known_bug("the holder is paid its tariff per kWh, and what the price adds for the peak is rent")
+def test_bills_pay_the_grid_connection_its_peak_charge():
+    """The works draws 300 kW, and 600 kW in one interval. That adds 100 kW to the month's peak."""
+    grid = plant_district.create_grid_site(2000, 0, peak_charge_per_kw=1, base_peak_kw=500)
+    load = plant_district.create_load(600, profile="load")
+    works = plant_district.create_site("works", load, electricity=(1000, 0))
+    profile = np.where(np.arange(HORIZON) == 1, 1, 0.5)
+    district = plant_district.start_district((grid, works), columns={"load": profile})
+    district.run_until(31)
+    assert -sum_lines(district, 0) > (300 + 600) / 4 * 0.2 + 100 - 1

@@ -1,0 +1,90 @@
+"""Corrections and margins keep every limit that they can, and drift is repaid."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gridquorum.protocol.entries import sign_entry
+from gridquorum.protocol.genesis import Bounds
+from gridquorum.protocol.payloads import FeederRestriction
+from gridquorum.protocol.units import INTERVAL_MS
+from gridquorum.simulation.in_process import InProcessDistrict
+from gridquorum.simulation.scenario_feeders import FlowLimits
+from tests.known_bugs import mark_known_bug
+from tests.market import test_drift
+from tests.market.limited_district import (
+    BATTERY,
+    DEPOT,
+    GRID,
+    LIMIT_KW,
+    create_limited_scenario,
+    get_planned_flows_kw,
+    list_imports_kw,
+    start_district,
+)
+from tests.market.metered_district import MeteredDistrict, create_scenario
+from tests.market.test_corrections import create_step, list_corrections, run_until
+
+
+@mark_known_bug("a correction that cannot reach a lowered limit is published like one that does")
+def test_no_correction_is_published_beyond_a_feeders_limit():
+    """The feeder has carried 1,000 kW for 5 minutes and needs 100 kW, so a mean of 300 kW is out of reach."""
+    scenario = create_limited_scenario("feeder", (DEPOT, BATTERY))
+    # A later interval's limit makes 300 kW the firm one.
+    scenario.forecast.columns["limit"] = np.where(np.arange(288) == 280, 300.0, LIMIT_KW)
+    feeder = replace(scenario.feeders[0], electricity=FlowLimits("limit", LIMIT_KW))
+    district = InProcessDistrict(replace(scenario, feeders=(feeder,)))
+    district.run_until(20)
+    bounds = (Bounds(300_000, 1000 * LIMIT_KW),)
+    restriction = FeederRestriction(0, district.time_ms, 0, district.time_ms // INTERVAL_MS, bounds)
+    genesis, keys = district.district.genesis, district.district.keys
+    district.submit(sign_entry(restriction, keys.feeders[0].owner, genesis.fingerprint))
+    run_until(district, 20.5)
+    assert list_corrections(district)[-1].failure or get_planned_flows_kw(district)[0] <= 302
+
+
+@mark_known_bug("no correction opens in an interval's last 13 s, and a step takes seconds to show")
+def test_step_in_the_last_15_seconds_is_corrected():
+    district = start_district("grid", (DEPOT, BATTERY), events=(create_step(300, 29.75),))
+    district.run_until(29.7)
+    assert list_imports_kw(run_until(district, 31, spacing_s=1))[1] <= LIMIT_KW + 1
+
+
+@mark_known_bug("a correction's retry asks for 15/16 of the relief that is in reach")
+def test_correction_uses_all_flexibility_that_it_needs():
+    district = start_district("grid", (DEPOT,), events=(create_step(700),))
+    district.run_until(19.9)
+    run_until(district, 20.5)
+    assert district.physics.compute_power_w()[1, 0] < 4000, "the depot still charges"
+
+
+@mark_known_bug("a solve that cannot keep one margin is retried without any")
+def test_tight_feeder_keeps_the_margin_of_another():
+    scenario = create_limited_scenario("feeder", feeder_loss_fraction=0.02)
+    tight = create_limited_scenario("feeder", plant_kw=645)
+    sites = (replace(site, id=f"tight-{site.id}", feeder="tight") for site in tight.sites[:GRID])
+    feeders = (*scenario.feeders, replace(tight.feeders[0], id="tight"))
+    district = InProcessDistrict(replace(scenario, sites=(*scenario.sites, *sites), feeders=feeders))
+    district.run_until(0.11)
+    assert get_planned_flows_kw(district).max() == pytest.approx(LIMIT_KW - 20, abs=2)
+
+
+@mark_known_bug("the grid connection takes the shift unless shedding costs under 0.03 more than importing")
+def test_drift_is_repaid_at_the_default_rescheduling_cost():
+    load = replace(test_drift.FLEXIBLE_LOAD, cost_per_kwh=0.3)
+    step = test_drift.create_step(2_000, at_minute=20, duration_minutes=10)
+    district = InProcessDistrict(create_scenario([10_000] * 3, extra_devices=[load], events=(step,)))
+    district.run_until(61)
+    account = district.state.accounts.metering.drift.accounts[0]
+    assert account.grid_repaid_qwh == pytest.approx(account.repaid_qwh, rel=0.1)
+
+
+@mark_known_bug("drift beyond the cap per meter is written off")
+def test_drift_of_one_honest_meter_is_not_written_off():
+    district = MeteredDistrict(create_scenario([10_000] * 4))
+    district.publish()
+    district.physics.start_event(test_drift.create_step(4_000))
+    for _ in range(16):
+        district.run(1)
+        district.publish()
+    assert abs(district.accounts.metering.drift.accounts[0].written_off_qwh) < 100

@@ -1,0 +1,51 @@
+"""A schedule binds only what its sites can follow."""
+
+from copy import copy
+
+import pytest
+
+from gridquorum.protocol.units import HORIZON, INTERVAL_MS
+from gridquorum.simulation.events import DeviceOutage
+from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, run_district
+from tests.known_bugs import mark_known_bug
+from tests.market.metered_district import START_INTERVAL
+
+
+class LedgerHaltError(Exception):
+    """Its argument is the header of a block that is notarized, and not yet final."""
+
+
+@mark_known_bug("a site's inputs are frozen during a solve, and it cannot withdraw from it")
+def test_solve_does_not_publish_the_supply_of_a_plant_that_has_failed():
+    """The plant fails in the second round of the second solve, which trades one more interval."""
+    outage = DeviceOutage(("plant",), "generator", at_solve=2, at_round=2)
+    district = run_district(create_scenario(1500), 0, outage)
+    position = district.state.accounts.positions.get(START_INTERVAL + HORIZON)
+    assert position is None or not position.power_w[PLANT].any()
+
+
+@mark_known_bug("the confirming block's time is no bound on when sites see that block")
+def test_halt_before_the_confirming_block_is_final_binds_the_row_that_sites_follow(monkeypatch):
+    """At minute 13, a solve raises the plant's row from 700 to 850 kW."""
+    scenario = create_scenario(1500, plant_cost=0.5)
+    district = run_district(scenario, 0, end_minute=13)
+    old_solve, run_agents = district.state.schedule.plan.solve, district._run_agents
+    scenario.forecast.columns["extra"][1:] = 150
+    district.agents[HOSPITAL].controller.set_forecast(copy(scenario.forecast), is_material=True)
+
+    def halt_at_confirmation(header):
+        if district.state.schedule.plan.solve > old_solve and district.state.schedule.is_confirmed:
+            raise LedgerHaltError(header)
+        run_agents(header)
+
+    with monkeypatch.context() as patch, pytest.raises(LedgerHaltError) as halt:
+        patch.setattr(district, "_run_agents", halt_at_confirmation)
+        district.run_until(13.1)
+        district.run_until(14.5)
+    district.time_ms = (START_INTERVAL + 2) * INTERVAL_MS - 1000
+    for reading in district.physics.advance(district.time_ms):
+        district.submit(reading.entry)
+    followed_w = district.physics.compute_power_w()[PLANT, 0]
+    run_agents(*halt.value.args)
+    district.run_until(31)
+    assert district.bills[1][1][PLANT].scheduled_w[0] == pytest.approx(followed_w, abs=2000)
