@@ -17,11 +17,11 @@ MOSQUITTO = shutil.which("mosquitto", path=f"{os.environ.get('PATH', '')}:/usr/s
 requires_mosquitto = pytest.mark.skipif(MOSQUITTO is None, reason="needs the `mosquitto` broker")
 
 
-def wait_until(get_value):
-    deadline_s = time.monotonic() + TIMEOUT_S
+def wait_until(get_value, timeout_s=TIMEOUT_S):
+    deadline_s = time.monotonic() + timeout_s
     while not (value := get_value()):
         if time.monotonic() > deadline_s:
-            raise TimeoutError(f"line {get_value.__code__.co_firstlineno}: not true within {TIMEOUT_S} s")
+            raise TimeoutError(f"line {get_value.__code__.co_firstlineno}: not true within {timeout_s} s")
         time.sleep(0.05)
     return value
 

@@ -95,6 +95,8 @@ class District:
         for validator in self.validators:
             validator.start()
         wait_until(lambda: self.store.get_status().get("solve"))
+        # A quorum solves without the last one, which would take a later clock step for its true time.
+        wait_until(lambda: all(validator.get_status().get("schedule_solve") for validator in self.validators))
 
     def step_clocks(self, step_ms):
         for service in self.services:
@@ -184,7 +186,8 @@ def test_clock_steps_are_reported_and_move_nothing(district):
     solve = wait_until(lambda: (latest := store.get_status()["solve"]) > solve and latest)
     district.step_clocks(-INTERVAL_MS)
     assert "15 min ahead" in district.wait_for_district_problem("ledger_time_ahead")
-    assert district.get_first_set_point()["start"] == start
+    # Set-points are served once they are on disk. The ledger stays ahead far beyond this timeout.
+    wait_until(lambda: district.get_first_set_point()["start"] == start, timeout_s=5)
     district.send_forecast(0.9)
     wait_until(lambda: store.get_status()["solve"] > solve)
 
