@@ -7,6 +7,7 @@ from numpy.testing import assert_allclose
 from scipy import sparse
 
 from gridquorum.protocol.units import PRICE_SCALE, VECTOR_SHAPE
+from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.planner import SitePlanner
 from gridquorum.site.solver import sequence
 from tests.site.random_sites import START_INTERVAL, create_random_forecast, create_random_site
@@ -24,13 +25,15 @@ def create_random_planner(seed, limit_ratio):
     return SitePlanner(create_random_site(rng, limit_ratio), create_random_forecast(rng), START_INTERVAL)
 
 
-def run_rounds(problem, step_rule, round_count):
+def run_rounds(problem, step_rule, round_count, has_binary_steps=False):
     """Yield each round's request and plan, with the reference and the prices moving as in a solve."""
     rng = np.random.default_rng(0)
     power_w, prices = np.zeros(VECTOR_SHAPE), rng.normal(0.1, 0.05, VECTOR_SHAPE)
     for round_index in range(round_count):
         weights = 2 ** rng.uniform(-5, 2, VECTOR_SHAPE)
         step_w = np.maximum(STEP_RULES[step_rule](problem.width_w.max(), weights, round_index), 1)
+        if has_binary_steps:
+            step_w = 2 ** np.round(np.log2(step_w))
         price_change = rng.normal(0, 0.02, VECTOR_SHAPE)
         prices += price_change
         request = np.array((power_w - step_w * price_change, step_w, prices * PRICE_SCALE), dtype=np.int64)
@@ -128,3 +131,28 @@ def test_piqp_gives_the_same_answers_when_the_estimates_fail(seed, monkeypatch):
     expected_w = compute_answers()
     monkeypatch.setattr(sequence, "MAX_ESTIMATE_COUNT", 0)
     assert_allclose(compute_answers(), expected_w, atol=1)
+
+
+@pytest.mark.parametrize(
+    ("seed", "limit_ratio", "step_rule"),
+    [
+        (64, 0.5, "smallest"),
+        (203, 2.0, "mixed"),
+        (205, 0.5, "mixed"),
+        pytest.param(
+            106, 0.5, "mixed", marks=pytest.mark.xfail(strict=True, reason="only PIQP has a result")
+        ),
+    ],
+)
+def test_answers_are_checked_optima_where_piqp_is_inaccurate(seed, limit_ratio, step_rule, monkeypatch):
+    def record_optimum(*arguments):
+        optima.append(solve_from_start(*arguments))
+        return optima[-1]
+
+    optima, solve_from_start = [], sequence.solve_from_start
+    monkeypatch.setattr(sequence, "solve_from_start", record_optimum)
+    problem = create_random_planner(seed, limit_ratio).create_problem(START_INTERVAL)
+    history = SolveHistory(1, problem)
+    for index, (request, plan) in enumerate(run_rounds(problem, step_rule, 12, has_binary_steps=True)):
+        assert optima[-1] is not None
+        assert history.try_add(index + 1, index, StepInput(*request), plan)

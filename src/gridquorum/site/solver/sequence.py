@@ -1,7 +1,7 @@
 """Solves a sequence of programs that differ only in their objective, each from the last solution.
 
 It tries three methods, each slower and more robust than the one before (journal/local-solver.md):
-the active-set method alone, then from an interior-point estimate, then from PIQP's solution.
+the active-set method alone, then from an interior-point estimate, then both from PIQP's point.
 """
 
 from collections.abc import Callable
@@ -58,7 +58,7 @@ class SequenceSolver:
 
     def solve_program(self, cost: FloatArray, curvature: FloatArray) -> Iterate:
         """Return the optimum, with values within their bounds. An infeasible program is relaxed, once."""
-        base, start = self._program, self._last
+        base = self._program
         program = Program(
             base.lower,
             base.upper,
@@ -69,9 +69,7 @@ class SequenceSolver:
             base.relaxations,
             base.bound_relaxations,
         )
-        if start is None:
-            guess = program.compute_unconstrained_guess()
-            start = Iterate(guess, np.zeros_like(program.right_side), np.zeros_like(cost))
+        start = self._last or _create_cold_start(program)
         optimum = solve_from_start(program, self._outputs, start, self._last is not None, MAX_ESTIMATE_COUNT)
         self._last = optimum or self._solve_from_piqp(program)
         return self._last
@@ -88,11 +86,18 @@ class SequenceSolver:
         gradient = program.cost + program.curvature * values - multipliers @ program.create_scipy_matrix()
         moved = values - gradient / np.maximum(program.curvature, program.curvature[self._outputs].min())
         start = Iterate(values, multipliers, np.sign(moved - np.clip(moved, program.lower, program.upper)))
-        if optimum := solve_from_start(program, self._outputs, start, True, 0):
-            return optimum
+        # PIQP may stop at its iteration limit, far from the optimum, so its point is only a start.
+        for iterate, is_warm in ((start, True), (_create_cold_start(program), False)):
+            if optimum := solve_from_start(program, self._outputs, iterate, is_warm, MAX_ESTIMATE_COUNT):
+                return optimum
         if not np.isfinite(values).all():
             raise ArithmeticError("PIQP returned values that are not finite")
         return Iterate(values, multipliers, np.zeros_like(values))
+
+
+def _create_cold_start(program: Program) -> Iterate:
+    guess = program.compute_unconstrained_guess()
+    return Iterate(guess, np.zeros_like(program.right_side), np.zeros_like(program.cost))
 
 
 def solve_from_start(

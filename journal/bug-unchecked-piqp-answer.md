@@ -1,0 +1,19 @@
+# An agent signed PIQP's unfinished result
+
+**Found by:** the project's own records ([local-solver.md](local-solver.md)).
+
+**Symptom:** Of 28,800 steps of 300 random sites, 42 ended on PIQP's result without a check of optimality. All had sites of several MW,
+and steps of 1 W or a ratio of 1e6 between the markets. Some missed their own equations by megawatts, and 29 failed the agent's convexity
+check. The agent withholds such a bid, so the site can be held.
+
+**Cause:** PIQP had mostly stopped at its iteration limit. Only the active-set method ran from that point, and it diverges from a poor start.
+
+**Fix:** PIQP's point is only a start. The interior-point estimates follow from it, and then from a cold start, so that a wrong last
+solution cannot spoil every later step. Reading PIQP's status would not do: it reported success for points that were far from the optimum too.
+Now no step fails the convexity check.
+
+**Still open:** One of those steps still ends on PIQP's result, which misses an equation by 0.26 W.
+
+**Cost:** Up to 20 more estimates, in the steps that reach PIQP and fail there.
+
+**Test:** `tests/site/test_solver.py`, `test_answers_are_checked_optima_where_piqp_is_inaccurate`. Its seed 106 is expected to fail.
