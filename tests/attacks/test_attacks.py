@@ -8,6 +8,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.payloads import Bid
 from gridquorum.protocol.units import HEAT, INTERVAL_MS, PRICE_SCALE
+from gridquorum.simulation import in_process
 from gridquorum.simulation.events import LoadStep, SiteAttack
 from gridquorum.simulation.generator import generate_scenario
 from gridquorum.simulation.in_process import InProcessDistrict
@@ -15,6 +16,7 @@ from gridquorum.simulation.scenario import load_scenario
 from gridquorum.simulation.site_attacks import ADVERSARY_BY_MODE
 from tests.attacks.attack_run import ObservedDistrict
 from tests.attacks.honest_run import RESTARTING_FACTORY, STANDBY_HOST, add_disruptions
+from tests.known_bugs import mark_known_bug
 
 SITE_COUNT, CENTRE = 6, 4
 HISTORY_INTERVAL_COUNT, ATTACK_INTERVAL_COUNT = 2, 6
@@ -152,3 +154,15 @@ def test_restart_and_first_standby_run_cost_no_round_and_change_no_schedule(scen
     assert (no_sites, district.flags) == (set(), [])
     assert district.solve_ends == unlimited.solve_ends
     assert np.array_equal(district.state.schedule.plan.power_w, unlimited.state.schedule.plan.power_w)
+
+
+@mark_known_bug("each site that joins the search restarts its convergence")
+def test_sites_that_join_in_turn_do_not_make_a_solve_overdue(tmp_path, monkeypatch):
+    generate_scenario(tmp_path, 30, seed=2)
+    district = ObservedDistrict(load_scenario(tmp_path))
+    site_ids = [site.id for site in district.scenario.sites if site.kind not in ("energy_centre", "grid")]
+    district.add_event(SiteAttack(tuple(site_ids[:24]), "join_in_turn", at_minute=15, magnitude=0.5))
+    district.run_until(14)
+    monkeypatch.setattr(in_process, "ROUND_MS", 400)
+    district.run_until(15.1)
+    assert max(solve.duration_ms for solve in district.solves) < MarketParameters().solve_timeout_ms // 2

@@ -3,7 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.oracle.comparison import measure_schedule
+from gridquorum.market.solve_lifecycle import MAX_OVERDUE_REPEAT_COUNT
+from tests.known_bugs import mark_known_bug
+from tests.oracle import driver as driver_module
+from tests.oracle.comparison import measure_price_error, measure_schedule
 from tests.oracle.differential import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, run_district
 from tests.oracle.stressed_districts import StressedDistrict
 
@@ -19,6 +22,36 @@ def test_solves_agree_with_the_central_solver(seed):
 )
 def test_districts_that_earlier_rules_missed(seed, solve_count):
     assert [verdict for verdict in run_district(seed, solve_count) if verdict.list_violations()] == []
+
+
+@pytest.mark.parametrize(
+    ("seed", "solve_count"),
+    [(46, 9), (154, 3), (217, 5), (225, 9), (131, 1), (209, 6), (175, 1)],
+    ids=[
+        "estimate above a dominant supplier's cost",
+        "imbalance after round 1",
+        "imbalance of a drift solve",
+        "intervals tied by storage",
+        "price near 0.01",
+        "steps at the rounding",
+        "tolerance as free energy",
+    ],
+)
+def test_search_does_not_end_at_inaccurate_prices(seed, solve_count):
+    assert [verdict for verdict in run_district(seed, solve_count) if verdict.list_violations()] == []
+
+
+@pytest.mark.parametrize("seed", [39, 54, pytest.param(31, marks=mark_known_bug("each repeat is overdue"))])
+def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, monkeypatch):
+    monkeypatch.setattr(driver_module, "ROUND_MS", 1000)
+    district = StressedDistrict(seed, max_site_count=12)
+    driver = district.driver
+    driver.run_solve(district.change_inputs())
+    repeat_count = 0
+    while driver.state.is_solve_requested:
+        repeat_count += 1
+        assert driver.run_solve("d").is_published and repeat_count <= MAX_OVERDUE_REPEAT_COUNT
+    assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
 
 
 def test_comparison_detects_prices_that_are_a_tenth_too_high():

@@ -44,6 +44,8 @@ from gridquorum.protocol.units import HORIZON, INTERVAL_MS, Int64Array
 
 # A cold solve needs three times the rounds of a re-solve, and a failed one leaves the next one cold too.
 SITES_PER_COLD_TIMEOUT: Final = 8000
+# An overdue solve's prices may be far off, so another goes on from them. Each can delay a correction.
+MAX_OVERDUE_REPEAT_COUNT: Final = 3
 
 
 def start_solve(state: State, block: BlockInput, trigger: Trigger, shift_w: Int64Array) -> State:
@@ -191,6 +193,8 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
             max_imbalance_w = int(np.abs(plan.power_w.sum(0) - plan.shift_w).max())
         else:
             state = structs.replace(_withdraw_claim(state, plan), warm_start=warm_start)
+            if warm_start.overdue_count % (MAX_OVERDUE_REPEAT_COUNT + 1):
+                state = structs.replace(state, is_solve_requested=True)
         schedule, document = publish_plan(plan, block.height, state.roster.topology)
         findings.documents.insert(0, document)
         state = structs.replace(state, schedule=schedule)

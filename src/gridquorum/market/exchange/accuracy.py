@@ -51,8 +51,16 @@ LARGE_SITE_COUNT: Final = 120
 # The residuals, and the imbalance, may be worth the traded value divided by these.
 RESIDUAL_VALUE_DIVISORS: Final = (320, 110)
 IMBALANCE_VALUE_DIVISOR: Final = 16_000
+CHEAP_IMBALANCE_VALUE_DIVISOR: Final = 8_000
 # So may one interval's imbalance at the maximum price, which removing it could cost.
 MAX_PRICE_VALUE_DIVISOR: Final = 300
+# A larger imbalance may hide that the steps overstate how far the sites can move. It is limited to the larger
+# of these fractions of the balance tolerance and of its interval's traded volume.
+IMBALANCE_TOLERANCE_DIVISOR: Final = 4
+IMBALANCE_VOLUME_DIVISOR: Final = 4096
+# A residual of this much, plus half a watt per site, is rounding. Where no site moves, and in the imbalance
+# that is left at the end, so is MIN_PERSISTENT_IMBALANCE_W, which no price would remove.
+MOVING_ROUNDING_W: Final = 4
 # A round moves the estimate by this many eighths of its distance from the mean.
 ESTIMATE_EIGHTHS: Final = 6
 # A supplier is dominant where its signed bound is this share of all, and this many times the traded volume.
@@ -140,20 +148,25 @@ def measure_accuracy(
         sums = sums.combine(standing.extrapolate(step_scale, mean_prices), 1)
     imbalance_w = observation.accepted_imbalance_w
     residual_w = congestion.sum_pool(sums.residual_w) + np.abs(imbalance_w)
-    dominant_rows, excess = _find_dominant_suppliers(observation, sums, max_supply_w * is_counted[:, None])
+    max_supply_w = max_supply_w * is_counted[:, None]
+    dominant_rows, excess = _find_dominant_suppliers(observation, sums, max_supply_w, mean_prices)
     drift = np.abs(mean_prices - estimate)
     if not exchange.is_anchored:
         drift += excess
-        limit = 2 * _compute_max_uncertainties(mean_prices, sums)
-        change = (mean_prices - np.minimum(excess, limit) - estimate) * ESTIMATE_EIGHTHS >> 3
+        change = (mean_prices - estimate) * ESTIMATE_EIGHTHS >> 3
         # Smaller steps make the mean swing more.
         estimate = estimate + change * (step_scale >> 2) // max(exchange.full_step_scale >> 2, 1)
+        # The cap follows the averaging, which would lag behind it.
+        max_change = estimate - mean_prices + 3 * _compute_max_uncertainties(mean_prices, sums) // 2
+        _, estimate_excess = _find_dominant_suppliers(observation, sums, max_supply_w, estimate)
+        estimate = estimate - np.minimum(estimate_excess, max_change.clip(0))
         estimate = np.where(observation.is_exhausted, congestion.share_pool(prices), estimate)
         estimate = congestion.order_prices(clip_values(estimate, exchange.max_price))
-    rounding = divide_by_steps(
-        np.full_like(drift, _get_rounding_w(sums)), congestion.sum_pool(sums.step_w), prices
-    )
-    error_percent = compute_error(congestion, mean_prices, sums, residual_w, (drift - rounding).clip(0) >> 1)
+    is_rigid = np.asarray(exchange.weights.is_rigid[is_counted].all(0) | exchange.is_anchored)
+    rounding_w = np.broadcast_to(_get_rounding_w(sums, is_rigid), drift.shape)
+    rounding = divide_by_steps(rounding_w, congestion.sum_pool(sums.step_w), prices)
+    drift = (drift - rounding).clip(0) >> 1
+    error_percent = compute_error(congestion, mean_prices, sums, residual_w, drift, is_rigid)
     is_negligible = _is_negligible(
         congestion.count_pool_once(imbalance_w), estimate, sums, exchange.max_price
     )
@@ -171,11 +184,36 @@ def measure_accuracy(
 
 
 def _is_negligible(imbalance_w: Int64Array, prices: Int64Array, sums: AnswerSums, max_price: int) -> bool:
-    imbalance_w = imbalance_w - imbalance_w.clip(-_get_rounding_w(sums), _get_rounding_w(sums))
+    imbalance_w = _subtract_rounding(imbalance_w, sums)
     return _compute_traded_value(prices, sums) >= max(
         IMBALANCE_VALUE_DIVISOR * abs(_multiply_exactly(prices, imbalance_w)),
         MAX_PRICE_VALUE_DIVISOR * max_price * int(np.abs(imbalance_w).max()),
     )
+
+
+def is_nearly_balanced(observation: Observation, accuracy: Accuracy, tolerance_w: int, factor: int) -> bool:
+    """Whether the answers themselves, without the movement that their steps predict, support the prices.
+
+    `factor` multiplies the allowed imbalance.
+    """
+    volume_w = accuracy.congestion.sum_pool(accuracy.sums.volume_w)
+    max_imbalance_w = np.maximum(
+        volume_w // IMBALANCE_VOLUME_DIVISOR,
+        np.maximum(tolerance_w // IMBALANCE_TOLERANCE_DIVISOR, _get_rounding_w(accuracy.sums)),
+    )
+    return bool((np.abs(observation.accepted_imbalance_w) // factor <= max_imbalance_w).all())
+
+
+def is_imbalance_cheap(observation: Observation, accuracy: Accuracy) -> bool:
+    """Whether the imbalance is too little free energy to change the cost, at the prices to publish."""
+    imbalance_w = accuracy.congestion.count_pool_once(observation.accepted_imbalance_w)
+    value = abs(_multiply_exactly(accuracy.estimate, _subtract_rounding(imbalance_w, accuracy.sums)))
+    return CHEAP_IMBALANCE_VALUE_DIVISOR * value <= _compute_traded_value(accuracy.estimate, accuracy.sums)
+
+
+def _subtract_rounding(imbalance_w: Int64Array, sums: AnswerSums) -> Int64Array:
+    rest_w: Int64Array = imbalance_w - imbalance_w.clip(-_get_rounding_w(sums), _get_rounding_w(sums))
+    return rest_w
 
 
 def select_large_supplies(max_supply_w: Int64Array) -> Int64Array:
@@ -185,19 +223,19 @@ def select_large_supplies(max_supply_w: Int64Array) -> Int64Array:
 
 
 def _find_dominant_suppliers(
-    observation: Observation, sums: AnswerSums, max_supply_w: Int64Array
+    observation: Observation, sums: AnswerSums, max_supply_w: Int64Array, prices: Int64Array
 ) -> tuple[Int64Array, Int64Array]:
-    """Return their rows, and by zone how far the mean prices exceed the lowest of their marginal costs.
+    """Return their rows, and by zone how far `prices` exceed the lowest of their marginal costs.
 
     A site that could supply the district several times over would gain much from a slight excess, even if its
     steps are small. A peak charge, for one, lets a grid connection move in all intervals together only.
     """
     congestion, min_supply_w = observation.congestion, DOMINANT_VOLUME_FACTOR * sums.volume_w.sum(0)
-    excess, dominant_rows = np.zeros_like(sums.prices), set()
+    excess, dominant_rows = np.zeros_like(prices), set()
     for market, supply_w in enumerate(max_supply_w.T):
         for row in np.flatnonzero(supply_w > min_supply_w[market].min()).tolist():
             index = congestion.zones.site_zones[row], market
-            difference = sums.prices[index] + observation.answers.gradient[row, market]
+            difference = prices[index] + observation.answers.gradient[row, market]
             difference = difference.clip(0, MAX_PRICE) * (supply_w[row] > min_supply_w[market])
             excess[index] = np.maximum(excess[index], difference)
             dominant_rows.add(row)
@@ -226,10 +264,15 @@ def _sum_magnitudes(start: int, stop: int, zones: RowZones, power_w: Rows, volum
 
 
 def compute_error(
-    congestion: Congestion, prices: Int64Array, sums: AnswerSums, residual_w: Int64Array, drift: Int64Array
+    congestion: Congestion,
+    prices: Int64Array,
+    sums: AnswerSums,
+    residual_w: Int64Array,
+    drift: Int64Array,
+    is_rigid: Mask | bool = True,
 ) -> int:
     """Return the error in percent that each pool's `residual_w` causes. `drift` adds to the uncertainty."""
-    residual_w, magnitudes = (residual_w - _get_rounding_w(sums)).clip(0), np.abs(prices)
+    residual_w, magnitudes = (residual_w - _get_rounding_w(sums, is_rigid)).clip(0), np.abs(prices)
     uncertainties = divide_by_steps(residual_w, congestion.sum_pool(sums.step_w), prices) + drift
     errors = 100 * uncertainties // _compute_max_uncertainties(prices, sums)
     residual_value = _multiply_exactly(
@@ -247,8 +290,8 @@ def _compute_max_uncertainties(prices: Int64Array, sums: AnswerSums) -> Int64Arr
     return uncertainties
 
 
-def _get_rounding_w(sums: AnswerSums) -> int:
-    return MIN_PERSISTENT_IMBALANCE_W + sums.site_count // 2
+def _get_rounding_w(sums: AnswerSums, is_rigid: Mask | bool = True) -> Int64Array:
+    return np.where(is_rigid, MIN_PERSISTENT_IMBALANCE_W, MOVING_ROUNDING_W) + sums.site_count // 2
 
 
 def _compute_traded_value(prices: Int64Array, sums: AnswerSums) -> int:

@@ -104,6 +104,8 @@ class WarmStart(Record, frozen=True):
     reference_w: Annotated[Int64Array, BY_SITE]
     weights: Annotated[Logarithms, BY_SITE]
     premiums: Premiums = ()
+    # How many published solves in a row, up to this one, were overdue.
+    overdue_count: int = 0
 
 
 class Requests(Struct, frozen=True):
@@ -258,7 +260,13 @@ def observe_round(
     accepted_imbalance_w *= ~is_exhausted
     imbalance_price = divide_by_steps(imbalance_w, free_step_w, congestion.share_pool(prices))
     min_weights = weight_rules.adapt_min_weights(
-        exchange.min_weights, accepted_imbalance_w, exchange.accepted_imbalance_w, prices, imbalance_price
+        exchange.min_weights,
+        accepted_imbalance_w,
+        exchange.accepted_imbalance_w,
+        prices,
+        imbalance_price,
+        np.minimum(free_step_w, MAX_POWER_W) * (exchange.full_step_scale // exchange.step_scale or 1),
+        len(is_held),
     )
     return Observation(
         answers,

@@ -55,6 +55,10 @@ WARM_WEIGHT_RANGE: Final = (-5 * OCTAVE, 3 * OCTAVE)
 LOWEST_MIN_WEIGHT: Final = -15 * OCTAVE
 MIN_PERSISTENT_IMBALANCE_W: Final = 32
 _MIN_WEIGHT_CHANGE: Final = 3 * OCTAVE // 2
+# A marginal cost is known to 1 W over the step. So the minimum does not take an interval's steps below those
+# at which its price plus PRICE_FLOOR is worth this many W, times the square root of the site count.
+_MIN_TOTAL_RESPONSE_W: Final = 1024
+PRICE_FLOOR: Final = PRICE_SCALE // 25
 # A price moves too fast if a round changes it by 1 / _SPEED_DIVISOR of itself, and of _MIN_SPEED_PRICE.
 _SPEED_DIVISOR: Final = 3
 _MIN_SPEED_PRICE: Final = PRICE_SCALE // 4
@@ -187,19 +191,26 @@ def adapt_min_weights(
     previous_imbalance_w: Int64Array,
     prices: Int64Array,
     imbalance_price: Int64Array,
+    total_step_w: Int64Array,
+    site_count: int,
 ) -> Logarithms:
     """Lower the minimum where an imbalance keeps its sign and half of its size; double it after a reversal.
 
     A price moves by the imbalance over the sum of the steps. With a fixed minimum, a small shortage would
     take hundreds of rounds to reach a costly device. A price that moves too fast doubles the minimum too,
-    since it would overshoot that device's cost.
+    since it would overshoot that device's cost. So does a `total_step_w` at which rounding would move it,
+    unless no site has moved.
     """
     has_same_sign = np.sign(imbalance_w) * np.sign(previous_imbalance_w) > 0
     is_slow = np.abs(imbalance_price) < np.maximum(np.abs(prices), _MIN_SPEED_PRICE) // _SPEED_DIVISOR
     is_persistent = np.abs(imbalance_w) > np.maximum(
         np.abs(previous_imbalance_w) >> 1, MIN_PERSISTENT_IMBALANCE_W
     )
-    change = np.where(has_same_sign & is_slow, is_persistent * -_MIN_WEIGHT_CHANGE, OCTAVE)
+    min_step_w = (_MIN_TOTAL_RESPONSE_W * isqrt(site_count) << PRICE_BITS) // (np.abs(prices) + PRICE_FLOOR)
+    min_step_w *= np.abs(imbalance_w - previous_imbalance_w) > MAX_RIGID_CHANGE_W
+    is_persistent &= total_step_w >= 3 * min_step_w  # A change divides the steps by 2.8.
+    is_kept = has_same_sign & is_slow & (total_step_w >= min_step_w)
+    change = np.where(is_kept, is_persistent * -_MIN_WEIGHT_CHANGE, OCTAVE)
     return (min_weights + change).clip(LOWEST_MIN_WEIGHT, MIN_WEIGHT).astype(np.int16)
 
 

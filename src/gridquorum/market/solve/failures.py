@@ -7,10 +7,9 @@ import numpy as np
 from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import DRAW, SUPPLY, clip_to_range, measure_range
 from gridquorum.market.exchange.accuracy import select_large_supplies
-from gridquorum.market.exchange.weights import SCARCITY_PRICE
+from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
 from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
-from gridquorum.market.solve.price_reset import PRICE_FLOOR
 from gridquorum.market.solve.solve import Containment, Solve
 from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
 from gridquorum.protocol.units import Int64Array

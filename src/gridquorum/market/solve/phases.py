@@ -15,15 +15,17 @@ Each block that closes a round admits its bids, measures the error of the standi
    move the prices to publish, use up MAX_STEP_COUNT, or shrink the step scale, so delaying bids gains a
    leader nothing.
 3. SEARCHING determines the prices. It becomes CLOSING once the error is within its target, unless an
-   imbalance remains at the maximum price, or a price is to be reset (see `price_reset.py`).
+   imbalance remains at the maximum price, or a price is to be reset (see `price_reset.py`). A solve is
+   *strict* for a quarter of its time: it halves that target, and the answers must also nearly balance.
 4. CLOSING keeps those prices, and only removes the imbalance: its requests anchor each site at its answer,
    and push it by its share. When the vectors balance within the feeders' limits the solve is PUBLISHED,
    unless a signature is invalid: that contains its site, and restarts the search. So does an error beyond
    REOPENING_ERROR_PERCENT, which shows that the imbalance costs far more than the price, or a closing of
-   over MAX_CLOSING_STEP_COUNT steps. Both also halve the step scale, or a site that withholds its bids in
-   closing could repeat the same cycle for ever.
+   over MAX_CLOSING_STEP_COUNT steps. If a bid was missing, both also halve the step scale and end strictness,
+   or a site that withholds its bids in closing could repeat the same cycle for ever.
 5. Both become OVERDUE after MAX_STEP_COUNT steps or at the closing deadline, from which on every round is a
    step. OVERDUE shrinks the steps until the vectors balance, ignores the error, and admits no further site.
+   Another solve then goes on from its prices (see `solve_lifecycle.py`).
 6. After a full round, the solve has FAILED as INFEASIBLE if an imbalance beyond the tolerance remains at the
    maximum price, and the answers prove that nobody can remove it. Without that proof it has FAILED as
    UNCONVERGED once it is OVERDUE at the smallest step scale. A site that has stopped answering cannot move,
@@ -31,7 +33,7 @@ Each block that closes a round admits its bids, measures the error of the standi
 7. It has FAILED as TIMEOUT after its deadline, and as INTERRUPTED if the ledger has halted meanwhile. If no
    site is heard at all, it times out sooner.
 8. In a large district the next round may be active (see `active_set.py`). It is full if the solve is early in
-   a cold start, is overdue and awaits a step, has used half of its steps but not of its time, has an
+   a cold start, is overdue and awaits a step, has used LONG_STEP_COUNT steps but not half of its time, has an
    imbalance at the maximum price, or must last a minimum number of rounds.
 9. Slow sites (see `pacing.py`) set the pace at once if they have over 1/8 of a market's first steps. If the
    search so far has lacked them, it begins again. Smaller ones set it from when the search would end or fail,
@@ -53,7 +55,9 @@ from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.exchange.accuracy import (
     TARGET_ERROR_PERCENT,
     Accuracy,
+    is_imbalance_cheap,
     is_infeasibility_proven,
+    is_nearly_balanced,
     measure_accuracy,
     select_large_supplies,
 )
@@ -95,18 +99,25 @@ LATE_CLOSING_SCALE_SHIFT: Final = 2
 MAX_CLOSING_STEP_COUNT: Final = 24
 # A round is a step once no more than this fraction of the step weight has yet to answer.
 MISSING_STEP_DIVISOR: Final = 8
-MAX_STEP_COUNT: Final = 160
-# After this many steps, each one widens the search's target by 3%.
-STRICT_STEP_COUNT: Final = 40
+MAX_STEP_COUNT: Final = 480
+# A solve is strict for at most this many steps, and begins with this target. Each step after
+# TYPICAL_STEP_COUNT adds 1%, up to the ordinary one, unless a closing has failed.
+STRICT_STEP_COUNT: Final = 360
+STRICT_ERROR_PERCENT: Final = TARGET_ERROR_PERCENT // 2
+# Otherwise each step after this many, and after the last strict one, widens the search's target by 3%.
+TYPICAL_STEP_COUNT: Final = 40
+# From then on, the imbalance that a strict search may leave doubles in this many steps.
+IMBALANCE_DOUBLING_STEP_COUNT: Final = 16
+# A search of this many steps asks all sites, and is not repeated for a price reset.
+LONG_STEP_COUNT: Final = 80
 MIN_STEP_SCALE: Final = 4
-# Each of the first few failed closings halves the step scale. After the second, or after the first if sites
-# withhold their bids, any imbalance within the tolerance is published.
+# Each of the first few failed closings halves the step scale, unless the solve is strict and lacks no bid.
+# After the second, or after the first if sites withhold their bids, any imbalance within the tolerance is
+# published. If they halved nothing, it must also be cheap.
 MAX_HALVING_COUNT: Final = 4
 MAX_STRICT_CLOSING_COUNT: Final = 2
 # From a cold start all sites have far to move. Its rounds are full until they have taken this many bids.
 COLD_FULL_BID_COUNT: Final = 20_000
-# ADMM converges only if the weights settle. After each this many steps, they adapt in fewer of them.
-ADAPTATION_STEP_COUNT: Final = 48
 # A longer gap between two blocks is a halt of the ledger, not a slow round.
 MAX_BLOCK_GAP_MS: Final = 10_000
 # A solve without any bid ends after this fraction of its timeout, in which a censor would have been removed.
@@ -186,7 +197,11 @@ def close_round(
     solve, admitted = replace(solve, progress=progress), solve.bids
     is_balanced = not solve.find_excesses(tolerance_w).any() and (
         accuracy.is_imbalance_negligible
-        or progress.reopening_count + (not is_step) >= MAX_STRICT_CLOSING_COUNT
+        or progress.halving_count + (not is_step) >= MAX_STRICT_CLOSING_COUNT
+        or (
+            progress.reopening_count >= MAX_STRICT_CLOSING_COUNT
+            and (is_imbalance_cheap(observation, accuracy) or not _is_strict(solve, progress))
+        )
         or _is_closing_finished(solve)
     )
     step_scale = _choose_step_scale(solve, accuracy, is_step and not is_balanced)
@@ -258,7 +273,7 @@ def _is_pacing_due(
     if not (solve.is_slow.any() and _may_begin_pacing(solve, parameters)):
         return False
     is_failing = bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
-    return progress.phase == Phase.CLOSING or progress.step_count >= STRICT_STEP_COUNT or is_failing
+    return progress.phase == Phase.CLOSING or progress.step_count >= TYPICAL_STEP_COUNT or is_failing
 
 
 def _plan_price_reset(
@@ -266,7 +281,7 @@ def _plan_price_reset(
 ) -> tuple[Mask, Int64Array] | None:
     """A long search is not repeated."""
     is_search_over = (solve.progress.phase, progress.phase) == (Phase.SEARCHING, Phase.CLOSING)
-    if not is_search_over or solve.slack_w is not None or 2 * progress.step_count > MAX_STEP_COUNT:
+    if not is_search_over or solve.slack_w is not None or progress.step_count > LONG_STEP_COUNT:
         return None
     is_reset, slack_w = find_unsupported_prices(solve, accuracy, tolerance_w)
     return (is_reset, slack_w) if is_reset.any() else None
@@ -276,10 +291,7 @@ def _adapt_weights(solve: Solve, observation: Observation, is_step: bool) -> Sol
     """Between steps, a late site answers nearly the same request again, and would seem rigid."""
     if solve.is_cold and solve.round == 1:
         return solve
-    bids, step_count = solve.bids, solve.progress.step_count
-    is_adapted = (is_step | ~_find_late_sites(solve)) & (
-        step_count % (1 + step_count // ADAPTATION_STEP_COUNT) == 0
-    )
+    bids, is_adapted = solve.bids, is_step | ~_find_late_sites(solve)
     exchange = adapt_exchange(solve.exchange, observation, bids.previous, bids.has_previous, is_adapted)
     return replace(solve, exchange=exchange)
 
@@ -302,7 +314,7 @@ def _choose_step_scale(solve: Solve, accuracy: Accuracy, needs_smaller_steps: bo
     if progress.phase == Phase.OVERDUE:
         step_scale = exchange.step_scale * 5 // 8 if needs_smaller_steps else exchange.step_scale
     else:
-        shift = min(progress.reopening_count, MAX_HALVING_COUNT)
+        shift = min(progress.halving_count, MAX_HALVING_COUNT)
         if solve.is_closing:
             first_shift, last_shift = CLOSING_SCALE_SHIFTS
             # Hard pushes would give a late marginal site's share to costly devices.
@@ -333,7 +345,7 @@ def _needs_full_round(solve: Solve, observation: Observation, parameters: Market
         not _uses_active_sets(solve, parameters)
         or (solve.progress.phase == Phase.OVERDUE and solve.progress.step_round < solve.round)
         or (solve.is_cold and solve.submission_count < COLD_FULL_BID_COUNT)
-        or (2 * solve.progress.step_count >= MAX_STEP_COUNT and not solve.is_past_closing_deadline)
+        or (solve.progress.step_count >= LONG_STEP_COUNT and not solve.is_past_closing_deadline)
         or bool(_find_failing_signs(solve, observation, parameters.balance_tolerance_w).any())
     )
 
@@ -345,7 +357,10 @@ def _try_publishing(solve: Solve, roster: Roster, check: SignatureChecker, findi
             findings.flag(site, Reason.BAD_SIGNATURE)
         bids = solve.bids.discard_vectors(forgers).contain_sites(forgers)
         return replace(solve, bids=bids, checks_signatures=True)
-    return replace(solve, progress=replace(solve.progress, phase=Phase.PUBLISHED))
+    is_overdue = solve.progress.phase == Phase.OVERDUE
+    return replace(
+        solve, progress=replace(solve.progress, phase=Phase.PUBLISHED, is_published_overdue=is_overdue)
+    )
 
 
 def _try_failing(solve: Solve, observation: Observation, tolerance_w: int) -> Solve:
@@ -372,6 +387,8 @@ def _advance_progress(
     if is_step:
         step_count = progress.step_count + (not solve.is_waiting)
         progress = replace(progress, step_count=step_count, step_round=solve.round)
+    if _is_strict(solve, progress):
+        progress = replace(progress, strict_step_count=progress.step_count)
     # The minimum counts full rounds, so a late bid that skipped one is made up for.
     site_count = 0 if _uses_active_sets(solve, parameters) else int(solve.find_responsive_sites().sum())
     min_submission_count = parameters.min_round_count * site_count
@@ -384,21 +401,45 @@ def _advance_progress(
     is_failing = _find_failing_signs(solve, observation, parameters.balance_tolerance_w).any()
     if phase == Phase.SEARCHING:
         is_accurate = accuracy.error_percent <= _get_target_percent(solve, progress) and not is_failing
+        if is_accurate and _is_strict(solve, progress):
+            factor = 1 << max(progress.step_count - TYPICAL_STEP_COUNT, 0) // IMBALANCE_DOUBLING_STEP_COUNT
+            is_accurate = is_nearly_balanced(observation, accuracy, parameters.balance_tolerance_w, factor)
         return replace(
             progress, phase=Phase.CLOSING if is_accurate else phase, search_step_count=progress.step_count
         )
     is_stalled = progress.step_count - progress.search_step_count > MAX_CLOSING_STEP_COUNT
     lacks_bid = bool((_find_counted_sites(solve) & ~observation.is_accepted).any())
     if is_failing or is_stalled or accuracy.error_percent > REOPENING_ERROR_PERCENT << lacks_bid:
-        return replace(progress, phase=Phase.SEARCHING, reopening_count=progress.reopening_count + 1)
+        bids = solve.bids
+        has_bid = ((bids.accepted_rounds > 0) & ~bids.is_contained)[bids.sites]
+        is_halved = bool((has_bid & ~observation.is_accepted).any()) or not _is_strict(solve, progress)
+        return replace(
+            progress,
+            phase=Phase.SEARCHING,
+            reopening_count=progress.reopening_count + 1,
+            halving_count=progress.halving_count + is_halved,
+        )
     return progress
+
+
+def _is_strict(solve: Solve, progress: Progress) -> bool:
+    """A failed closing that lacked bids ends strictness, or withholding them would prolong the solve.
+
+    A correction is never strict, since a limit is exceeded until it is published.
+    """
+    has_time = solve.time_ms < solve.task.strict_deadline_ms and progress.step_count < STRICT_STEP_COUNT
+    return has_time and progress.halving_count == 0 and solve.task.correction is None
 
 
 def _get_target_percent(solve: Solve, progress: Progress) -> int:
     """In round 1 no site has yet shown that it moves. A long search is better ended early than overdue."""
-    if solve.round == 1:
-        return TARGET_ERROR_PERCENT // 2
-    return TARGET_ERROR_PERCENT + 3 * max(progress.step_count - STRICT_STEP_COUNT, 0)
+    if _is_strict(solve, progress):
+        extra_count = 0 if progress.reopening_count else max(progress.step_count - TYPICAL_STEP_COUNT, 0)
+        percent = min(STRICT_ERROR_PERCENT + extra_count, TARGET_ERROR_PERCENT)
+    else:
+        first_count = max(progress.strict_step_count, TYPICAL_STEP_COUNT)
+        percent = TARGET_ERROR_PERCENT + 3 * max(progress.step_count - first_count, 0)
+    return percent // 2 if solve.round == 1 else percent
 
 
 def _admit_bids(

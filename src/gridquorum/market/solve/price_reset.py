@@ -19,15 +19,15 @@ from gridquorum.market.exchange.accuracy import Accuracy
 from gridquorum.market.exchange.weights import (
     MIN_PERSISTENT_IMBALANCE_W,
     MIN_WEIGHT,
+    PRICE_FLOOR,
     SCARCITY_PRICE,
     compute_steps,
 )
-from gridquorum.market.solve.solve import Progress, Solve
-from gridquorum.protocol.units import PRICE_SCALE, Int64Array
+from gridquorum.market.solve.solve import Solve
+from gridquorum.protocol.units import Int64Array
 
 # A price has moved if it differs by this fraction of the first one and the floor, and far if by all of that.
 MOVED_PRICE_DIVISOR: Final = 200
-PRICE_FLOOR: Final = PRICE_SCALE // 25
 # The share of the tolerance that may stay to avoid a scarcity price, and to avoid any other.
 SCARCE_SLACK_EIGHTHS: Final = 7
 ORDINARY_SLACK_DIVISOR: Final = 16
@@ -80,5 +80,5 @@ def reset_prices(solve: Solve, is_reset: Mask, slack_w: Int64Array) -> Solve:
         total_step_w=exchange.zones.sum_steps(step_bits),
         min_weights=np.where(is_reset, np.int16(MIN_WEIGHT), exchange.min_weights),
     )
-    progress = Progress(step_round=solve.progress.step_round, reopening_count=solve.progress.reopening_count)
+    progress = replace(solve.progress, step_count=0, search_step_count=0, strict_step_count=0, prices=None)
     return replace(solve, exchange=exchange, progress=progress, slack_w=slack_w)

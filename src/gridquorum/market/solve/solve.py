@@ -68,6 +68,11 @@ class Task(Struct, frozen=True):
     lost_sites: tuple[int, ...] = ()
 
     @property
+    def strict_deadline_ms(self) -> int:
+        """Half of the time until the closing deadline. After it, the search accepts a larger error."""
+        return self.closing_deadline_ms - (self.deadline_ms - self.closing_deadline_ms) // 2
+
+    @property
     def pacing_deadline_ms(self) -> int:
         """It is after the closing deadline, since the others could not balance without a large site."""
         return (self.closing_deadline_ms + self.deadline_ms) // 2
@@ -81,6 +86,12 @@ class Progress(Struct, frozen=True):
     # The step count when the search last ended, and how often closing has returned to it.
     search_step_count: int = 0
     reopening_count: int = 0
+    # How many of those returns have halved the step scale.
+    halving_count: int = 0
+    # The step count when the solve was last strict.
+    strict_step_count: int = 0
+    # Whether it was published from OVERDUE, whatever its error.
+    is_published_overdue: bool = False
     # By zone: the prices to publish, once a round has closed.
     prices: Int64Array | None = None
 
@@ -234,9 +245,18 @@ class Solve(Struct, frozen=True, dict=True):
             return None
         rounds, premiums = self.bids.answered_rounds, self.exchange.zones.list_premiums(prices)
         terms = self.margins.published, self.correction
+        earlier_count = 0 if self.warm_start is None else self.warm_start.overdue_count
+        overdue_count = (earlier_count + 1) * self.progress.is_published_overdue
         return (
             Plan(
                 self.number, task.first_interval, prices[0], task.shift_w, power_w, rounds, premiums, *terms
             ),
-            WarmStart(task.first_interval, prices[0], power_w, self.exchange.weights.searched, premiums),
+            WarmStart(
+                task.first_interval,
+                prices[0],
+                power_w,
+                self.exchange.weights.searched,
+                premiums,
+                overdue_count,
+            ),
         )

@@ -1,0 +1,18 @@
+# An overdue solve's prices stayed in force
+
+**Found by:** the project's own records ([safety-review.md](safety-review.md)).
+
+**Symptom:** With rounds of 1 s, as a slow site causes, 28 of 60 random cold solves became overdue. Six of them missed the oracle's bounds, with prices 7 to 105% off.
+
+**Cause:** An overdue solve publishes whatever balances, and nothing refined that before its first interval was billed.
+
+**Fix:** An overdue solve is repeated at once, from its own result, up to three times in a row. A roll leaves 14 minutes for that. Five of the six districts then met the bounds.
+A solve is also overdue only after 480 steps instead of 160.
+
+Failing the solve instead was rejected. The next one would start from the same point, so a slow site or a liar could stop all planning.
+
+**Still open:** The sixth district stayed overdue in ten repeats, with prices 21 to 105% off. An overdue schedule is in force until its repeat ends, and sites can make the repeats overdue too.
+
+**Cost:** Up to three more solves, each of which can delay a correction. The warm start has a new field.
+
+**Test:** `tests/oracle/test_differential.py`, `test_overdue_solve_is_repeated_until_its_prices_are_accurate`. Its seed 31 is expected to fail.
