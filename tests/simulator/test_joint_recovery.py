@@ -1,11 +1,17 @@
 """More than f validators lose their votes at once. The cluster's checkers judge every vote and receipt."""
 
+import asyncio
 from random import Random
+from unittest import mock
 
 import pytest
 
+from gridquorum.network.dialer import MAX_BACKOFF_S
+from gridquorum.protocol.encoding import encode
 from gridquorum.protocol.votes import VoteKind
+from gridquorum.validator.hosting.handover_exchange import HandoverExchange
 from gridquorum.validator.hosting.health import HealthTracker
+from gridquorum.validator.hosting.port_probe import PortProbe
 from tests.simulator.checkers.progress import check_progress, wait_until
 from tests.simulator.cluster import Settings, start_cluster
 from tests.simulator.faults import delay_messages
@@ -104,3 +110,65 @@ def test_validator_votes_again_after_each_of_many_lost_disks(create_cluster):
     for _ in range(14):
         lose_disks(cluster, [host])
         wait_until(cluster, "the rejoin", 30_000, lambda: host.node and host.node.simplex.is_voting)
+
+
+def test_peer_that_has_yet_to_execute_its_blocks_is_waited_for(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 10)
+    slow, *wiped = cluster.hosts
+    lose_disks(cluster, wiped)
+    with mock.patch.object(slow.node.catch_up, "_finish_deferred_replay"):
+        slow.node.chain.is_replay_deferred = True
+        cluster.scheduler.run_for(2000)
+        for host in wiped:
+            host.node.joint_recovery.is_loss_accepted = True
+        check_halt(cluster)
+    slow.node.chain.is_replay_deferred = False
+    check_progress(cluster)
+
+
+def test_validator_with_the_only_and_damaged_copy_of_a_block_says_so(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 20)
+    holder, *wiped = cluster.hosts
+    marker = encode(holder.node.store.read_header(12))
+    holder.crash(loses_power=False, restart_delay_ms=100)
+    for name, file in holder.disk.device.files.items():
+        if (offset := file.content.find(marker)) >= 0:
+            holder.disk.device.flip_bit(name, offset)
+    cluster.votes.record_damage(holder, may_go_unnoticed=False)
+    lose_disks(cluster, wiped)
+    check_halt(cluster)
+    assert "block_lost" in list_causes(holder)
+
+
+def test_validators_without_votes_are_no_quorum_that_knows_the_handovers(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 10)
+    intact, down, *wiped = cluster.hosts
+    exchange = HandoverExchange(intact.node, intact.node.chain.epochs, intact.key, lambda _: None)
+    assert exchange.authorize(exchange._shared_key.public_key) is None
+    down.crash(restart_delay_ms=FOREVER_MS)
+    lose_disks(cluster, wiped)
+    check_halt(cluster)
+    assert exchange.authorize(exchange._shared_key.public_key) is not None
+
+
+def test_first_vote_waits_for_a_peer_that_runs_but_has_not_dialled_yet(create_cluster):
+    cluster = create_cluster()
+    run_to_height(cluster, 2)
+    node = cluster.hosts[0].node
+    peer, probe = node.peers.by_index[3], PortProbe(node, cluster.hosts[0].key, HealthTracker(node))
+    status, peer.status = peer.status, None
+
+    async def check():
+        task = asyncio.create_task(probe.run())
+        await asyncio.sleep(MAX_BACKOFF_S)
+        assert not node.simplex.is_voting
+        peer.status = status
+        await asyncio.sleep(0.2)
+        assert node.simplex.is_voting
+        task.cancel()
+
+    with mock.patch.object(probe, "_try_connect", return_value=False):
+        asyncio.run(check())

@@ -35,6 +35,7 @@ class ProblemCode(StrEnum):
     REJOINING = "rejoining"
     ALL_VALIDATORS_NEEDED = "all_validators_needed"
     LOSS_POSSIBLE = "loss_possible"
+    BLOCK_LOST = "block_lost"
     NOT_VOTING = "not_voting"
     CATCHING_UP = "catching_up"
     DISK_SPACE = "disk_space"
@@ -130,6 +131,11 @@ _DESCRIPTIONS: Final = {
         "bring back their latest data directories. If there are none, create the file `accept-loss` in the "
         "data directory of each validator that reports this; at the founding, stop each, remove its "
         "directory and run `gridquorum validator init validator.toml`",
+    ),
+    ProblemCode.BLOCK_LOST: (
+        "it holds blocks above a damaged one that no validator has",
+        "bring back a data directory with that block. Otherwise wait until the others have the height "
+        "below it, and start this validator with an empty data directory, which gives up the later blocks",
     ),
     ProblemCode.NOT_VOTING: ("it votes from the next term on", "wait"),
     ProblemCode.CATCHING_UP: ("it is fetching blocks that it lacks", "wait"),

@@ -78,6 +78,10 @@ class Chain:
         return is_current and header.next_rules_version == RULES_VERSION
 
     @property
+    def has_unexecuted_blocks(self) -> bool:
+        return self._store.height > self.height
+
+    @property
     def block_count(self) -> int:
         return len(self._blocks)
 

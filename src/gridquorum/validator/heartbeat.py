@@ -125,5 +125,6 @@ class Heartbeat:
             len(self._chain.tip.state.roster.sites),
             max(len(self._complaint_terms) - 1, 0),
             self._late_view,
+            self._chain.is_replay_deferred,
         )
         self._outbox.send(peer, status)

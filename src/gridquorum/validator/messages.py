@@ -65,6 +65,8 @@ class Status(Record, frozen=True, tag=11):
     skipped_term_count: Annotated[int, Meta(ge=0, le=MAX_VALIDATOR_COUNT)] = 0
     # The view whose proposal the sender reports as late, or 0; see consensus/promptness.py.
     late_view: Counter = 0
+    # Whether the sender holds blocks above `height` that it has yet to execute.
+    is_replay_deferred: bool = False
 
     @property
     def complaint_terms(self) -> range:

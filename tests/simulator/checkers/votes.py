@@ -124,7 +124,8 @@ class VoteChecker:
             if index not in self._cluster.byzantine_indexes and self._forgotten_terms.get(index, -1) < term
         )
         is_unfinalizable = self._committee.size - nullifier_count < self._quorum
-        return is_unfinalizable or host.node.joint_recovery.is_loss_accepted
+        is_quorum_lost = len(self._forgotten_terms) >= self._quorum
+        return is_unfinalizable or (is_quorum_lost and host.node.joint_recovery.is_loss_accepted)
 
     def _find_block_violation(self, host, statement, block):
         context = block.header.context

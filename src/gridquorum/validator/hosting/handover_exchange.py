@@ -84,7 +84,11 @@ class HandoverExchange:
             await asyncio.gather(*attempts)
 
     def _has_quorum(self) -> bool:
-        return len(self._node.peers.list_connected()) + 1 >= self._node.committee.quorum
+        """Validators that have lost votes may have lost handovers too."""
+        node = self._node
+        statuses = (node.peers.by_index[peer].status for peer in node.peers.list_connected())
+        floors = [node.recovery.voting_floor, *(status.voting_floor for status in statuses if status)]
+        return sum(floor is not None for floor in floors) >= node.committee.quorum
 
     def _read_frames(self) -> list[bytes]:
         epochs = self._node.chain.epochs

@@ -185,7 +185,10 @@ class HealthTracker:
         if not node.recovery.has_seat:
             cause = f"the seat is another key's in epoch {node.committee.epoch}"
             return [Problem(ProblemCode.NO_SEAT, cause)]
-        if (joint := node.joint_recovery).is_needed and joint.needs_consent:
+        if (joint := node.joint_recovery).is_needed and joint.is_block_lost:
+            cause = f"the block at height {node.chain.height + 1:,} is damaged, and no validator has it"
+            return [Problem(ProblemCode.BLOCK_LOST, cause)]
+        if joint.is_needed and joint.needs_consent:
             return [Problem.from_code(ProblemCode.LOSS_POSSIBLE)]
         if joint.is_needed and (absent := joint.list_absent_peers()):
             names = ", ".join(node.committee.cards[index].name for index in absent)

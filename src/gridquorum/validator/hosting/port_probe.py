@@ -5,10 +5,12 @@ Of two processes with one key, only the one at the card's address may vote.
 """
 
 import asyncio
+from contextlib import suppress
 from typing import Final
 
 from gridquorum import network
 from gridquorum.network import Connection, HandshakeError
+from gridquorum.network.dialer import MAX_BACKOFF_S
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.validator.hosting.health import HealthTracker
 from gridquorum.validator.node import Node
@@ -20,6 +22,8 @@ PROBE_LIMITS: Final = network.ConnectionLimits(
 PROBE_TIMEOUT_S: Final = 3.0
 PROBE_SPACING_S: Final = 1.0
 SEAT_POLL_S: Final = 0.05
+# Every peer that runs dials again within this time.
+GREETING_TIMEOUT_S: Final = 2.5 * MAX_BACKOFF_S
 # An address that has answered is probed again after this long, or after its validator has restarted.
 PROBE_INTERVAL_MS: Final = 60_000
 
@@ -42,6 +46,7 @@ class PortProbe:
     async def run(self) -> None:
         """Run until cancelled."""
         node = self._node
+        await self._wait_for_greetings()
         while True:
             # A handshake would delay a round, and a validator without its seat is refused.
             if node.recovery.has_seat:
@@ -70,6 +75,13 @@ class PortProbe:
 
     def handle_disconnect(self, connection: Connection) -> None:
         pass
+
+    async def _wait_for_greetings(self) -> None:
+        """A quorum that starts from backups learns of its lost votes only from the other validators."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(GREETING_TIMEOUT_S):
+                while not all(peer.status for peer in self._node.peers.by_index.values()):
+                    await asyncio.sleep(SEAT_POLL_S)
 
     async def _probe_peer(self, index: int) -> None:
         peer = self._node.peers.by_index[index]

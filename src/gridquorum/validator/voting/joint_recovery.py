@@ -45,6 +45,15 @@ class JointRecovery:
         non_voting_count = committee.size - len(self._list_voting_peers())
         return non_voting_count >= committee.quorum and not self.is_loss_accepted
 
+    @property
+    def is_block_lost(self) -> bool:
+        """Whether the next stored block is damaged, and no validator can supply it."""
+        chain, statuses = self._chain, [peer.status for peer in self._peers.by_index.values()]
+        is_damaged = chain.has_unexecuted_blocks and not chain.is_replay_deferred
+        return is_damaged and all(
+            item and item.height <= chain.height and not item.is_replay_deferred for item in statuses
+        )
+
     def list_absent_peers(self) -> list[int]:
         peers = self._peers.by_index
         return [index for index, peer in peers.items() if not peer.is_connected or peer.status is None]
@@ -76,7 +85,8 @@ class JointRecovery:
     def _is_behind(self) -> bool:
         statuses = filter(None, (peer.status for peer in self._peers.by_index.values()))
         is_ahead = any(
-            item.height > self._chain.height or item.view > self._simplex.view for item in statuses
+            item.height > self._chain.height or item.view > self._simplex.view or item.is_replay_deferred
+            for item in statuses
         )
         return is_ahead or self._chain.is_replay_deferred or not self._chain.is_extendable
 
