@@ -6,12 +6,14 @@ from itertools import product
 import numpy as np
 import pytest
 
+from gridquorum.config.charter import FOUNDING_INFEASIBLE_PRICE
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS
 from gridquorum.simulation import account_unit, founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.specification import CurtailableLoad, Pv, Storage
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
@@ -102,22 +104,28 @@ def test_credit_does_not_keep_the_only_supplier_from_ending_a_shortage(adder_mic
 
 
 @pytest.mark.parametrize(
-    "is_simulated",
+    ("is_simulated", "charge_per_kw"),
     [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a charter's default is 256 units")),
+        (True, 15),
+        (False, 15),
+        (False, 20),
+        pytest.param(False, 30, marks=mark_known_bug("no price exceeds 1,024 units of account")),
     ],
 )
-def test_demand_charge_is_below_the_infeasible_price(monkeypatch, is_simulated):
+def test_demand_charge_is_below_the_infeasible_price(monkeypatch, is_simulated, charge_per_kw):
+    """The unit of account is 0.1."""
+    parameters = MarketParameters()
     if not is_simulated:  # A real district's founders do not see the sites' costs.
+        parameters = MarketParameters(infeasible_price=FOUNDING_INFEASIBLE_PRICE)
         for module in (account_unit, founding):
             monkeypatch.setattr(module, "find_highest_price", lambda _: 0.0)
-    grid = create_grid_site(2000, 0, import_price=0.055, peak_charge_per_kw=15, base_peak_kw=500)
+    grid = create_grid_site(2000, 0, import_price=0.055, peak_charge_per_kw=charge_per_kw, base_peak_kw=500)
     works = create_site("works", create_load(600, profile="load"), electricity=(1000, 0))
-    district = start_district((grid, works), columns={"load": np.where(np.arange(HORIZON) == 40, 1, 0.5)})
+    columns = {"load": np.where(np.arange(HORIZON) == 40, 1, 0.5)}
+    district = start_district((grid, works), columns=columns, parameters=parameters)
     district.run_until(1)
     assert list_final_failures(district) == []
-    assert get_prices(district)[ELECTRICITY].max() == pytest.approx(60, rel=0.05)
+    assert get_prices(district)[ELECTRICITY].max() == pytest.approx(4 * charge_per_kw, rel=0.05)
 
 
 @pytest.mark.parametrize("own_kw", [400, -400])

@@ -54,6 +54,11 @@ def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, monkeypat
     assert measure_price_error(driver, measure_schedule(driver).price_errors) <= MAX_PRICE_ERROR
 
 
+@mark_known_bug("the error is an estimate, and misses 0.37% of lost opportunity here")
+def test_search_is_accurate_beside_a_grid_connection_of_twenty_times_the_volume():
+    assert [verdict for verdict in run_district(3099, 4) if verdict.list_violations()] == []
+
+
 def test_comparison_detects_prices_that_are_a_tenth_too_high():
     district = StressedDistrict(1, max_site_count=12)
     driver = district.driver

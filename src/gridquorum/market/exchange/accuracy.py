@@ -54,6 +54,8 @@ IMBALANCE_VALUE_DIVISOR: Final = 16_000
 CHEAP_IMBALANCE_VALUE_DIVISOR: Final = 8_000
 # So may one interval's imbalance at the maximum price, which removing it could cost.
 MAX_PRICE_VALUE_DIVISOR: Final = 300
+# A higher maximum price counts as this one there, or it would prolong every ordinary closing.
+MAX_REMOVAL_PRICE: Final = 256 * PRICE_SCALE
 # A larger imbalance may hide that the steps overstate how far the sites can move. It is limited to the larger
 # of these fractions of the balance tolerance and of its interval's traded volume.
 IMBALANCE_TOLERANCE_DIVISOR: Final = 4
@@ -187,7 +189,7 @@ def _is_negligible(imbalance_w: Int64Array, prices: Int64Array, sums: AnswerSums
     imbalance_w = _subtract_rounding(imbalance_w, sums)
     return _compute_traded_value(prices, sums) >= max(
         IMBALANCE_VALUE_DIVISOR * abs(_multiply_exactly(prices, imbalance_w)),
-        MAX_PRICE_VALUE_DIVISOR * max_price * int(np.abs(imbalance_w).max()),
+        MAX_PRICE_VALUE_DIVISOR * min(max_price, MAX_REMOVAL_PRICE) * int(np.abs(imbalance_w).max()),
     )
 
 
