@@ -28,6 +28,11 @@ Restoring the search's weights after a failed closing, a floor four times as hig
 a few watts move the price of a rigid district. A fixed limit on the imbalance kept some searches open for 300 rounds, so it doubles every 16 steps from step 40 on. A strict correction
 took 62 rounds, while its limit was exceeded, so corrections are not strict.
 
+**Result:** Of 1,800 solves of 150 fresh districts (seeds 3001 to 3150), one missed a bound, so that run still exits 1.
+
+**Still open:** In that one (seed 3099), 0.37% of opportunity is lost beside a grid connection of 32 MW. With the final rules, 2 of the 168 hardest solves miss too. In one
+(seed 175), the search cycles until it is overdue, and its price is then 45% off; the earlier rules had missed only the cost there. The other (seed 67) is 8.5% off after a price reset.
+
 **Cost:** More rounds; see [the measurements](../docs/performance.md#accuracy). A correction waits for an open solve, so it can begin later.
 
-**Test:** `tests/oracle/test_differential.py`, `test_search_does_not_end_at_inaccurate_prices`.
+**Test:** `tests/oracle/test_differential.py`, `test_search_does_not_end_at_inaccurate_prices`. The test of seed 3099 is expected to fail.
