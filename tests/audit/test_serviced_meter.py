@@ -47,10 +47,32 @@ def test_statement_follows_a_meter_service(tmp_path, name, gap_ms, is_during_sol
     bill = next(bills[SITE] for bills in district.bills if bills[SITE].interval == interval)
     assert bill.is_estimated == (gap_ms > 0)
     assert gap_ms or bill.metered_wh[0] == 3_000 + DRAWN_WH
+    check_statements(tmp_path, district, range(interval, interval + 3))
+
+
+@pytest.mark.parametrize("delay_count", [0, 3])
+def test_statement_follows_the_backlog_of_an_exchanged_meter(tmp_path, delay_count):
+    district = start_district()
+    interval, (drawn_wh, digest) = district.get_interval(), district.meters.pop(SITE)
+    queued = Reading(interval + 1, interval * INTERVAL_MS + 300_000, (drawn_wh + 3_000, 0, 0, 0), digest)
+    service = MeterService(1, SITE, 0, create_meter_card("new"), queued.time_ms)
+    entries = [district.sign_with(service, "owner", SITE), district.sign_with(service, "feeder", 0)]
+    assert district.commit(entries, elapsed_ms=queued.time_ms - district.time_ms).rejections == ()
+    district.install_meter("new")
+    district.run_intervals(delay_count)
+    assert district.state.is_client(create_key("meter", SITE).public_key)
+    assert district.list_reasons([district.sign_with(queued, "meter", SITE)]) == []
+    district.run_intervals(5 - delay_count)
+    bills = [bills[SITE] for bills in district.bills if bills[SITE].interval >= interval]
+    assert sum(bill.metered_wh[0] + bill.correction_wh[0] for bill in bills) == 3_000 + 5 * DRAWN_WH
+    check_statements(tmp_path, district, range(interval, interval + 5))
+
+
+def check_statements(tmp_path, district, intervals):
     directory = write_copy(tmp_path, district.seal_ledger())
     reader = CopyReader(Verifier(district.genesis), create_key("owner", SITE), {0: directory})
     members = asyncio.run(reader.read_members()).value
-    for period in (range(1 << 40), *(range(interval + i, interval + i + 1) for i in range(3))):
+    for period in (range(1 << 40), *(range(interval, interval + 1) for interval in intervals)):
         records = asyncio.run(Collector(reader, members, SITE, lambda _: None).collect_records(period))
         statement = create_statement(members, SITE, records, period)
         assert statement.interval_count and statement.differing_row_count == 0

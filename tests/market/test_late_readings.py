@@ -1,15 +1,19 @@
 """A member's total does not depend on when readings arrive, and no metered energy is dropped."""
 
+from copy import copy
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from gridquorum.market.metering import estimates
+from gridquorum.market.settlement.account_entries import is_account_entry_pending
 from gridquorum.market.settlement.interval_end import READING_TIMEOUT_MS
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
 from gridquorum.protocol.keys import SigningKey
+from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.payments import Tariff
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS, MINUTE_MS, VECTOR_SHAPE
 from gridquorum.simulation.physics.meters import SimulatedMeter
@@ -243,16 +247,63 @@ def test_site_pays_for_the_energy_between_two_meters_within_one_interval():
     assert district.sum_lines(0, LineKind.SILENT_PREMIUM) > 9 * district.sum_lines(1, LineKind.FEEDER_LOSS)
 
 
-@pytest.mark.xfail(strict=True, reason="a service record revokes the old key for readings of any time")
-def test_backlog_of_an_exchanged_meter_is_billed():
-    district = ExactDistrict(0)
+def exchange_with_backlog(district):
+    """Return the readings that site 0's old meter has queued in four intervals."""
     for _ in range(4):
         district.run_interval({0: 0})
     backlog, district.queues[0] = district.queues[0], []
-    district.commit(district.exchange_meter(0))
-    district.commit(backlog)
+    assert district.commit(district.exchange_meter(0)) == []
+    return backlog
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("delay_count", [0, 1, 5])
+@pytest.mark.parametrize("extra_wh", [0, 60_000])
+def test_backlog_of_an_exchanged_meter_is_billed(seed, delay_count, extra_wh):
+    """The backlog arrives `delay_count` intervals after the new meter's first readings."""
+    timely, late = ExactDistrict(seed), ExactDistrict(seed)
+    for district in (timely, late):
+        district.true_wh[[0, GRID, CHECK_METER], :4] += extra_wh
+    backlog = exchange_with_backlog(late)
+    for index in range(8):
+        if index == delay_count:
+            assert all(
+                is_account_entry_pending(late.topology, late.accounts, e, late.time_ms) for e in backlog
+            )
+            assert late.commit(backlog) == []
+            assert late.commit(backlog[-1:]) == [Reason.DUPLICATE]
+        late.run_interval()
+    for _ in range(late.index):
+        timely.run_interval()
+    assert late.sum_billed_wh(0) == late.true_wh[0, : late.index].sum()
+    assert late.list_totals(*OWN_KINDS) == timely.list_totals(*OWN_KINDS)
+    assert late.sum_lines(0, LineKind.SILENT_PREMIUM) == 0
+    assert sum(late.list_totals(*GAP_KINDS)) == pytest.approx(0, abs=20_000)
+    assert late.flags == []
+
+
+def test_retired_key_counts_only_before_the_record_and_only_for_a_day():
+    district = ExactDistrict(0, deviating_sites=())
+    old_meter = district.meters[0]
+    backlog = exchange_with_backlog(district)
+    later = old_meter.sign_reading(district.start_ms + 4 * INTERVAL_MS + 1, (8_000_000, 0, 0, 0))
+    assert district.commit([later]) == [Reason.WRONG_KEY]
+    district.true_wh = np.tile(district.true_wh, 2)
+    for _ in range(HORIZON):
+        district.run_interval()
+    assert district.commit(backlog[:1]) == []
     district.run_interval()
-    assert district.sum_billed_wh(0) == district.true_wh[0, :5].sum()
+    assert district.commit(backlog[1:2]) == [Reason.WRONG_KEY]
+
+
+def test_retired_key_can_neither_flag_its_site_nor_suspend_the_new_meter():
+    district = ExactDistrict(0, deviating_sites=())
+    copied_meter = copy(district.meters[0])
+    backlog = exchange_with_backlog(district)
+    conflicting = copied_meter.sign_reading(district.start_ms + 6 * MINUTE_MS, (7_000_002, 0, 0, 0))
+    assert district.commit([backlog[0], conflicting]) == [Reason.EQUIVOCATION]
+    district.run_interval()
+    assert district.flags == []
 
 
 @pytest.mark.xfail(strict=True, reason="shares go by the energy that was known when they were billed")

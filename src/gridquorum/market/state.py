@@ -21,7 +21,7 @@ from gridquorum.market.solve.solve import Solve
 from gridquorum.market.standing import SiteDeclarations
 from gridquorum.market.verdicts import Histories
 from gridquorum.protocol.changes import AppliedChange
-from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, Record, decode, encode, hash_record
+from gridquorum.protocol.encoding import ZERO_DIGEST, Digest, PublicKey, Record, decode, encode, hash_record
 from gridquorum.protocol.errors import DecodeError, VerificationError
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import MissedSolve
@@ -71,6 +71,10 @@ class State(Record, frozen=True):
     restrictions: Restrictions = ({},) * MARKET_COUNT
     histories: Histories = Histories()
     missed_solve: MissedSolve | None = None
+
+    def is_client(self, key: PublicKey) -> bool:
+        """Whether `key` may connect: it is a member's, or that of a meter which may still have a backlog."""
+        return self.roster.is_member(key) or key in self.accounts.metering.retired_meters
 
 
 def create_state(genesis: Genesis) -> State:

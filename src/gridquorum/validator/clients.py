@@ -138,7 +138,7 @@ class ClientService:
     def unsubscribe_revoked(self) -> None:
         """Call before announcing a new roster. A revoked key still gets the receipts of that block."""
         for client in self._sessions:
-            if not self._chain.tip.state.roster.is_member(client.remote_key):
+            if not self._chain.tip.state.is_client(client.remote_key):
                 self._set_subscription(client, None)
 
     def announce(

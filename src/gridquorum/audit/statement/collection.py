@@ -1,6 +1,5 @@
 """Reads what a site's statement needs: its bills, its rows, its readings and the headers' flags."""
 
-from bisect import bisect_right
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -8,10 +7,12 @@ from typing import Final, NamedTuple
 
 from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.metering.gap_checks import RULE_DISTRICT_GAP
+from gridquorum.market.metering.retired_meters import compute_last_interval
 from gridquorum.protocol.bills import Bill, BillsSummary, LineKind
 from gridquorum.protocol.blocks import Header
 from gridquorum.protocol.changes import MeterExchange
 from gridquorum.protocol.client_messages import HEADER_PAGE_SIZE
+from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.outcome import Flag, Rejection, ScheduleRow, ScheduleSummary
 from gridquorum.protocol.payloads import MAX_CLOCK_SKEW_MS, Reading
@@ -22,8 +23,9 @@ _CASE_KINDS: Final = (LineKind.HELD, LineKind.PENALTY, LineKind.RESTITUTION)
 
 
 class AcceptedReading(NamedTuple):
-    # The number of exchanges and rebases before it. Registers are comparable only if that is equal.
-    service_count: int
+    # Its key, and the number of service records for that key before it. Only within one series are registers
+    # comparable.
+    series: tuple[PublicKey, int]
     reading: Reading
 
 
@@ -93,8 +95,9 @@ class Collector:
         self._read_entries = reader.collect_own_entries if is_cross_checked else reader.read_own_entries
         feeders: list[str | None] = [card.feeder for card in members.feeders]
         self._feeder = feeders.index(self._card.feeder) if self._card.feeder in feeders else None
-        self._service_heights = [
-            change.service_height
+        # Each with the last interval whose bill can have the previous meter's backlog.
+        self._exchanges = [
+            (change, compute_last_interval(applied.time_ms))
             for applied in members.changes
             if isinstance(change := applied.change, MeterExchange)
             and members.get_meter_index(change.meter) == site
@@ -171,7 +174,7 @@ class Collector:
             summary, bill = result.value
             if bill.interval < period.stop:
                 intervals.append(BilledInterval(reference.height, summary, bill, []))
-            if bill.interval < period.start and not bill.is_estimated:
+            if bill.interval < period.start and self._is_final(bill, reference.height):
                 break
             height = summary.previous_height
         return intervals[::-1]
@@ -249,9 +252,7 @@ class Collector:
         for index, interval in enumerate(intervals):
             end_ms = (interval.bill.interval + 1) * INTERVAL_MS
             # Registers are cumulative, so the readings at both ends give an exact interval's energy.
-            is_exact = not interval.bill.is_estimated and interval.summary.previous_height > 0
-            # A service may end one series of readings and begin another at the same time.
-            is_exact &= self._count_services(height - 1) == self._count_services(interval.height)
+            is_exact = self._is_final(interval.bill, interval.height) and interval.summary.previous_height > 0
             skipped_heights = range(0)
             if is_exact:
                 skipped_heights = range(
@@ -259,19 +260,15 @@ class Collector:
                 )
                 height = skipped_heights.stop
             while height <= interval.height and not (is_exact and last_time_ms >= end_ms):
-                for reading in await self._read_accepted_readings(height):
-                    interval.readings.append(AcceptedReading(self._count_services(height), reading))
-                    last_time_ms = reading.time_ms
+                for accepted in await self._read_accepted_readings(height):
+                    interval.readings.append(accepted)
+                    last_time_ms = max(last_time_ms, accepted.reading.time_ms)
                 height += 1
             # Without a reading at the end itself, the ledger has interpolated from the one before.
             for skipped_height in reversed(skipped_heights):
                 if interval.readings and interval.readings[0].reading.time_ms <= end_ms:
                     break
-                readings, service_count = (
-                    await self._read_accepted_readings(skipped_height),
-                    self._count_services(skipped_height),
-                )
-                interval.readings[:0] = [AcceptedReading(service_count, reading) for reading in readings]
+                interval.readings[:0] = await self._read_accepted_readings(skipped_height)
             self._on_progress((index + 1) / len(intervals))
 
     async def _skip_blocks(self, first_height: int, last_height: int, time_ms: int) -> int:
@@ -284,18 +281,25 @@ class Collector:
                 return last_height + early_count
         return first_height
 
-    def _count_services(self, height: int) -> int:
-        return bisect_right(self._service_heights, height)
+    def _is_final(self, bill: Bill, height: int) -> bool:
+        """Whether `bill`, of `height`, is exact, and outside the time in which a backlog may arrive."""
+        return not bill.is_estimated and not any(
+            exchange.service_height <= height and bill.interval <= last_interval
+            for exchange, last_interval in self._exchanges
+        )
 
-    async def _read_accepted_readings(self, height: int) -> list[Reading]:
+    def _count_services(self, key: PublicKey, height: int) -> int:
+        return sum(item.card.key == key and item.service_height <= height for item, _ in self._exchanges)
+
+    async def _read_accepted_readings(self, height: int) -> list[AcceptedReading]:
         result = await self._read_entries(height)
         rejected_indexes = {rejection.entry_index for rejection in result.proof.header.outcome.rejections}
         readings = [
-            entry.payload
+            AcceptedReading((entry.public_key, self._count_services(entry.public_key, height)), entry.payload)
             for index, entry in result.value.items()
             if isinstance(entry.payload, Reading) and index not in rejected_indexes
         ]
-        return sorted(readings, key=lambda reading: reading.sequence)
+        return sorted(readings, key=lambda item: (item.series, item.reading.sequence))
 
 
 def _shows_case(bill: Bill) -> bool:

@@ -22,6 +22,7 @@ from gridquorum.market.settlement.bills import (
 )
 from gridquorum.market.settlement.deviations import record_terms
 from gridquorum.protocol.bills import Bill, BillsSummary, Line, LineKind
+from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.genesis import MeterCard
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.payloads import Reading
@@ -48,20 +49,18 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
     topology, change_counts = _isolate_site(members, site), (len(change_heights),) * 2
     positions, is_member = iterate_positions(members, site, topology, records), not topology.grid_sites
     feeder = Topology(members, quorum=1).site_feeders[site]
-    usage, base, base_service_count = create_usage(1, 0), None, 0
+    usage = create_usage(1, 0)
+    base_by_series: dict[tuple[PublicKey, int], Reading] = {}
     for index, (height, summary, bill, readings) in enumerate(records.intervals):
         counts = bisect_left(change_heights, height), bisect_right(change_intervals, bill.interval)
         if change_counts != (change_counts := counts):
             topology = _isolate_site(rewind_parameters(members.rewind(height), bill.interval), site)
         if index == 0:
             usage = create_usage(1, bill.interval)
-        for service_count, reading in readings:
-            if service_count != base_service_count:
-                base, base_service_count = None, service_count
-            if base is not None and reading.time_ms > base.time_ms:
+        for series, reading in readings:
+            if reading.time_ms > (base := base_by_series.setdefault(series, reading)).time_ms:
                 usage = add_spans(usage, _list_spans(topology.meter_cards[0], base, reading))
-            if base is None or reading.time_ms > base.time_ms:
-                base = reading
+                base_by_series[series] = reading
         position = next(positions)
         departed_count = max(1 + bill.interval - members.unmetered_intervals.get(site, bill.interval + 1), 0)
         prices = np.array([position.prices_micros_per_kwh], np.int64)

@@ -66,7 +66,7 @@ class Corrections(NamedTuple):
     # With the deviation before the correction.
     estimates: Int64Array
     energy_wh: Int64Array
-    # Whether the wait for readings ends now, and if so whether they have measured the interval by itself.
+    # Whether the wait for readings ends now, and whether they have now measured the interval by itself.
     is_ended: Mask
     is_measured: Mask
     # Whether it had ended before.
@@ -117,13 +117,14 @@ def correct_estimates(
 ) -> tuple[Int64Array, Corrections]:
     """Return the remaining estimates. `awaited_from_ms` is by meter: readings skip earlier times."""
     was_awaited, old_due_wh = find_awaited_rows(estimates), estimates[:, DUE_WH]
+    was_uncovered = estimates[:, UNCOVERED_MS] > 0
     estimates = apply_spans(estimates, spans, len(feeders.check_meters))
     _follow_sites(estimates, old_due_wh, feeders)
     is_skipped = find_awaited_rows(estimates) & (estimates[:, END_MS] <= awaited_from_ms[estimates[:, METER]])
     estimates[is_skipped, EXPIRY_MS] = time_ms + SKIPPED_RETENTION_MS
     energy_wh, is_ended = _limit_corrections(estimates), was_awaited & ~find_awaited_rows(estimates)
-    is_measured = is_ended & ~is_skipped & (estimates[:, IS_INTERPOLATED] == 0)
-    rows = is_ended | energy_wh.any(1)
+    is_measured = was_uncovered & (estimates[:, UNCOVERED_MS] == 0) & (estimates[:, IS_INTERPOLATED] == 0)
+    rows = is_ended | is_measured | energy_wh.any(1)
     corrections = Corrections(
         estimates[rows], energy_wh[rows], is_ended[rows], is_measured[rows], ~was_awaited[rows]
     )

@@ -5,6 +5,7 @@ from functools import cached_property
 from typing import Annotated, Final, NamedTuple
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arrays import Mask
@@ -29,6 +30,7 @@ from gridquorum.market.metering.meter_table import (
     create_rows,
 )
 from gridquorum.market.metering.readings import ACCEPTED, Violation, judge_readings, predict_change
+from gridquorum.market.metering.retired_meters import RetiredMeters, remove_expired_meters, retire_meter
 from gridquorum.market.metering.usage import METER, Usage, add_spans
 from gridquorum.protocol.cases import MeterService
 from gridquorum.protocol.encoding import MAX_COUNTER, PublicKey, Record
@@ -55,6 +57,7 @@ class Metering(Record, frozen=True, dict=True):
     service_count: int = 0
     # For the audit, by meter: the net energy of the last settled interval, and whether it is estimated.
     last_interval: tuple[Int64Array, Mask] | None = None
+    retired_meters: RetiredMeters = field(default_factory=dict)
 
     @cached_property
     def reported_until_ms(self) -> Int64Array:
@@ -97,44 +100,56 @@ def apply_readings(
     """Apply the `readings` among a block's `entries`, which the keys of `meters` have signed."""
     table, drift, usage = metering.table.copy(), metering.drift, metering.usage
     reasons, spans, violations = judge_readings(table, meters, readings, unsettled_interval, time_ms, height)
-    is_accepted = reasons == ACCEPTED
-    next_sequences = table[meters, NEXT_SEQUENCE].clip(max=MAX_COUNTER)
-    refusals = (
-        column[~is_accepted].tolist() for column in (readings.indexes, meters, reasons, next_sequences)
-    )
-    rejections = [
-        Rejection(
-            index,
-            topology.get_meter_site(meter),
-            Reason(reason),
-            sequence if reason == Reason.REPLAY else None,
-        )
-        for index, meter, reason, sequence in zip(*refusals, strict=True)
-    ]
+    rejections = _list_rejections(topology, readings, meters, reasons, table[meters, NEXT_SEQUENCE])
     if len(spans):
         usage = add_spans(usage, spans)
     if len(member_spans := spans[topology.is_member_meter[spans[:, METER]]]):
         drift = drift_rules.count_drift(topology, drift, member_spans, positions, flagged_sites, time_ms)
     # A meter's first accepted reading gives it a base.
-    rows = np.flatnonzero(is_accepted & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))
+    rows = np.flatnonzero((reasons == ACCEPTED) & (metering.table[meters, BASE + TIME_MS] == NO_SAMPLE_MS))
     rows = rows[np.argsort(readings.sequences[rows], kind="stable")]
     installed = _add_secrets(metering.meters, meters[rows], entries, readings.indexes[rows])
     flags = [create_meter_flag(topology, meter, violation, height) for meter, violation in violations]
     return replace(metering, meters=installed, table=table, usage=usage, drift=drift), rejections, flags
 
 
-def is_reading_pending(
-    metering: Metering, meter: int, entry: Entry, unsettled_interval: int, time_ms: int
-) -> bool:
-    if (is_changed := predict_change(metering.table[meter], entry)) is not None:
+def is_backlog_reading(metering: Metering, key: PublicKey, reading_ms: int) -> bool:
+    """Whether `key` is that of a retired meter which was still installed at `reading_ms`."""
+    return key in metering.retired_meters and reading_ms <= metering.retired_meters[key].end_ms
+
+
+def apply_backlog(
+    topology: Topology,
+    metering: Metering,
+    key: PublicKey,
+    readings: ReadingColumns,
+    unsettled_interval: int,
+    time_ms: int,
+    height: int,
+) -> tuple[Metering, list[Rejection]]:
+    """Apply `readings` of the retired meter with `key`, for which `is_backlog_reading` holds."""
+    retired, rows = metering.retired_meters[key], np.zeros(len(readings.indexes), np.int64)
+    table, index = retired.table.copy(), topology.members.get_meter_index(retired.number)
+    reasons, spans, _ = judge_readings(table, rows, readings, unsettled_interval, time_ms, height)
+    spans[:, METER] = index
+    return replace(
+        metering,
+        usage=add_spans(metering.usage, spans),
+        retired_meters={**metering.retired_meters, key: replace(retired, table=table)},
+    ), _list_rejections(topology, readings, rows + index, reasons, table[rows, NEXT_SEQUENCE])
+
+
+def is_reading_pending(row: Int64Array, entry: Entry, unsettled_interval: int, time_ms: int) -> bool:
+    """`row` is that of the meter which has signed `entry`."""
+    if (is_changed := predict_change(row, entry)) is not None:
         return is_changed
-    row, reading = metering.table[[meter]], EntryTable.from_entries([entry]).read_readings()
-    judge_readings(row, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
-    return bool((row != metering.table[meter]).any())
+    table, reading = row[None].copy(), EntryTable.from_entries([entry]).read_readings()
+    judge_readings(table, np.zeros(1, np.int64), reading, unsettled_interval, time_ms, 0)
+    return bool((table != row).any())
 
 
 def apply_service(
-    topology: Topology, metering: Metering, index: int, service: MeterService, height: int
+    topology: Topology, metering: Metering, index: int, service: MeterService, time_ms: int, height: int
 ) -> Metering:
     """Forget the base and the chain, but no verdict. The time between the two bases stays estimated."""
     old, table = metering.meters[index], metering.table.copy()
@@ -147,6 +162,9 @@ def apply_service(
         table=table,
         gap_checks=gap_checks.record_service(topology, metering.gap_checks, index),
         service_count=metering.service_count + 1,
+        retired_meters=retire_meter(
+            metering.retired_meters, old.card.key, metering.table[index], service, time_ms
+        ),
     )
 
 
@@ -191,6 +209,7 @@ def measure_interval(
         gap_checks=checks,
         flow_errors_w=errors_w,
         last_interval=(deliveries.net_wh, deliveries.is_estimated),
+        retired_meters=remove_expired_meters(metering.retired_meters, interval),
     )
     return metering, MeasuredInterval(deliveries, findings, undecided_feeders)
 
@@ -201,6 +220,29 @@ def create_meter_flag(
     site, feeder = topology.get_meter_site(meter), topology.get_meter_feeder(meter)
     heights = (violation.first_height, height)
     return Flag(site, violation.rule, None, feeder, violation.numbers, heights, clearance)
+
+
+def _list_rejections(
+    topology: Topology,
+    readings: ReadingColumns,
+    meters: Int64Array,
+    reasons: Int64Array,
+    next_sequences: Int64Array,
+) -> list[Rejection]:
+    """The arrays are by reading."""
+    is_accepted, next_sequences = reasons == ACCEPTED, next_sequences.clip(max=MAX_COUNTER)
+    refusals = (
+        column[~is_accepted].tolist() for column in (readings.indexes, meters, reasons, next_sequences)
+    )
+    return [
+        Rejection(
+            index,
+            topology.get_meter_site(meter),
+            Reason(reason),
+            sequence if reason == Reason.REPLAY else None,
+        )
+        for index, meter, reason, sequence in zip(*refusals, strict=True)
+    ]
 
 
 def _add_secrets(

@@ -84,13 +84,16 @@ def is_account_entry_pending(topology: Topology, accounts: Accounts, entry: Entr
     if isinstance(payload, Reading | MeterService):
         time_ms = max(time_ms, payload.time_ms)
     if isinstance(payload, Reading):
-        if (meter := accounts.metering.meter_by_key.get(entry.public_key)) is None:
-            return _is_forgery(topology, accounts.cases, entry.public_key, payload.time_ms, time_ms) and (
-                _flag_forgery(topology, accounts.cases, entry.public_key, 0, 0) is not accounts.cases
+        metering, key = accounts.metering, entry.public_key
+        if key in metering.meter_by_key:
+            row = metering.table[metering.meter_by_key[key]]
+        elif metering_rules.is_backlog_reading(metering, key, payload.time_ms):
+            row = metering.retired_meters[key].table[0]
+        else:
+            return _is_forgery(topology, accounts.cases, key, payload.time_ms, time_ms) and (
+                _flag_forgery(topology, accounts.cases, key, 0, 0) is not accounts.cases
             )
-        return metering_rules.is_reading_pending(
-            accounts.metering, meter, entry, accounts.unsettled_interval, time_ms
-        )
+        return metering_rules.is_reading_pending(row, entry, accounts.unsettled_interval, time_ms)
     apply_account_entries(topology, accounts, [(0, entry)], findings := Findings(), time_ms, 0)
     return not findings.rejections
 
@@ -101,16 +104,27 @@ def apply_readings(
     """Apply the block's correctly signed `readings`."""
     keys, cases, rejections = split_rows(readings.public_keys), accounts.cases, []
     meters = np.fromiter(map(accounts.metering.meter_by_key.get, keys, repeat(-1)), np.int64, len(keys))
+    metering = accounts.metering
     if unknown_rows := np.flatnonzero(meters < 0).tolist():
+        backlog_rows: dict[PublicKey, list[int]] = {}
         for row in unknown_rows:
             index, key = int(readings.indexes[row]), keys[row]
+            if metering_rules.is_backlog_reading(metering, key, readings.times_ms[row]):
+                backlog_rows.setdefault(key, []).append(row)
+                continue
             rejections.append(Rejection(index, topology.site_by_key.get(key), Reason.WRONG_KEY))
             if _is_forgery(topology, cases, key, readings.times_ms[row], block.time_ms):
                 cases = _flag_forgery(topology, cases, key, index, block.height)
+        for key, rows in backlog_rows.items():
+            backlog = readings.select(np.isin(np.arange(len(keys)), rows))
+            metering, refusals = metering_rules.apply_backlog(
+                topology, metering, key, backlog, accounts.unsettled_interval, block.time_ms, block.height
+            )
+            rejections += refusals
         readings, meters = readings.select(meters >= 0), meters[meters >= 0]
     metering, refusals, flags = metering_rules.apply_readings(
         topology,
-        accounts.metering,
+        metering,
         block.entries,
         readings,
         meters,
@@ -211,7 +225,7 @@ def _apply_service(
         return replace(accounts, services={**accounts.services, number: approvals})
     return replace(
         accounts,
-        metering=metering_rules.apply_service(topology, accounts.metering, index, service, height),
+        metering=metering_rules.apply_service(topology, accounts.metering, index, service, time_ms, height),
         services={other: pending for other, pending in accounts.services.items() if other != number},
     )
 

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Annotated, Final
 
 import numpy as np
+from msgspec import field
 from msgspec.structs import replace
 
 from gridquorum.market.arithmetic import PPM
@@ -40,7 +41,7 @@ from gridquorum.market.settlement.prices import compute_premiums
 from gridquorum.market.settlement.rent import compute_rent_micros, compute_undue_rent
 from gridquorum.protocol.bills import Line, LineKind
 from gridquorum.protocol.cases import Verdict
-from gridquorum.protocol.encoding import Record
+from gridquorum.protocol.encoding import MAX_COUNTER, Record
 from gridquorum.protocol.outcome import Clearance
 from gridquorum.protocol.units import ELECTRICITY, MARKET_COUNT, QWH_PER_WH, Int64Array
 
@@ -92,6 +93,8 @@ class Funds(Record, frozen=True):
     provisional_rulings: tuple[ProvisionalRuling, ...] = ()
     # Whether a case on the district's gap has been dismissed, and that gap is still to be shared.
     is_district_gap_dismissed: bool = False
+    # By site that has paid any: the sum of its `silent_premium` lines, which limits their refund.
+    paid_silent_premiums_micros: dict[int, int] = field(default_factory=dict)
 
 
 def create_funds(topology: Topology) -> Funds:
@@ -314,7 +317,9 @@ class Draft:
         losses = compute_values(QWH_PER_WH * expected_wh, prices)
         # Corrections offset the earlier gap, and are shared as that is.
         charges = np.where(is_in_doubt[:, None], losses, gaps - self._compute_gaps(corrections))
-        unexplained = self._unexplained + (gaps - charges).sum(1)
+        # A refunded premium returns to the gap that it had paid for, which the correction offsets.
+        refunds = self._refund_silent_premiums()
+        unexplained = self._unexplained + (gaps - charges).sum(1) + self._sum_by_feeder(refunds)
         self._unexplained = unexplained * is_in_doubt
         released = unexplained - self._unexplained
         # This gap arises outside the feeders, so it has the district's price.
@@ -323,6 +328,7 @@ class Draft:
             compute_values(self._metered_w, price) + district_corrections
         )
         district_gap = self._district_gap + int(district_gaps[ELECTRICITY])
+        district_gap += sum_amounts(refunds[self._feeders == len(unexplained)])
         is_district_in_doubt = None in in_doubt
         # A false check meter shows as a gap in its feeder, and as the opposite one in the district.
         offset = min(
@@ -440,6 +446,7 @@ class Draft:
             recent_rents_micros=self._recent_rents,
             provisional_rulings=self._rulings,
             is_district_gap_dismissed=self._is_dismissed,
+            paid_silent_premiums_micros=self._sum_paid_silent_premiums(),
         )
 
     def list_lines(self) -> list[tuple[Line, ...]]:
@@ -523,6 +530,31 @@ class Draft:
             QWH_PER_WH * corrections.energy_wh, rows[:, [estimates.DISTRICT_PRICE]]
         )
         return corrections.sum_meters(values, count), corrections.sum_meters(district_values, count)
+
+    def _refund_silent_premiums(self) -> Int64Array:
+        """Return by site what it has paid as `silent_premium` for energy that a correction now bills.
+
+        That is the backlog of a retired meter, if its successor's readings were billed first.
+        """
+        corrections, site_count = self._deliveries.corrections, self._topology.site_count
+        values = compute_corrected_costs(corrections).energy_micros.sum(1)
+        values = (
+            values.clip(0, corrections.estimates[:, estimates.SILENT_PREMIUM]) * corrections.is_unexpected
+        )
+        refunds = corrections.sum_meters(values, len(self._metered_w))[:site_count]
+        for site in np.flatnonzero(refunds).tolist():
+            refunds[site] = min(int(refunds[site]), self._funds.paid_silent_premiums_micros.get(site, 0))
+        self.add_line(LineKind.SILENT_PREMIUM, None, -refunds)
+        return refunds
+
+    def _sum_paid_silent_premiums(self) -> dict[int, int]:
+        paid, amounts = (
+            dict(self._funds.paid_silent_premiums_micros),
+            self._lines[LineKind.SILENT_PREMIUM, None],
+        )
+        for site in np.flatnonzero(amounts).tolist():
+            paid[site] = min(paid.get(site, 0) + int(amounts[site]), MAX_COUNTER)
+        return paid
 
     def _charge_silent_sites(
         self, unpaid: Int64Array, losses_wh: Int64Array, is_in_doubt: Mask

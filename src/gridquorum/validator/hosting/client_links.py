@@ -213,4 +213,4 @@ class ClientLinks:
         return True
 
     def _is_member(self, key: PublicKey) -> bool:
-        return self._node.chain.tip.state.roster.is_member(key)
+        return self._node.chain.tip.state.is_client(key)

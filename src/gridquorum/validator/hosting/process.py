@@ -87,6 +87,7 @@ class ValidatorProcess:
         self.workers = Workers() if worker_count else None
         self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, worker_count)
         self._roster = node.chain.tip.state.roster
+        self._retired_keys: set[bytes] = set()
         self._address = (listen_host, committee.cards[index].port)
         self._signing_key = signing_key
         self._tls_key = tls_key
@@ -199,6 +200,10 @@ class ValidatorProcess:
         # Input is read after each job. A slow validator may find that the others need no vote of it.
         if self._perform_effects():
             wake_ms = 0.0
+        retired_keys = self.node.chain.tip.state.accounts.metering.retired_meters.keys()
+        if self._retired_keys != retired_keys:
+            self._retired_keys = set(retired_keys)
+            self.client_links.close_revoked_connections()
         if self._roster is not self.node.chain.tip.state.roster:
             self._roster = self.node.chain.tip.state.roster
             self.client_links.close_revoked_connections()
