@@ -161,6 +161,8 @@ def test_members_change_while_solves_go_on(tmp_path):
             run_member(root, "exchange-meter", *options, key_name=key_name)
         wait_until(lambda: "meter M-new" in run_member(root, "list"))
         assert "Saved at height" in founders.sign_reading(root, "M-new", 1, "--submit")
+        # The old meter can still connect, and deliver a reading from before the exchange.
+        assert "Saved at height" in founders.sign_reading(root, "M-bakery", 6, "--time", now, "--submit")
         assert "Site 'bakery'" in run_command("statement", bakery.config)
 
         # The owner whose seat it is gives the last approval. Then the successor is needed for a quorum.

@@ -1,6 +1,7 @@
 """The checker passes a real history, and catches each defect that is planted in it."""
 
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,13 +12,15 @@ from gridquorum.protocol.votes import Certificate, Committee, Statement, VoteKin
 from gridquorum.simulation.errors import SimulationError
 from gridquorum.simulation.events import ValidatorFault
 from gridquorum.simulation.history import HISTORY_FILE_NAME
+from tests.market.test_late_readings import GRID, ExactDistrict
 from tests.promises import campaigns
-from tests.promises.checker import schedules, tampering, wire
+from tests.promises.checker import bills, schedules, tampering, wire
 from tests.promises.checker.ledger import Ledger
+from tests.promises.checker.positions import Trade
 from tests.promises.checker.records import RECORD_TYPES, read_history
 from tests.promises.checker.signed_entries import SignedEntries
 from tests.promises.checker.timeline import Timeline
-from tests.promises.checker.verdict import judge_history
+from tests.promises.checker.verdict import Verdict, judge_history
 from tests.promises.floods import FloodingListener
 
 pytestmark = pytest.mark.district
@@ -347,6 +350,49 @@ def test_stall_is_excused_only_until_10_seconds_after_a_quorum_returns(history):
 def test_progress_without_a_quorum(history):
     add_fault(history, "split", [0, 1], 0, get_round_time_ms(history))
     assert len(judge_history(history).violations["halt"]) == 2
+
+
+class RecordingDistrict(ExactDistrict):
+    """Keeps its entries and bills in the checker's forms. All of its entries are accepted."""
+
+    def __init__(self):
+        self.blocks, self.documents = {}, []
+        super().__init__(0)
+        self.positions = {
+            interval: SimpleNamespace(trades=[Trade(1, 1, item.prices_micros_per_kwh[0], item.power_w)])
+            for interval, item in self.accounts.positions.items()
+        }
+
+    def commit(self, entries=(), time_ms=None):
+        reasons, data = super().commit(entries, time_ms), [entry.data for entry in entries]
+        self.blocks[self.height] = SimpleNamespace(list_accepted_entries=lambda: data)
+        if len(self.bills) > len(self.documents):
+            summary = self.summaries[-1]
+            terms = SimpleNamespace(prices=summary.prices_micros_per_kwh, is_unplanned=False)
+            leaves = [bills.Bill(*decode(encode(bill))) for bill in self.bills[-1]]
+            self.documents.append(bills.BillsDocument(summary.interval, self.height, [], leaves, terms))
+        return reasons
+
+    def list_violations(self):
+        district, verdict = wire.District(decode(encode(self.genesis))), Verdict()
+        signed = SignedEntries(district, self)
+        bills.check_fees_and_rents(district, signed, self.positions, self.documents, verdict)
+        return verdict.violations.get("billed", [])
+
+
+@pytest.mark.parametrize(("site", "kind"), [(0, bills.DEVIATION_ADDER), (GRID, bills.RENT)])
+@pytest.mark.parametrize("error_micros", [-1, 1])
+def test_wrong_fee_or_rent_in_a_bill_with_a_correction(site, kind, error_micros):
+    district = RecordingDistrict()
+    # The last reading that arrives is 5 minutes into the second interval.
+    for count in (0, 0, 0, 3, 0):
+        district.run_interval({site: count})
+    assert district.list_violations() == []
+    bill = district.documents[3].bills[site]
+    assert bill.correction_wh[0]
+    bill.lines.append([kind, 0, error_micros])
+    (violation,) = district.list_violations()
+    assert f"in line {kind} of market 0" in violation
 
 
 def test_second_finalized_block_of_one_height(history, recorded_run):

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+from tests.promises.checker.late_readings import iterate_charges
 from tests.promises.checker.positions import Position
 from tests.promises.checker.wire import QWH_PER_KWH
 
@@ -54,8 +55,6 @@ def collect_bills(district, history, ledger, verdict):
 
 
 def check_bills(district, signed, positions, documents, timeline, verdict):
-    for site in range(len(district.sites)):
-        _check_corrected_adders(district, signed, documents, site, verdict)
     for document in documents:
         verdict.count("billed")
         amounts_micros = [amount for bill in document.bills for *_, amount in bill.lines]
@@ -66,20 +65,6 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
         import_prices = signed.list_import_prices(document.interval, document.height)
         for error in _list_price_errors(district, position, document.summary, import_prices):
             verdict.fail("billed", f"interval {document.interval} has {error}")
-        # A late reading of the grid connection may take back rent of an earlier interval.
-        lines = [
-            line
-            for bill in document.bills
-            for line in bill.lines
-            if line[1] == 0 and not (line[0] == RENT and bill.correction_wh[0])
-        ]
-        if (
-            sum(amount for kind, _, amount in lines if kind == MISSED_ROW or (kind == RENT and amount < 0))
-            < 0
-        ):
-            verdict.fail(
-                "billed", f"interval {document.interval} refunds congestion rent beyond its missed rows"
-            )
         if position is None:
             zeros = np.zeros((len(document.bills), 2), np.int64)
             position = Position(
@@ -93,28 +78,28 @@ def check_bills(district, signed, positions, documents, timeline, verdict):
                 errors.append("a penalty or restitution, although the site is honest")
             for error in errors:
                 verdict.fail("billed", f"site {site}'s bill for interval {document.interval} has {error}")
+    check_fees_and_rents(district, signed, positions, documents, verdict)
 
 
-def _check_corrected_adders(district, signed, documents, site, verdict):
-    """Once a run of estimated bills is over, its fees are those of the energies that the readings show."""
-    run, adder = [], district.deviation_adder_micros_per_kwh * (not district.sites[site].is_grid_connection)
-    for document in documents:
-        if document.bills[site].is_estimated:
-            run.append((document.bills[site], adder * (not document.summary.is_unplanned)))
-            continue
-        energies_wh = [signed.interpolate_metered_wh(site, bill.interval) for bill, _ in run]
-        if any(any(bill.correction_wh) for bill, _ in run):
-            billed = sum(line[2] for bill, _ in run for line in bill.lines if line[0] == DEVIATION_ADDER)
-            expected = sum(
-                abs(4 * energy_wh - row_w) * rate // QWH_PER_KWH
-                for (bill, rate), pair_wh in zip(run, energies_wh, strict=True)
-                for energy_wh, row_w in zip(pair_wh or bill.metered_wh, bill.scheduled_w, strict=True)
-            )
-            # An interval that readings cover only in part has an unknown fee, but no negative one.
-            is_known = sum(pair_wh is not None for pair_wh in energies_wh) == len(run)
-            if billed != expected if is_known else billed < 0:
-                verdict.fail("billed", f"site {site} has paid {billed} in line 2 up to {document.interval}")
-        run = []
+def check_fees_and_rents(district, signed, positions, documents, verdict):
+    """Both are those of the readings up to each bill, less what earlier bills have charged."""
+    for site in range(len(district.sites)):
+        site_charges = iterate_charges(district, signed, positions, documents, site)
+        for document, charges in zip(documents, site_charges, strict=True):
+            # Only the premiums on missed rows cover a negative rent, as a fraction of 31 bits.
+            deficit_micros = max(-charges.rent_micros, 0)
+            missed_micros = sum(_sum_lines(bill, MISSED_ROW, 0) for bill in document.bills)
+            fraction = min((missed_micros << 31) // max(deficit_micros, 1), 1 << 31)
+            rent_micros = max(charges.rent_micros, 0) - (deficit_micros * fraction >> 31)
+            expected = {(DEVIATION_ADDER, market): fee for market, fee in enumerate(charges.fees_micros)}
+            expected[RENT, 0] = rent_micros + charges.corrected_rent_micros
+            for (kind, market), expected_micros in expected.items():
+                if (billed_micros := _sum_lines(document.bills[site], kind, market)) != expected_micros:
+                    verdict.fail(
+                        "billed",
+                        f"site {site}'s bill for interval {document.interval} has {billed_micros} "
+                        f"in line {kind} of market {market}, expected {expected_micros}",
+                    )
 
 
 def check_deposits(documents, verdict):
@@ -145,6 +130,10 @@ def check_settlement_order(district, ledger, verdict):
     intervals = [interval for interval, *_ in dict.fromkeys(map(tuple, filter(None, references)))]
     if intervals != list(range(district.first_interval, district.first_interval + len(intervals))):
         verdict.fail("billed", f"the billed intervals are {intervals}")
+
+
+def _sum_lines(bill, kind, market):
+    return sum(line[2] for line in bill.lines if (line[0], line[1]) == (kind, market))
 
 
 def _compute_debt(bill):
@@ -200,10 +189,7 @@ def _list_errors(district, signed, position, summary, bill):
             MISSED_ROW: max(missed_qwh * premium // QWH_PER_KWH, 0),
             TRADE: position.traded_micros[bill.site, market],
             DEVIATION: deviation_qwh * price // QWH_PER_KWH,
-            DEVIATION_ADDER: abs(deviation_qwh) * adder // QWH_PER_KWH,
         }
-        if bill.is_estimated and bill.correction_wh[market]:  # See `_check_corrected_adders`.
-            del expected_micros[DEVIATION_ADDER]
         errors += [
             f"{amounts_micros[kind, market]} in line {kind} of market {market}, expected {amount_micros}"
             for kind, amount_micros in expected_micros.items()

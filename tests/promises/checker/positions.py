@@ -8,10 +8,14 @@ from msgspec.msgpack import decode
 from tests.promises.checker import wire
 from tests.promises.checker.progress import SOLVE_LIMIT_MS
 
-# The first two and the last are by site and market, and the others by market.
+# `power_w`, `traded_micros` and `site_prices` are by site and market, and the other arrays by market.
 Position = namedtuple(
-    "Position", "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices site_prices"
+    "Position",
+    "power_w traded_micros prices_micros_per_kwh shift_w shadow_prices site_prices trades",
+    defaults=((),),
 )
+# `height` published the schedule, and `price` is the district's for electricity.
+Trade = namedtuple("Trade", "solve height price power_w")
 
 
 def list_traded_intervals(ledger, solve):
@@ -56,13 +60,16 @@ def compute_positions(district, ledger, documents):
                     district, site_prices[..., column], site_caps, prices[:, column], cap
                 )
                 trade_micros = (power_w[..., column] - old.power_w) * billed_prices // wire.QWH_PER_KWH
+                district_prices = prices[:, column].clip(-cap, cap).tolist()
+                trade = Trade(solve.number, solve.last_height, district_prices[0], power_w[..., column])
                 positions[interval] = Position(
                     power_w[..., column],
                     old.traded_micros + trade_micros,
-                    prices[:, column].clip(-cap, cap).tolist(),
+                    district_prices,
                     shift_w[:, column],
                     prices[:, column].tolist(),
                     billed_prices,
+                    (*old.trades, trade),
                 )
     return positions
 

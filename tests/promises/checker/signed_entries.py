@@ -95,20 +95,34 @@ class SignedEntries:
         steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
         return (steps_wh[::2] - steps_wh[1::2]).tolist()
 
-    def interpolate_metered_wh(self, site, interval):
-        """Return the net energy by market, or None without readings on both sides of `interval`."""
-        readings = self._readings.get(self._district.sites[site].meter_key, ())
-        readings, values_wh = sorted((item[1:] for item in readings), key=lambda item: item[0]), []
-        for time_ms in (interval * wire.INTERVAL_MS, (interval + 1) * wire.INTERVAL_MS):
-            for (start_ms, start_wh), (end_ms, end_wh) in pairwise(readings):
-                if start_ms <= time_ms <= end_ms and start_ms < end_ms:
-                    steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
-                    values_wh.append(start_wh + steps_wh * (time_ms - start_ms) // (end_ms - start_ms))
-                    break
-        if len(values_wh) < 2:
-            return None
-        steps_wh = (values_wh[1] - values_wh[0]) % wire.REGISTER_MODULUS
-        return (steps_wh[::2] - steps_wh[1::2]).tolist()
+    def measure_interval(self, site, interval, max_height):
+        """Return the net energy by market in the readings up to `max_height`, and their covered time."""
+        samples = {}
+        for height, time_ms, registers_wh in self._readings.get(self._district.sites[site].meter_key, ()):
+            if height <= max_height:
+                samples.setdefault(time_ms, registers_wh)
+        energy_wh, covered_ms = np.zeros(4, np.int64), 0
+        for start_ms, end_ms in pairwise(sorted(samples)):
+            first_ms = max(interval * wire.INTERVAL_MS, start_ms) - start_ms
+            last_ms = min((interval + 1) * wire.INTERVAL_MS, end_ms) - start_ms
+            if first_ms < last_ms:
+                steps_wh, length_ms = (
+                    (samples[end_ms] - samples[start_ms]) % wire.REGISTER_MODULUS,
+                    end_ms - start_ms,
+                )
+                energy_wh += steps_wh * last_ms // length_ms - steps_wh * first_ms // length_ms
+                covered_ms += last_ms - first_ms
+        return energy_wh[::2] - energy_wh[1::2], covered_ms
+
+    def list_grid_terms(self, site, interval, max_height):
+        """Return each tariff's height, its first solve, and the interval's two prices and two limits."""
+        tariffs = []
+        for height, entry in self._declarations.get((wire.TARIFF_TAG, site), []):
+            if height <= max_height:
+                tariff = decode(entry[96:])
+                rows = np.vstack(list(map(wire.decode_vector, tariff[4:6])))
+                tariffs.append((height, tariff[7], rows[:, (interval - tariff[3]) % wire.HORIZON].tolist()))
+        return tariffs
 
     def project_mean_w(self, key, solve):
         """Return the mean of the solve's first interval at a meter's latest power; None if it is unknown."""

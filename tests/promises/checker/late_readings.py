@@ -1,0 +1,104 @@
+"""Each bill's fee and rent, including what late readings change in those of earlier intervals."""
+
+from collections import namedtuple
+from dataclasses import dataclass
+
+import numpy as np
+
+from tests.promises.checker.wire import INTERVAL_MS, QWH_PER_KWH
+
+# `fees_micros` is by market. `rent_micros` is negative before the missed rows' cover limits it.
+Charges = namedtuple("Charges", "fees_micros rent_micros corrected_rent_micros")
+MAX_REVISABLE_TRADE_COUNT = 8
+
+
+@dataclass
+class BilledInterval:
+    """What the bills so far have assumed of one site's interval. The arrays are by market."""
+
+    document: tuple
+    row_w: np.ndarray
+    adder: int
+    # The grid connection's rent in its trades, and the terms of the last one.
+    traded_rent: tuple | None
+    measured_wh: np.ndarray
+    estimated_wh: np.ndarray
+    uncovered_ms: int
+
+    def compute_charges(self):
+        """Return the fees by market, and the rent."""
+        power_w, rent_micros = 4 * (self.measured_wh + self.estimated_wh), 0
+        if self.traded_rent:
+            (rent_micros, terms), price = self.traded_rent, self.document.summary.prices[0]
+            rent_micros += _compute_rent(terms, price, power_w[0]) - _compute_rent(
+                terms, price, self.row_w[0]
+            )
+        return abs(power_w - self.row_w) * self.adder // QWH_PER_KWH, rent_micros
+
+    def apply_readings(self, measured_wh, covered_ms):
+        """The readings replace the estimate in proportion to the time that they add."""
+        added_ms = self.uncovered_ms - (INTERVAL_MS - covered_ms)
+        self.estimated_wh = self.estimated_wh - self.estimated_wh * added_ms // self.uncovered_ms
+        self.measured_wh, self.uncovered_ms = measured_wh, INTERVAL_MS - covered_ms
+
+
+def iterate_charges(district, signed, positions, documents, site):
+    """Yield the site's `Charges` for each of `documents`."""
+    is_grid, estimated = district.sites[site].is_grid_connection, []
+    for document in documents:
+        fees_micros, corrected_rent_micros = np.zeros(2, np.int64), 0
+        for earlier in estimated:
+            old_fees_micros, old_rent_micros = earlier.compute_charges()
+            earlier.apply_readings(*signed.measure_interval(site, earlier.document.interval, document.height))
+            new_fees_micros, new_rent_micros = earlier.compute_charges()
+            fees_micros += new_fees_micros - old_fees_micros
+            corrected_rent_micros += max(new_rent_micros, 0) - max(old_rent_micros, 0)
+        row_w, position = np.array(document.bills[site].scheduled_w), positions.get(document.interval)
+        measured_wh, covered_ms = signed.measure_interval(site, document.interval, document.height)
+        current = BilledInterval(
+            document,
+            row_w,
+            district.deviation_adder_micros_per_kwh * (not is_grid and not document.summary.is_unplanned),
+            _compute_traded_rent(signed, position.trades, document, site) if is_grid and position else None,
+            measured_wh,
+            row_w * (INTERVAL_MS - covered_ms) // (4 * INTERVAL_MS),
+            INTERVAL_MS - covered_ms,
+        )
+        own_fees_micros, rent_micros = current.compute_charges()
+        yield Charges((fees_micros + own_fees_micros).tolist(), rent_micros, corrected_rent_micros)
+        estimated = [item for item in (*estimated, current) if item.uncovered_ms]
+
+
+def _compute_traded_rent(signed, trades, document, site):
+    """A trade has the tariff in force, or a later one that names its solve or an earlier one."""
+    tariffs = signed.list_grid_terms(site, document.interval, document.height)
+    rent_micros, old_w, old_terms = 0, 0, None
+    for index, trade in enumerate(trades):
+        later_trades = trades[index + MAX_REVISABLE_TRADE_COUNT :]
+        applicable = [
+            terms
+            for height, solve, terms in tariffs
+            if height <= trade.height
+            or (
+                solve is not None
+                and solve <= trade.solve
+                and all(height <= item.height for item in later_trades)
+            )
+        ]
+        new_w = trade.power_w[site, 0]
+        if applicable:
+            terms = applicable[-1]
+            # The old position counts within its own limits.
+            rent_micros -= _compute_rent(terms[:2] + (old_terms or terms)[2:], trade.price, old_w)
+            rent_micros, old_terms = rent_micros + _compute_rent(terms, trade.price, new_w), terms
+        old_w = new_w
+    return old_terms and (rent_micros, old_terms)
+
+
+def _compute_rent(terms, price, power_w):
+    import_price, export_price, max_import_w, max_export_w = terms
+    if power_w < 0:
+        tariff_price, margin, energy_qwh = import_price, price - import_price, min(-power_w, max_import_w)
+    else:
+        tariff_price, margin, energy_qwh = export_price, export_price - price, min(power_w, max_export_w)
+    return int(energy_qwh) * margin // QWH_PER_KWH if 64 * margin > abs(tariff_price) else 0
