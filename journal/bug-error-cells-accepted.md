@@ -6,8 +6,8 @@
 
 **Cause.** Any cell without a digit counted as not yet published.
 
-**Fix.** Only empty cells, dashes and the usual words for a missing value do.
+**Fix.** Cells with `#`, and words for an error, no longer do.
 
-**Cost.** A feed that ends its columns with another word is refused with the line.
+**Cost.** A feed that ends its columns with `#N/A` is refused with the line.
 
 **Test.** `test_invalid_file` in `tests/scenario/test_profiles.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** The mark was searched for in all text of all rows.
 
-**Fix.** Only numbers from the last hour before the plan on count.
+**Fix.** Only numbers count, and past ones only if no later one shows the mark.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Every delimiter but the semicolon implied a decimal point.
 
-**Fix.** Only commas with dates that have no points imply it. Otherwise an unambiguous number must show the mark, or the cell is refused.
+**Fix.** Only commas imply it. Otherwise an unambiguous number must show the mark, or the cell is refused.
 
 **Cost.** A file with tabs or bars in which every fraction has three digits and no number is below 1 is now refused.
 

@@ -55,6 +55,14 @@ def test_changed_row_holds_as_long_as_the_row_that_it_replaces(grid):
     ]
 
 
+@pytest.mark.parametrize("cell", ["27.03.2027 03:00 - 27.03.2027 03:15", "27.03.2027 03:00-03:15"])
+def test_changed_row_holds_only_until_the_end_that_it_states(grid, cell):
+    forecasts = ForecastStore(replace(grid, timezone=BERLIN), START)
+    forecasts.accept("test", create_rows(dict.fromkeys(range(START, START + 192, 4), 2000)), START)
+    forecasts.accept("test", f"timestamp,base\n{cell},400\n".encode(), START)
+    assert list(forecasts.forecast.get_series("base", START + 11, 3)) == [2000, 400, 2000]
+
+
 def test_few_rows_that_are_further_apart_than_usual_are_refused(grid):
     forecasts = ForecastStore(grid, START)
     forecasts.accept("test", create_forecast(START, 2000), START)

@@ -91,6 +91,15 @@ EQUIVALENT_FILES = {
         *ROWS[1:],
     ],
     "note_of_two_lines": [[*ROWS[0], "notes"], *([*row, '"one\nand two"'] for row in ROWS[1:])],
+    "note_with_a_date_on_its_second_line": [
+        [*ROWS[0], "notes"],
+        *([*row, '"due\n10.01.2027"'] for row in ROWS[1:]),
+    ],
+    "word_that_is_also_a_zone": respell_times("{0:%d.%m.%Y %H:%M}", "Zeit (Ist)"),
+    "unpublished_in_words": [
+        *ROWS,
+        *([row[0], "tbd", "k.A.", "unavailable"] for row in build_rows(row_count=99)[97:]),
+    ],
     "formatted_numbers": TEXT.replace("0.2000", "£0.20").replace("-0.0500", "\N{MINUS SIGN}5%"),
 }
 
@@ -227,7 +236,7 @@ def test_declared_format(tmp_path):
     [
         ("Preis [€/MWh]", 0.0002),
         *((name, 0.002) for name in ("ct/kWh", "price_ct/kWh", "Eurocent/kWh", "price_p/kWh", "GBp/kWh")),
-        *((name, 0.2) for name in ("EUR/kWh", "GBP/kWh")),
+        *((name, 0.2) for name in ("EUR/kWh", "GBP/kWh", "EUR contract/kWh", "recent/kWh")),
     ],
 )
 def test_unit_in_the_name_of_a_price(tmp_path, name, expected):
@@ -281,7 +290,11 @@ def test_formatted_number(cell, decimal_mark, expected):
 def test_number_that_could_be_a_thousand_times_larger(tmp_path):
     rows = [ROWS[0], *([row[0], "1.250", "2", "1"] for row in ROWS[1:])]
     assert build_scenario(tmp_path, profiles=rows).forecast.columns["base_load"][0] == 1.25
-    remark = ["2027-01-10T08:00Z", "out since 10.01.2027", "0.5", "1"]
+    past_row = ["2027-01-10T08:00Z", "0.5", "2", "1"]
+    dotted_rows = [rows[0], *([f"11.01.2027 {row[0][11:16]}", *row[1:]] for row in rows[1:])]
+    for text in (format_rows([rows[0], past_row, *rows[1:]], ";"), format_rows(dotted_rows)):
+        assert build_scenario(tmp_path, profiles=text).forecast.columns["base_load"][0] == 1.25
+    remark = ["2027-01-10T08:00Z", "out since 10.01.2027", "2", "1"]
     for delimiter, past_rows in itertools.product(";\t|", ([], [remark])):
         with pytest.raises(InputError, match="could be a decimal mark or a thousands separator"):
             build_scenario(tmp_path, profiles=format_rows([rows[0], *past_rows, *rows[1:]], delimiter))

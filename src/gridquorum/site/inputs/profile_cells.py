@@ -9,7 +9,7 @@ from gridquorum.config.text_files import quote_cell
 from gridquorum.site.specification import MAX_MAGNITUDE
 
 _UNSIGNED_NUMBER = re.compile(r"(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
-_PLACEHOLDER = re.compile(r"[-\N{EN DASH}\N{EM DASH}]*|n[/.]?[ae]\.?|nan|null|none", re.IGNORECASE)
+_DIGIT_OR_ERROR = re.compile(r"[\d#]|err|fehler|^\W*inf", re.IGNORECASE)
 _MARK_NAMES = {".": "point", ",": "comma"}
 # A mark that cannot be a thousands separator: not three digits after it, or no valid group before it.
 _CERTAIN_DECIMAL_MARK = re.compile(r"[.,](?:(?=\d)(?!\d{3}(?!\d))|(?<=\d{4}.)|(?<=(?<![\d.,])0.))")
@@ -38,7 +38,7 @@ def choose_decimal_mark(cells: Iterable[str]) -> str | None:
 
 def is_placeholder(cell: str) -> bool:
     """Whether it is what exports write for a value that is not known yet, unlike an error such as `#REF!`."""
-    return _PLACEHOLDER.fullmatch(cell.strip()) is not None
+    return _DIGIT_OR_ERROR.search(cell) is None
 
 
 def parse_number(cell: str, decimal_mark: str | None) -> float:

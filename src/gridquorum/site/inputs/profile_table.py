@@ -37,7 +37,6 @@ _CELL_SEPARATOR = "\x1f"
 _LINE = re.compile(r"(?!\Z)[^\r\n]*+(?:\r\n?|\n)?")
 # The time cell of a row such as "Total (48 h)".
 _LABEL = re.compile(r"\D*$|\W*[^\W\d]{2}")
-_DOTTED_DATE = re.compile(r"\d\d?\.\d\d?\.")
 _REPLACEMENT = "\N{REPLACEMENT CHARACTER}"
 _MAX_ROW_SECONDS = 3600
 
@@ -55,6 +54,8 @@ class ProfileTable:
     line_numbers: NDArray[np.int64]
     unix_seconds: FloatArray
     is_end_stamped: bool
+    range_seconds: int | None
+    """The first row's duration, if its time is a range."""
     values: FloatArray
     """NaN where a cell is not a number, which matters only if a plan uses it."""
     rows: list[str]
@@ -138,11 +139,9 @@ def read_profile_table(
         if unix_seconds[index] >= current_seconds:
             raise InputError(f"{path}, line {line_numbers[index]}: {problem}")
         rows[index] = _CELL_SEPARATOR * (len(indexes) - 1)
-    used_rows = itertools.compress(rows, unix_seconds > current_seconds - _MAX_ROW_SECONDS)
-    used_cells = (cell for row in filter(find_decimal_mark, used_rows) for cell in row.split(_CELL_SEPARATOR))
-    # Other delimiters, and dates with points, also come from locales in which 1.234 is an integer.
-    is_point_locale = delimiter == "," and not _DOTTED_DATE.match(time_cells[0])
-    decimal_mark = choose_decimal_mark(used_cells) or ("." if is_point_locale else None)
+    # Other delimiters also come from locales in which 1.234 is an integer.
+    decimal_mark = _find_mark(itertools.compress(rows, unix_seconds > current_seconds - _MAX_ROW_SECONDS))
+    decimal_mark = decimal_mark or ("." if delimiter == "," else _find_mark(rows))
     return ProfileTable(
         path,
         header,
@@ -151,10 +150,16 @@ def read_profile_table(
         np.array(line_numbers),
         unix_seconds,
         parser.is_end,
+        parser.range_seconds,
         _parse_values(rows, len(indexes), decimal_mark),
         rows,
         decimal_mark,
     )
+
+
+def _find_mark(rows: Iterable[str]) -> str | None:
+    marked_rows = filter(find_decimal_mark, rows)
+    return choose_decimal_mark(cell for row in marked_rows for cell in row.split(_CELL_SEPARATOR))
 
 
 def _iterate_lines(path: Path, text: str) -> Iterator[str]:
@@ -242,7 +247,9 @@ def _iterate_rows(
         for cells in reader:
             is_multiline = header_line_number + reader.line_num > line_number
             inner_lines = (line for cell in cells if is_multiline for line in cell.splitlines()[1:])
-            if any(is_date(cell) for line in inner_lines for cell in line.split(delimiter)):
+            if any(
+                is_date(cell) for line in inner_lines if delimiter in line for cell in line.split(delimiter)
+            ):
                 raise csv.Error("a cell runs into the rows below it")
             if any(map(str.strip, cells)) and not cells[0].startswith("# "):
                 yield line_number, cells

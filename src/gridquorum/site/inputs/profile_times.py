@@ -27,6 +27,7 @@ _SPELLED_TIME = re.compile(
 _RANGE_SEPARATOR = re.compile(" [-\N{EN DASH}] ")
 # Without spaces, its end looks like a negative offset.
 _TIGHT_RANGE = re.compile(r"(.* (\d\d?):(\d\d)) ?[-\N{EN DASH}] ?(\d\d?):(\d\d)")
+_CLOCK_TIME = re.compile(r"(\d\d?):(\d\d)")
 _END_WORDS = {"end", "ending", "to", "until", "bis", "ende", "tot", "eind", "einde", "fin"}
 _ZONE_BY_WORD = {"cet": "CET", "mez": "CET", "eet": "EET", "wet": "WET", "utc": "UTC", "gmt": "GMT"}
 # Each names several zones, or one of a zone's offsets, so it can only confirm the site's own zone.
@@ -93,16 +94,24 @@ def _find_zone(column_name: str, words: set[str]) -> str | ZoneHint | None:
         offset = datetime.timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
         return ZoneHint(column_name, set(), offset if match[1] == "+" else -offset)
     zone = next((name for word, name in _ZONE_BY_WORD.items() if word in words), None)
-    if zone in ("UTC", "GMT", None) and any(map(_ZONE_ABBREVIATION.fullmatch, words)):
+    # Two abbreviations are also ordinary words.
+    candidates = (word for word in words if word not in ("est", "ist") or word.upper() in column_name)
+    if zone in ("UTC", "GMT", None) and any(map(_ZONE_ABBREVIATION.fullmatch, candidates)):
         return ZoneHint(column_name, words, None)
     return zone
+
+
+def _count_minutes(*fields: str) -> int:
+    """From the first hour and minute to the second."""
+    start_hour, start_minute, end_hour, end_minute = map(int, fields)
+    return (60 * (end_hour - start_hour) + end_minute - start_minute) % (24 * 60)
 
 
 def _strip_range_ends(cells: Sequence[str]) -> list[str]:
     """An offset is the same in most rows, while a range's end is one row's duration after its start."""
     matches = [_TIGHT_RANGE.fullmatch(cell) for cell in cells]
-    minutes = (60 * (int(m[4]) - int(m[2])) + int(m[5]) - int(m[3]) for m in matches if m)
-    if 2 * sum(count % (24 * 60) in (15, 30, 60) for count in minutes) > len(cells):
+    minutes = (_count_minutes(*match.groups()[1:]) for match in matches if match)
+    if 2 * sum(count in (15, 30, 60) for count in minutes) > len(cells):
         return [match[1] if match else cell for cell, match in zip(cells, matches, strict=True)]
     return [_RANGE_SEPARATOR.split(cell, 1)[0].strip() for cell in cells]
 
@@ -120,6 +129,8 @@ class TimeParser:
         self._cells = _strip_range_ends(cells)
         # Of a range, the start is kept, whatever the column's name says.
         self.is_end = column.is_end and self._cells[0] == cells[0]
+        start, end = _CLOCK_TIME.search(cells[0]), _CLOCK_TIME.search(cells[0], len(self._cells[0]))
+        self.range_seconds = 60 * _count_minutes(*start.groups(), *end.groups()) if start and end else None
 
     def compute_unix_seconds(
         self, date_order: DateOrder | None, local_zone: ZoneInfo, plan_seconds: int

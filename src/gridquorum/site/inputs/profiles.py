@@ -154,11 +154,14 @@ class _RowMap:
         order = np.argsort(table.unix_seconds, kind="stable")
         self._order = order[is_aligned[order]]
         stamps = (table.unix_seconds[self._order] // INTERVAL_SECONDS).astype(np.int64)
-        if len(stamps) == 1:
+        stated_spacing = (table.range_seconds or 0) / INTERVAL_SECONDS
+        if len(stamps) == 1 and stated_spacing in ROW_SPACINGS:
+            self._durations = np.array([int(stated_spacing)])
+        elif len(stamps) == 1:
             is_on_grid = _get_local_interval(int(stamps[0]), timezone) % (usual_spacing or 1) == 0
             self._durations = np.array([usual_spacing if usual_spacing and is_on_grid else 1])
         else:
-            spacings = self._measure_spacings(stamps, timezone, usual_spacing)
+            spacings = self._measure_spacings(stamps, timezone, int(stated_spacing) or usual_spacing)
             self._durations = np.pad(spacings, (1, 0) if table.is_end_stamped else (0, 1), "edge")
         self._starts = stamps - self._durations * table.is_end_stamped
         self._end_interval = int(self._starts[-1] + self._durations[-1])
