@@ -7,10 +7,12 @@
 **Cause:** A peak in one interval costs 60 per kWh, which was above `infeasible_price`. `find_highest_price`, from which
 a simulation sets that parameter, ignored the charge.
 
-**Fix:** It adds the charge per interval to the highest tariff. A real district's founders do not see the charge, so a charter's default is now 960 instead of 256.
+**Fix:** It adds the charge per interval to the highest tariff.
 
-**Still open:** An older district must propose that value itself. A charge above 240 units of account per kW needs a larger unit, since prices end at 1,024.
+**Failed attempt:** A charter's default of 960 instead of 256 was undone. The same charter and cards then no longer gave the genesis of an earlier release, which `tests/fixtures/test_releases.py` requires.
 
-**Cost:** In a new district, a price must rise further before a solve is proven infeasible, and an agent refuses a tariff only from 960 on.
+**Still open:** A real district must raise `infeasible_price` itself for a charge above 64 units of account per kW. One above 240 needs a larger unit, since prices end at 1,024.
+
+**Cost:** None.
 
 **Test:** `tests/market/test_imposed_limits.py`, `test_demand_charge_is_below_the_infeasible_price`.

@@ -21,10 +21,10 @@ def create_with_parameters(root, text, exit_code=0):
 @pytest.mark.parametrize(
     "text",
     [
-        "infeasible_price = 960\nstarting_prices = [0.15, 0.05]\ncold_level = 2\nwarm_level = 1",
-        "infeasible_price = 960.0\ncold_level = 2.0",
+        "infeasible_price = 256\nstarting_prices = [0.15, 0.05]\ncold_level = 2\nwarm_level = 1",
+        "infeasible_price = 256.0\ncold_level = 2.0",
         # As `genesis show` of release 0.1.0 printed them.
-        "infeasible_price = 16106127360\nstarting_prices = [2516582, 838860]\ncold_level = 131072",
+        "infeasible_price = 4294967296\nstarting_prices = [2516582, 838860]\ncold_level = 131072",
     ],
 )
 def test_documented_defaults_give_the_default_genesis(root, text):

@@ -6,10 +6,9 @@ from itertools import product
 import numpy as np
 import pytest
 
-from gridquorum.config.charter import FOUNDING_INFEASIBLE_PRICE
 from gridquorum.protocol.outcome import Trigger
 from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE
 from gridquorum.simulation import account_unit, founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
 from gridquorum.site.specification import CurtailableLoad, Pv, Storage
@@ -104,19 +103,21 @@ def test_credit_does_not_keep_the_only_supplier_from_ending_a_shortage(adder_mic
 
 
 @pytest.mark.parametrize(
-    ("is_simulated", "charge_per_kw"),
+    ("is_simulated", "infeasible_price", "charge_per_kw"),
     [
-        (True, 15),
-        (False, 15),
-        (False, 20),
-        pytest.param(False, 30, marks=mark_known_bug("no price exceeds 1,024 units of account")),
+        (True, 256, 15),
+        (False, 960, 15),
+        (False, 960, 20),
+        pytest.param(False, 256, 15, marks=mark_known_bug("a charter's default is 256 units of account")),
+        pytest.param(False, 960, 30, marks=mark_known_bug("no price exceeds 1,024 units of account")),
     ],
 )
-def test_demand_charge_is_below_the_infeasible_price(monkeypatch, is_simulated, charge_per_kw):
+def test_demand_charge_is_below_the_infeasible_price(
+    monkeypatch, is_simulated, infeasible_price, charge_per_kw
+):
     """The unit of account is 0.1."""
-    parameters = MarketParameters()
+    parameters = MarketParameters(infeasible_price=infeasible_price * PRICE_SCALE)
     if not is_simulated:  # A real district's founders do not see the sites' costs.
-        parameters = MarketParameters(infeasible_price=FOUNDING_INFEASIBLE_PRICE)
         for module in (account_unit, founding):
             monkeypatch.setattr(module, "find_highest_price", lambda _: 0.0)
     grid = create_grid_site(2000, 0, import_price=0.055, peak_charge_per_kw=charge_per_kw, base_peak_kw=500)

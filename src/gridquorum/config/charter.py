@@ -15,11 +15,7 @@ from gridquorum.protocol.genesis import Bounds
 from gridquorum.protocol.money import AccountUnit
 from gridquorum.protocol.parameters import Currency
 from gridquorum.protocol.stored_parameters import ParameterValues
-from gridquorum.protocol.units import INTERVAL_MS, MARKETS, MAX_POWER_W, PRICE_SCALE
-
-# A peak in one interval costs four times the demand charge per kWh, and founders do not see the sites' costs.
-# It stays below 999, so that an agent still refuses that placeholder in a tariff.
-FOUNDING_INFEASIBLE_PRICE = 960 * PRICE_SCALE
+from gridquorum.protocol.units import INTERVAL_MS, MARKETS, MAX_POWER_W
 
 _PowerKw = Annotated[float, msgspec.Meta(ge=0, le=MAX_POWER_W // 1000)]
 
@@ -75,7 +71,6 @@ def read_charter(path: Path) -> Charter:
     if remainder_ms or first_interval < 1:
         raise InputError(f"{path}, `start`: {file.start.isoformat()} must be on a 15-minute boundary")
     values = convert_table(str(path), file.parameters)
-    values.setdefault("infeasible_price", FOUNDING_INFEASIBLE_PRICE)
     if file.currency:
         values["currency"] = file.currency
     if file.typical_price_per_kwh is not None:
