@@ -16,6 +16,7 @@ A message of QoS 1 is no longer dropped from a full queue, from which it would h
 override, since all ends are equal.
 
 **Cost:** One more sync for each override or forecast. A new message is refused, with a result that says so, if a restored
-broker queues it for an absent agent under the identifier of an equal earlier one.
+broker queues it for an absent agent under the identifier of an equal earlier one. The end of an override is
+[exempt](bug-mqtt-new-override-end-ignored.md).
 
 **Test:** `tests/deployment/test_mqtt.py`, `test_override_that_a_crashed_broker_delivers_again_is_ignored`.

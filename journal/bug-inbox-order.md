@@ -9,7 +9,7 @@ the freezer stayed off in 16 of 16 trials.
 old modification time. And a file was removed if its time was unchanged, so a replacement within one kernel tick was deleted
 unread.
 
-**Fix:** `Inbox` orders by change time, which a rename sets, then by modification time, then by name with numbers compared as
+**Fix:** `Inbox` orders by change time, which a rename sets, then by name with numbers compared as
 numbers. No file overtakes an earlier one that is not finished. A file is renamed before its removal, and is removed only if
 inode, time and size are those that were read. The directory is synced afterwards.
 

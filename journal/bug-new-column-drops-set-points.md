@@ -13,7 +13,7 @@ then, and before the first forecast.
 **Rejected:** Planning such a device as out of service would make the others compensate for a load that is still there.
 
 **Cost:** `site status` exits 1 before the first forecast. A record of 0.2.0 has no definitions, so at that one start an
-edited device counts as new.
+edited device has no set-points until its column arrives.
 
 **Test:** `tests/deployment/test_live_faults.py`,
 `test_edited_devices_wait_for_their_columns_while_the_others_keep_their_set_points`.

@@ -7,13 +7,11 @@
 **Cause:** A forecast that ends within the plan is completed with the day before, which included the file's past rows,
 whatever they held.
 
-**Fix:** A past row counts only if its value is within the range of the file's later rows. Otherwise it is treated as an
-empty cell.
+**Still open.** The manual tells senders to leave such cells empty.
 
-**Failed attempts:** Ignoring all past rows lost the daily shape of a file that covers today, which a test of the clock
-change showed.
+**Failed attempts:** Ignoring all past rows lost the daily shape of a file that covers today. Ignoring those outside the range
+of the later rows [lost a night shift](bug-night-rows-not-repeated.md), and was undone. A refusal by ratio cannot work
+either: the placeholder was 10 times the later rows, and the true night shift 12 times.
 
-**Cost:** A true past value outside that range is not repeated either; the earlier forecast or the value before it applies. A
-placeholder within the range cannot be told from data.
-
-**Test:** `tests/deployment/test_forecast_updates.py`, `test_placeholders_in_past_rows_are_not_planned`.
+**Test:** `tests/deployment/test_forecast_updates.py`, `test_placeholders_in_past_rows_are_not_planned`, whose numeric cases
+are expected to fail.

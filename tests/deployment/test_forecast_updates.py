@@ -118,7 +118,22 @@ def test_format_of_the_forecasts_does_not_apply_to_a_plain_tariff(grid, tmp_path
     assert list(prices.get_series("spot", START, 2)) == [0.1, 0.2]
 
 
-@pytest.mark.parametrize("placeholder", ["n/a", 0, 1999, -999, 1e9])
+@pytest.mark.parametrize("night_kw", [0, 1999])
+def test_past_rows_outside_the_range_of_later_rows_are_repeated(grid, night_kw):
+    forecasts = ForecastStore(grid, START + 36)
+    day_kw = [night_kw if 8 <= index < 24 else 20 for index in range(96)]
+    forecasts.accept("test", create_rows(dict(enumerate(day_kw, START))), START + 36)
+    # The next day has the clock change at 02:00.
+    assert list(forecasts.forecast.get_series("base", START + 96, 24)) == day_kw[:8] + day_kw[12:28]
+
+
+NUMERIC_PLACEHOLDER = pytest.mark.xfail(strict=True, reason="a number in a past row is taken as data")
+
+
+@pytest.mark.parametrize(
+    "placeholder",
+    ["n/a", *(pytest.param(value, marks=NUMERIC_PLACEHOLDER) for value in (0, 1999, -999, 1e9))],
+)
 @pytest.mark.parametrize("is_first", [True, False])
 def test_placeholders_in_past_rows_are_not_planned(grid, placeholder, is_first):
     forecasts = ForecastStore(grid, START)

@@ -11,19 +11,22 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 from msgspec.structs import replace
+from paho.mqtt.client import MQTTMessage
 
 from gridquorum.cli.site import _load_setup
 from gridquorum.client import ReadError, VerifiedRow
-from gridquorum.local_io.config import HttpConfig
+from gridquorum.local_io.config import HttpConfig, MqttConfig
 from gridquorum.local_io.http import serve_application
 from gridquorum.protocol.errors import InputError, ServiceError
 from gridquorum.protocol.keys import SigningKey
 from gridquorum.site.control.controller import Controller
+from gridquorum.site.control.records import read_site_record, write_site_record
 from gridquorum.site.live import inbox as inbox_module
 from gridquorum.site.live import ledger_reads
 from gridquorum.site.live.config import load_site_setup
 from gridquorum.site.live.file_gateway import FileGateway
 from gridquorum.site.live.messages import InputKind
+from gridquorum.site.live.mqtt_gateway import MqttGateway
 from gridquorum.site.live.service import initialize_site
 from tests.client.fake_ledger import FIRST_INTERVAL, FakeLedger, create_genesis
 from tests.deployment import founders
@@ -61,7 +64,10 @@ def write_input(path, data):
     path.with_suffix(".tmp").rename(path)
 
 
-def test_files_with_equal_times_are_applied_in_the_order_of_their_numbers(root, setup, monkeypatch):
+@pytest.mark.parametrize("end_modified_s", [1, 0])
+def test_files_with_equal_times_are_applied_in_the_order_of_their_numbers(
+    root, setup, monkeypatch, end_modified_s
+):
     list_files = inbox_module.Inbox._list_files
     monkeypatch.setattr(
         inbox_module.Inbox,
@@ -72,7 +78,7 @@ def test_files_with_equal_times_are_applied_in_the_order_of_their_numbers(root, 
     async def check(site, gateway, inbox):
         for name, message in (("override-9", OVERRIDE), ("override-10", OVERRIDE_END)):
             write_input(inbox / name, message)
-            os.utime(inbox / name, (1, 1))
+            os.utime(inbox / name, (1, end_modified_s if message is OVERRIDE_END else 1))
         for _ in range(2):
             await gateway.scan_inbox()
         assert (get_current(site, "freezer")[0], list(inbox.iterdir())) == ("local", [])
@@ -201,6 +207,72 @@ def test_edited_devices_wait_for_their_columns_while_the_others_keep_their_set_p
     devices = founders.STORE_DEVICES.replace('"base"', '"new"')
     (setup.config_path.parent / "devices.toml").write_text(f"{devices}\n{roof}")
     run_with_site(load_site_setup(setup.config_path), check)
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields", "expected_kw"),
+    [
+        ("state", {"time": NOW, "in_service": False}, 0),
+        (
+            "state",
+            {"time": NOW, "in_service": False, "expected_return": format_time(START_MS / 1000 + 60)},
+            60,
+        ),
+        ("override", {"controls_kw": {"power_kw": 7}, "until": OVERRIDE["until"]}, 7),
+    ],
+)
+def test_device_without_a_stored_definition_keeps_its_inputs_until_its_column_arrives(
+    setup, kind, fields, expected_kw
+):
+    def start(site):
+        send_forecast(site)
+        send(site, kind, device="lights", **fields)
+
+    def check(site):
+        site.accept_input(InputKind.FORECAST, "test", create_forecast(START, 0.25).replace(b"base", b"new"))
+        assert get_current(site, "lights")[1] == {"power_kw": expected_kw}
+
+    run_with_site(setup, start)
+    record = read_site_record(setup.state_directory)
+    for device in record.devices.values():
+        device.definition = None  # As in a record of 0.2.0.
+    write_site_record(setup.state_directory, record)
+    (setup.config_path.parent / "devices.toml").write_text(founders.STORE_DEVICES.replace('"base"', '"new"'))
+    edited = load_site_setup(setup.config_path)
+    assert "lights" not in run_with_site(edited, lambda site: site.set_points.devices, START_MS + 1_000_000)
+    run_with_site(edited, check, START_MS + 1_000_000)
+
+
+@pytest.mark.parametrize(
+    ("inputs", "queued_count", "expected_source"),
+    [
+        pytest.param([OVERRIDE_END, OVERRIDE], 1, "local", id="new end with a reused identifier"),
+        pytest.param(
+            [OVERRIDE_END, OVERRIDE],
+            1,
+            "override",
+            id="repeated end",
+            marks=pytest.mark.xfail(strict=True, reason="a repeated end cannot be told from a new one"),
+        ),
+        ([OVERRIDE_END, OVERRIDE], 2, "override"),
+        ([OVERRIDE_END, OVERRIDE_END, OVERRIDE], 3, "override"),
+        ([OVERRIDE_END, OVERRIDE, OVERRIDE_END], 2, "local"),
+        ([OVERRIDE, OVERRIDE_END], 1, "local"),
+    ],
+)
+def test_overrides_that_a_restored_broker_has_queued(setup, inputs, queued_count, expected_source):
+    async def check(site):
+        send_forecast(site)
+        session = MqttGateway(site, MqttConfig())._session
+        for items in (inputs, inputs[:queued_count]):
+            session._deliveries.record_connection(has_session=True)
+            for packet_id, item in enumerate(items, 1):
+                message = MQTTMessage(packet_id, b"gridquorum/in/override")
+                message.qos, message.payload = 1, json.dumps(item).encode()
+                await session._confirm_messages([(message, session._apply_message(message))])
+        assert get_current(site, "freezer")[0] == expected_source
+
+    run_with_site(setup, check)
 
 
 @pytest.mark.parametrize("is_reachable", [False, True])

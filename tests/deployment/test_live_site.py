@@ -108,12 +108,11 @@ def test_short_forecasts_are_completed_and_continue_each_other(setup):
     forecasts = ForecastStore(setup, START)
     today = (
         create_forecast(START - 40, 0.1, row_count=40)
-        + create_forecast(START, 0.2, row_count=55).split(b"\n", 1)[1]
-        + create_forecast(START + 55, 0.1, row_count=1).split(b"\n", 1)[1]
+        + create_forecast(START, 0.2, row_count=56).split(b"\n", 1)[1]
     )
     forecasts.accept("test", today.replace(b"0.1", b"unavailable", 1), START)
     assert forecasts.end_interval == START + 56
-    assert list(forecasts.forecast.get_series("base", START + 1, 96)) == [0.2] * 54 + [0.1] * 41 + [0.2]
+    assert list(forecasts.forecast.get_series("base", START + 1, 96)) == [0.2] * 56 + [0.1] * 39 + [0.2]
 
     with pytest.raises(InputError, match=r"the rows cover .* but the plan needs"):
         forecasts.accept("test", create_forecast(START + 58, 0.3, row_count=96), START + 1)
@@ -121,10 +120,7 @@ def test_short_forecasts_are_completed_and_continue_each_other(setup):
     forecasts.accept("test", create_forecast(START, 0.4, row_count=4), START + 1)
     restarted = ForecastStore(setup, START + 1)
     assert restarted.end_interval == START + 152
-    assert (
-        list(restarted.forecast.get_series("base", START + 2, 96))
-        == [0.4] * 2 + [0.2] * 51 + [0.1] + [0.3] * 42
-    )
+    assert list(restarted.forecast.get_series("base", START + 2, 96)) == [0.4] * 2 + [0.2] * 52 + [0.3] * 42
 
 
 def test_any_change_of_a_grid_limit_within_the_plan_asks_for_a_solve(root):
@@ -352,7 +348,7 @@ def test_http_refuses_a_large_input_and_reports_a_full_disk(setup, monkeypatch):
             response = await client.post("/forecast", data=io.BytesIO(bytes(MAX_INPUT_BYTES + 1)))
             assert (response.status, await response.json()) == (413, {"error": "the input exceeds 4 MiB"})
             assert (await client.post("/forecast", data=create_forecast(START, 0.25))).status == 500
-        assert {error.errno for error in errors} == {errno.ENOSPC}
+        assert [error.errno for error in errors] == [errno.ENOSPC]
 
     run_with_site(setup, check)
 

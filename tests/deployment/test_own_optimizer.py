@@ -128,3 +128,23 @@ def test_optimizer_that_exits_ends_the_agent_with_a_failure(root, statement):
         assert "constructor failed" in json.dumps(agent.read_log())
     finally:
         agent.kill()
+
+
+def test_optimizer_that_exits_between_calls_ends_the_agent(root):
+    directory = root / "cold-store"
+    (directory / "plant.py").write_text(
+        "import os, threading\n"
+        "class Plant:\n"
+        "    start_solve = compute_fallback = adopt_schedule = lambda *_: [[0] * 96] * 2\n"
+        "threading.Timer(0.5, os._exit, [3]).start()\n"
+    )
+    (directory / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
+    agent = processes.Service("site", directory)
+    agent.config.write_text(f'optimizer = "plant:Plant"\n{founders.SITE_CONFIG}')
+    founders.run_command("site", "init", agent.config)
+    agent.start()
+    try:
+        assert agent.process.wait(processes.TIMEOUT_S) == 1
+        assert "the optimizer's process has ended with status 3" in json.dumps(agent.read_log())
+    finally:
+        agent.kill()

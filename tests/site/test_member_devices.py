@@ -174,6 +174,18 @@ def test_plan_counts_on_a_device_from_its_expected_return():
     assert -plan.power_w[0, 3:] / 1000 == pytest.approx([100] * 93, abs=0.01)
 
 
+@pytest.mark.parametrize("minute", [50, 55, 65])
+def test_overdue_device_that_repeats_its_expected_return_is_out_of_service(minute):
+    controller = create_controller(Generator("electricity", 100, 0.01))
+    time = datetime.datetime.fromtimestamp(START_INTERVAL * 900 + 50 * 60, datetime.UTC)
+    report(controller, 5, in_service=False, expected_return=time)
+    controller.set_interval(START_INTERVAL + minute // 15)
+    report(controller, minute, in_service=False, expected_return=time)
+    controller.set_interval(START_INTERVAL + 6)
+    plan = answer_prices(controller.planner.create_problem(START_INTERVAL + 7), 0.2)
+    assert plan.power_w[0] / 1000 == pytest.approx([0] * 96, abs=0.01)
+
+
 def test_site_is_warned_when_its_row_sheds_load():
     controller = create_controller(CurtailableLoad("electricity", 1, 40, 0.5, 3.0))
     assert controller.describe_shedding() == []

@@ -13,6 +13,7 @@ from gridquorum.config.key_files import check_private_file
 from gridquorum.health.systemd import notify_ready
 from gridquorum.local_io.config import HttpConfig
 from gridquorum.local_io.messages import InputHandler
+from gridquorum.local_io.tasks import report_error
 from gridquorum.network.http_server import (
     create_json_response,
     has_bearer_token,
@@ -53,9 +54,7 @@ def create_local_application(
             return create_json_response({"error": str(error)}, 400)
         except Exception as error:
             # aiohttp would only log it, and the service would go on with a state that is not on disk.
-            asyncio.get_running_loop().call_exception_handler(
-                {"message": "an input failed", "exception": error}
-            )
+            report_error("an input failed", error)
             raise web.HTTPInternalServerError from error
         return web.Response(status=204)
 

@@ -47,6 +47,8 @@ class MqttInput(NamedTuple):
     accepts_retained: bool = True
     # Without a time of its own, an input that is delivered twice could undo a later one.
     has_time: bool = True
+    # Whether to use a payload that has the packet identifier and the content of an earlier delivery.
+    accepts_duplicate: Callable[[bytes], bool] = lambda _: False
 
 
 class _Event(Enum):
@@ -207,7 +209,8 @@ class MqttSession:
         if message.retain and not mqtt_input.accepts_repetition():
             return f"the broker repeated a retained {name}, which is ignored since it may be out of date"
         may_be_repeated = message.qos and not message.retain and not mqtt_input.has_time
-        if may_be_repeated and self._deliveries is not None and not self._deliveries.try_add(message):
+        is_duplicate = may_be_repeated and self._deliveries and not self._deliveries.try_add(message)
+        if is_duplicate and not mqtt_input.accepts_duplicate(bytes(message.payload)):
             return f"the broker delivered this {name} a second time, and only the first delivery counts"
         try:
             return mqtt_input.handle(f"topic {message.topic}", bytes(message.payload))

@@ -34,6 +34,13 @@ async def run_tasks(coroutines: Iterable[Coroutine[Any, Any, None]]) -> None:
         raise error from None
 
 
+def report_error(message: str, error: BaseException) -> None:
+    """Pass `error` to the loop's exception handler only once, although many may await one failed write."""
+    if not vars(error).get("is_reported"):
+        vars(error)["is_reported"] = True
+        asyncio.get_running_loop().call_exception_handler({"message": message, "exception": error})
+
+
 @contextmanager
 def convert_disk_errors(state_directory: Path, unit_name: str) -> Iterator[None]:
     try:

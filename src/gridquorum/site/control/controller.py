@@ -163,6 +163,8 @@ class Controller:
             self._record_state(index, state, state_ms)
         if is_in_service is not None:
             return_time, record.measured_ms = measurement.expected_return, measured_ms
+            if return_time is not None and return_time <= measurement.time:
+                return_time = None  # The device is overdue, so its return is unknown.
             return_interval = None if return_time is None else -(-convert_to_ms(return_time) // INTERVAL_MS)
             # A device stops at its trip, but restarts only when it gets a set-point.
             change_ms = time_ms if is_in_service else min(measured_ms, time_ms)
@@ -229,6 +231,11 @@ class Controller:
         ]
         record.removed_names = removed_names[-MAX_REMOVED_NAME_COUNT:]
         stored = {(name, item.type_name): item for name, item in record.devices.items()}
+        for name in device_names:
+            if (item := record.pending_devices.pop(name, None)) is not None:
+                item.elapsed_fraction = 0.0
+                _end_expired_outage(item, interval)
+                stored.setdefault((name, item.type_name), item)
         record.devices = {}
         for name, device in zip(device_names, self._site.devices, strict=True):
             record.devices[name] = stored.get((name, device.type_name), DeviceRecord(device.type_name))
@@ -297,8 +304,7 @@ class Controller:
         self._set_present(interval)
         for index, record in enumerate(self.record.devices.values()):
             self._exceptions.record_exceptions(index, previous_interval, interval * INTERVAL_MS)
-            if record.return_interval is not None and record.return_interval <= interval:
-                record.is_in_service, record.return_interval = True, None
+            _end_expired_outage(record, interval)
         self._plan_commitments(previous_interval + HORIZON + 1)
         if not self.has_schedule:
             self.planner.discard_plan(interval)
@@ -415,6 +421,11 @@ def _drop_outdated_values(
         measurement.in_service if service_ms <= measured_ms else None,
         measurement.sessions if sessions_ms <= measured_ms else None,
     )
+
+
+def _end_expired_outage(record: DeviceRecord, interval: int) -> None:
+    if record.return_interval is not None and record.return_interval <= interval:
+        record.is_in_service, record.return_interval = True, None
 
 
 def _set_definition(record: DeviceRecord, device: Device) -> None:

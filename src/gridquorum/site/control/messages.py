@@ -22,8 +22,8 @@ class Measurement(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     expected_return: Timestamp | None = None
 
     def __post_init__(self) -> None:
-        if self.expected_return and (self.in_service is not False or self.expected_return <= self.time):
-            raise ValueError("`expected_return` needs `in_service` = false, and must be after `time`")
+        if self.expected_return and self.in_service is not False:
+            raise ValueError("`expected_return` needs `in_service` = false")
 
 
 class Override(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

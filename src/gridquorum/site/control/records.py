@@ -1,7 +1,7 @@
 """What a site remembers across a restart, apart from its forecast and queued readings."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -128,11 +128,18 @@ class SiteRecord(msgspec.Struct):
     exit_interval: int | None = None
     # Those that the agent has read from the ledger.
     parameter_changes: list[AppliedChange] = []
+    # The records of devices that are in the device file, but cannot be planned until a forecast arrives.
+    pending_devices: dict[str, DeviceRecord] = {}
 
     @property
     def height(self) -> int:
         """Of the latest commitment; 0 if there is none."""
         return self.commitments[-1].height if self.commitments else 0
+
+    def set_pending_devices(self, names: Collection[str]) -> None:
+        """Keep the records of `names`, and discard those of other pending devices."""
+        records = self.pending_devices | self.devices
+        self.pending_devices = {name: item for name, item in records.items() if name in names}
 
     def is_step_undone(self, interval: int) -> bool:
         """Whether a change of the time to `interval` is a step back into the day of the checkpoint."""

@@ -248,9 +248,6 @@ class ForecastStore:
         """An interval that the file lacks keeps its earlier forecast, or else repeats the day before."""
         values = np.full(HORIZON + count, np.nan)
         values[: len(column.values)] = column.values[: len(values)]
-        # Past rows may hold placeholders, so they count only within the range of the rows that are planned.
-        past, planned = values[:HORIZON], values[HORIZON:][~np.isnan(values[HORIZON:])]
-        past[(past < planned.min(initial=np.inf)) | (past > planned.max(initial=-np.inf))] = np.nan
         if self.forecast is not None and self.end_interval is not None and name in self.forecast.columns:
             known = values[: max(self.end_interval - column.first_interval, HORIZON)]
             np.copyto(

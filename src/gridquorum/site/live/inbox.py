@@ -99,8 +99,8 @@ class Inbox:
         return files
 
 
-def _get_order(file: InboxFile) -> tuple[int, int, list[int | str]]:
+def _get_order(file: InboxFile) -> tuple[int, list[int | str]]:
     """File times have the resolution of a kernel tick. Within one, `override-9` precedes `override-10`."""
     parts = re.split("([0-9]+)", file.path.name)
     name = [int(part) if index % 2 else part for index, part in enumerate(parts)]
-    return file.arrival_ns, file.version.modified_ns, name
+    return file.arrival_ns, name

@@ -4,9 +4,14 @@ import asyncio
 from functools import partial
 from typing import Final
 
+from gridquorum.config.times import convert_to_ms
 from gridquorum.local_io.config import MqttConfig
 from gridquorum.local_io.delivery_log import DeliveryLog
+from gridquorum.local_io.messages import decode_message
 from gridquorum.local_io.mqtt import MqttInput, MqttSession
+from gridquorum.protocol.errors import InputError
+from gridquorum.site.control.messages import Override
+from gridquorum.site.control.records import TimedControls
 from gridquorum.site.live.messages import InputKind
 from gridquorum.site.live.site import LiveSite
 
@@ -25,6 +30,11 @@ class MqttGateway:
             )
             for kind in InputKind
         }
+        inputs[InputKind.OVERRIDE] = inputs[InputKind.OVERRIDE]._replace(
+            accepts_duplicate=self._accepts_duplicate_override
+        )
+        # By device, the override that a duplicate has ended.
+        self._ended_overrides: dict[str, TimedControls] = {}
         deliveries = DeliveryLog(setup.state_directory / DELIVERY_FILE_NAME)
         self._session = MqttSession(
             config, setup.config_path, setup.key.public_key, inputs, is_persistent=True, deliveries=deliveries
@@ -37,6 +47,26 @@ class MqttGateway:
             while await self._changed.wait():
                 self._changed.clear()
                 self._session.set_outputs(self._collect_outputs())
+
+    def _accepts_duplicate_override(self, data: bytes) -> bool:
+        """All ends are equal and a restored broker reuses identifiers, so a duplicate end may be new.
+
+        If the override that it ends is delivered again after it, both were repetitions.
+        """
+        try:
+            override = decode_message("override", data, Override)
+        except InputError:
+            return False
+        if override.controls_kw is None:
+            if (current := self._site.get_override(override.device)) is not None:
+                self._ended_overrides[override.device] = current
+            return True
+        ended = self._ended_overrides.get(override.device)
+        if ended is None or override.until is None or ended.expiry_ms != convert_to_ms(override.until):
+            return False
+        if is_equal := override.controls_kw.items() <= ended.controls_kw.items():
+            del self._ended_overrides[override.device]
+        return is_equal
 
     def _collect_outputs(self) -> dict[str, object]:
         set_points = self._site.saved_set_points

@@ -83,6 +83,11 @@ class OptimizerProcess:
     def adopt_schedule(self, first_interval: int, power_kw: FloatArray) -> None:
         self._call("adopt_schedule", first_interval, power_kw)
 
+    def check_running(self) -> None:
+        """Raise a ServiceError if the child has ended. Any thread may call this."""
+        if self._process.poll() is not None:
+            raise self._create_exit_error()
+
     def list_problems(self) -> list[Problem]:
         if (call := self._running_call) is None or time.monotonic() - call[1] < STALL_DELAY_S:
             return []
@@ -106,14 +111,15 @@ class OptimizerProcess:
             self._connection.send((name, arguments))
             result = self._connection.recv()
         except (EOFError, OSError) as error:
-            raise ServiceError(
-                f"the optimizer's process has ended with status {self._process.wait()}, so its {name} failed"
-            ) from error
-        finally:
-            self._running_call = None
+            raise self._create_exit_error() from error
+        self._running_call = None
         if isinstance(result, Exception):
             raise result
         return result
+
+    def _create_exit_error(self) -> ServiceError:
+        effect = f", so its {call[0]} failed" if (call := self._running_call) else ""
+        return ServiceError(f"the optimizer's process has ended with status {self._process.wait()}{effect}")
 
 
 class _CallHandler:

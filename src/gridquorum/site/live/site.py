@@ -21,7 +21,7 @@ from gridquorum.site.agent_core import AgentCore
 from gridquorum.site.agent_store import SolveStore
 from gridquorum.site.control.controller import Controller
 from gridquorum.site.control.messages import Measurement, Override, SetPoints
-from gridquorum.site.control.records import SiteRecord, read_site_record
+from gridquorum.site.control.records import SiteRecord, TimedControls, read_site_record
 from gridquorum.site.forecast import Forecast
 from gridquorum.site.live.config import SiteSetup
 from gridquorum.site.live.deviation_monitor import DeviationMonitor
@@ -103,6 +103,10 @@ class LiveSite:
     def removed_device_names(self) -> list[str]:
         return self._record.removed_names
 
+    def get_override(self, device_name: str) -> TimedControls | None:
+        device = self._record.devices.get(device_name)
+        return None if device is None else device.override
+
     def subscribe(self) -> asyncio.Event:
         """Return an event that is set now, and whenever the set-points or the status change."""
         self._listeners.append(event := asyncio.Event())
@@ -170,6 +174,8 @@ class LiveSite:
     async def keep_time(self) -> None:
         problem_log = ProblemLog(_logger)
         while True:
+            if self._optimizer_process is not None:
+                self._optimizer_process.check_running()
             time_ms = self._advance_time()
             problem_log.log_changes(self._list_problems())
             if (status := self.get_status()) != self._status:
@@ -249,6 +255,9 @@ class LiveSite:
             return
         forecast = self._forecasts.forecast or Forecast(interval, {}, setup.timezone)
         specification, device_names = self._forecasts.select_devices(record)
+        # The controller takes the records of `device_names` from those that were already pending.
+        planned_names = set(device_names).intersection(record.devices)
+        record.set_pending_devices(set(setup.device_names) - planned_names)
         planner = SitePlanner(specification, forecast, interval)
         if self._optimizer is not None:
             planner = OptimizerPlanner(specification, forecast, interval, self._optimizer)

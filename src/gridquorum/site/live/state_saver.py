@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from gridquorum.local_io.disk_thread import DiskThread
+from gridquorum.local_io.tasks import report_error
 from gridquorum.site.control.messages import SetPoints
 from gridquorum.site.control.records import SiteRecord, prepare_record_write
 
@@ -38,8 +39,11 @@ class StateSaver:
         """Call `callback` once the latest requested save is durable."""
 
         def finish(save: asyncio.Task[None]) -> None:
-            if not save.cancelled():
-                save.result()
+            if save.cancelled():
+                return
+            if (error := save.exception()) is not None:
+                report_error("saving the site's record failed", error)
+            else:
                 callback()
 
         if self._latest_save is None:
