@@ -1,16 +1,20 @@
 """A scenario as a real district in two shares. Its processes have a wall clock that the test sets."""
 
+import asyncio
 import datetime
 import json
+import math
 import os
 import random
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 
+from gridquorum.client import Observer, Verifier
+from gridquorum.config.key_files import read_key_file
 from gridquorum.protocol.units import INTERVAL_MS
 from gridquorum.simulation.events import DeviceOutage, SiteSilent
 from gridquorum.simulation.generator import generate_scenario
@@ -24,6 +28,8 @@ from tests.deployment.processes import TIMEOUT_S, is_listening, wait_until
 from tests.scenario.builders import NIGHT_LOAD, build_document, build_scenario
 
 SITE_COUNT = 5
+# Longer than the spacing of the readings that open a drift solve or a correction.
+IDLE_DURATION_S = 6
 CLOCK_MODULE = """
 import os, pathlib, time
 
@@ -75,6 +81,20 @@ def test_invalid_arguments_are_explained(tmp_path):
 
 def is_outage_planned(record):
     return not record.needs_solve and not all(device.is_in_service for device in record.devices.values())
+
+
+async def wait_until_idle(genesis, key):
+    """Return once the ledger has had no open solve for IDLE_DURATION_S."""
+    idle_since_s = math.inf
+
+    def handle_header(header):
+        nonlocal idle_since_s
+        idle_since_s = math.inf if header.outcome.open_solve else min(idle_since_s, time.monotonic())
+
+    with closing(Observer(Verifier(genesis), key, handle_header)):
+        async with asyncio.timeout(TIMEOUT_S):
+            while time.monotonic() - idle_since_s < IDLE_DURATION_S:
+                await asyncio.sleep(0.05)
 
 
 @pytest.mark.district
@@ -130,9 +150,11 @@ def test_shares_bring_a_load_step_and_an_outage_to_every_agent(tmp_path):
         # The step takes the import past the contract.
         [step] = wait_for_set_points(0.2, "correction")["load_steps"]
         assert (step["delta_kw"], step["duration_seconds"] > 0) == (400, True)
+        # A solve that is open at the outage would restart with it, and leave nothing to request.
+        set_minute(3)
+        asyncio.run(wait_until_idle(trial.district.genesis, read_key_file(directory / "auditor.key")))
         set_minute(5)
-        # A correction that is open at the clock's step restarts as a roll, which serves the request too.
-        wait_for_set_points(5, "request", "roll")
+        wait_for_set_points(5, "request")
         state_directory = tmp_path / "b" / "site-0003" / "state"
         wait_until(lambda: is_outage_planned(read_site_record(state_directory)))
         for share in shares:
