@@ -1,6 +1,10 @@
 """A meter's service against the market's own rules."""
 
 import asyncio
+import errno
+import itertools
+import os
+from unittest import mock
 
 import pytest
 
@@ -82,6 +86,46 @@ def test_backlog_of_a_chain_that_a_second_copy_has_overtaken_is_saved(bench):
     bench.add_sample(second)
     assert bench.drain(restarted) == bench.drain(second) == []
     assert (bench.reasons.count(None), bench.district.state.accounts.cases.open_cases) == (9, {})
+
+
+# The chain's file is written first, then the five new readings, and then the old ones are removed.
+@pytest.mark.parametrize("write_count", range(7))
+def test_renumbering_that_is_interrupted_at_any_write_loses_no_reading(bench, write_count):
+    for name in ("first", "second"):
+        bench.add_sample(service := bench.create_service(name))
+        bench.drain(service)
+    first = bench.create_service("first")
+    for _ in range(5):
+        bench.add_sample(first)
+    counter, replace_path = itertools.count(), os.replace
+
+    def replace_until_full(source, destination):
+        if next(counter) >= write_count:
+            raise OSError(errno.ENOSPC, "the disk is full")
+        replace_path(source, destination)
+
+    with (
+        mock.patch("os.replace", replace_until_full),
+        mock.patch("pathlib.Path.unlink", side_effect=[None] * 6 + [OSError(errno.EIO, "the disk failed")]),
+        pytest.raises(ExceptionGroup),
+    ):
+        bench.runner.run(asyncio.wait_for(first.submit_readings(), 10))
+    bench.add_sample(restarted := bench.create_service("first"))
+    assert bench.drain(restarted) == []
+    assert bench.reasons.count(None) == 2 + 5 + 1
+
+
+def test_copies_that_are_told_the_same_next_sequence_do_not_equivocate(bench):
+    services = [bench.create_service(name) for name in ("first", "second", "third")]
+    for service in services:
+        bench.add_sample(service)
+        bench.drain(service)
+    next_sequence, entries = 2 * bench.get_time_ms(), []
+    for name in ("first", "second"):
+        chain = ReadingChain(bench.credentials, bench.directory / name / "meter", bench)
+        chain.renumber_readings([], next_sequence)
+        entries.append(chain.sign_reading(bench.get_time_ms() + len(entries), [0] * 4))
+    assert set(bench.district.list_reasons(entries)) <= {Reason.REPLAY}
 
 
 def test_reading_that_was_signed_a_day_ahead_is_sent_once(bench):

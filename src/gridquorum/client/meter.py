@@ -1,5 +1,6 @@
 """Signs a meter's registers. The hash chain is on disk, since two readings with one number are tampering."""
 
+import secrets
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -22,12 +23,16 @@ from gridquorum.protocol.registers import REGISTER_MODULUS
 _KIND: Final = "meter chain"
 # Another copy of the meter may count on from the ledger's number, and two readings with one are tampering.
 RENUMBERING_GAP: Final = 1_000_000
+# Several copies may be told the same number, so each adds a random offset below this.
+RENUMBERING_RANGE: Final = 1 << 32
 
 
 class _ChainTip(msgspec.Struct, frozen=True):
     sequence: int
     time_ms: int
     digest: Digest
+    # Readings with lower numbers precede the latest renumbering.
+    min_sequence: int = 0
 
 
 class ReadingChain:
@@ -57,10 +62,16 @@ class ReadingChain:
         """Whether the ledger's `next_sequence` follows a number that this chain has not reached."""
         return self._tip is None or self._tip.sequence + 1 < next_sequence
 
+    def is_superseded(self, sequence: int) -> bool:
+        """Whether the chain was renumbered after it had signed the reading with `sequence`."""
+        return self._tip is not None and sequence < self._tip.min_sequence
+
     def renumber_readings(self, readings: Iterable[Reading], next_sequence: int) -> list[SignedReading]:
-        """Continue beyond the ledger's `next_sequence`, and sign `readings` again."""
-        tip = _ChainTip(next_sequence + RENUMBERING_GAP, 0, ZERO_DIGEST)
-        return self._extend_chain(tip, [(reading.time_ms, reading.registers_wh) for reading in readings])
+        """Continue beyond the ledger's `next_sequence` and the tip, and sign each distinct sample again."""
+        sequence = max(next_sequence, self._tip.sequence if self._tip else 0)
+        sequence += RENUMBERING_GAP + secrets.randbelow(RENUMBERING_RANGE)
+        samples = dict.fromkeys((reading.time_ms, reading.registers_wh) for reading in readings)
+        return self._extend_chain(_ChainTip(sequence, 0, ZERO_DIGEST, min_sequence=sequence), list(samples))
 
     def _extend_chain(self, tip: _ChainTip, samples: list[tuple[int, Sequence[int]]]) -> list[SignedReading]:
         signed = []
@@ -70,7 +81,7 @@ class ReadingChain:
                 tip.sequence + 1, time_ms, (drawn, supplied, heat_drawn, heat_supplied), tip.digest
             )
             signed.append(SignedReading(sign_entry(reading, self._key, self._district), reading))
-            tip = _ChainTip(reading.sequence, time_ms, signed[-1].entry.digest)
+            tip = _ChainTip(reading.sequence, time_ms, signed[-1].entry.digest, tip.min_sequence)
         self._tip = tip
         replace_file(self._path, encode_versioned_file(_KIND, tip), PRIVATE_MODE)
         return signed

@@ -68,6 +68,9 @@ class ReadingQueue:
         index = bisect.bisect_left(self._names, name)
         return self._names[index : index + 1] == [name]
 
+    def list_sequences(self) -> list[int]:
+        return [int(name.split("-")[1]) for name in self._names]
+
     def check_capacity(self, source: str, reading_count: int) -> None:
         if len(self) + reading_count > MAX_QUEUED_READING_COUNT:
             raise InputError(
@@ -87,7 +90,10 @@ class ReadingQueue:
         return [Problem(ProblemCode.READINGS_UNSAVED, cause)]
 
     def replace_readings(self, sign_again: Callable[[list[Reading]], Sequence[SignedReading]]) -> None:
-        """Replace all queued readings. It blocks, so that no newer reading gets a lower number."""
+        """Replace all queued readings. It blocks, so that no newer reading gets a lower number.
+
+        An interruption leaves each reading in its old version, its new one, or both.
+        """
         paths = [self._directory / name for name in self._names]
         queued = self._disk.start_operation(lambda: list(map(_read_file, paths))).result()
         self._names.clear()

@@ -50,6 +50,10 @@ class MeterService:
         self._chain = ReadingChain(credentials, chain_base_path, clock)
         self._queue = ReadingQueue(chain_base_path.parent, DiskThread())
         self._queue.on_replay = self._renumber_readings
+        if any(map(self._chain.is_superseded, self._queue.list_sequences())):
+            # Before any submission: a saved reading with a new number would make all earlier ones replays.
+            _logger.warning("completing an interrupted renumbering of the queued readings")
+            self._queue.replace_readings(lambda readings: self._chain.renumber_readings(readings, 0))
         self._policy = self._create_policy()
         # The monotonic time of the latest reading, or of the start.
         self._signed_ms = clock.get_monotonic_ms()
