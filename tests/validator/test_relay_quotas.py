@@ -5,13 +5,16 @@ from types import SimpleNamespace
 
 import pytest
 
+from gridquorum.local_io.reading_queue import MAX_QUEUED_READING_COUNT
 from gridquorum.protocol.cases import Dispute
 from gridquorum.protocol.entries import sign_entry
 from gridquorum.protocol.keys import SigningKey
-from gridquorum.protocol.payloads import Bid, Reading
+from gridquorum.protocol.payloads import Bid, Reading, SolveRequest
 from gridquorum.protocol.units import DAY_MS
 from gridquorum.protocol.votes import Committee
+from gridquorum.validator.batches import key_quotas
 from gridquorum.validator.batches.pool import BatchPool, PooledBatch
+from gridquorum.validator.batches.reading_order import REFUSAL_EXPIRY_MS
 from gridquorum.validator.batches.relay import Relay
 from gridquorum.validator.limits import TICK_MS, Limits, compute_charged_batch_size
 from gridquorum.validator.signatures.cache import SignatureCache
@@ -20,6 +23,7 @@ from tests.market.district import District, create_key
 from tests.validator.support import create_block
 
 LARGE_STATEMENT = "\U0001f600" * 990
+METER_KEY = create_key("meter", 1)
 
 
 class RelayDriver:
@@ -34,6 +38,10 @@ class RelayDriver:
 
     def submit(self, payload, key):
         return self.forward(sign_entry(payload, key, self.fingerprint), key)
+
+    def sign_reading(self, sequence):
+        reading = Reading((1 << 50) + 2 * sequence, self.district.time_ms, (1 << 40,) * 4, bytes(32))
+        return sign_entry(reading, METER_KEY, self.fingerprint)
 
     def forward(self, entry, key):
         state = self.district.state
@@ -88,6 +96,61 @@ def test_meter_is_not_refused_with_a_backlog_of_two_days_and_then_a_reading_each
         assert driver.submit(Reading(sequence, 1 << 40, (1 << 40,) * 4, bytes(32)), key)
         driver.advance(40 if sequence < 2880 else 1000)
         driver.finalize_block()
+
+
+def test_meter_is_not_refused_while_its_full_queue_drains():
+    driver, quotas, readings = RelayDriver(), key_quotas.KeyQuotas(), key_quotas.EntryClass.READING
+    entry = driver.sign_reading(0)
+    for _ in range(MAX_QUEUED_READING_COUNT):
+        assert quotas.has_credit(entry.public_key, entry, readings, False, 0)
+        quotas.charge_entry(entry.public_key, entry, readings, False)
+
+
+@pytest.fixture
+def small_quota_driver(monkeypatch):
+    for name in ("BURST_BYTES", "READING_BURST_BYTES"):
+        monkeypatch.setattr(key_quotas, name, 2000, raising=False)
+    return RelayDriver()
+
+
+@pytest.mark.parametrize("sender", [METER_KEY, create_key("bid", 1)], ids=["meter", "agent"])
+def test_no_reading_overtakes_one_that_the_quota_has_refused(small_quota_driver, sender):
+    driver, saved = small_quota_driver, []
+    entries = list(map(driver.sign_reading, range(48)))
+    while len(saved) < len(entries):
+        for entry in entries[len(saved) :]:
+            driver.forward(entry, sender)
+            driver.now_ms += 100
+        driver.advance(3000)
+        saved += driver.finalize_block()
+        assert saved == entries[: len(saved)] and driver.now_ms < 200_000
+
+
+@pytest.mark.parametrize("is_saved_elsewhere", [False, True])
+def test_refused_reading_that_is_not_resent_blocks_no_later_one_for_ever(
+    small_quota_driver, is_saved_elsewhere
+):
+    driver = small_quota_driver
+    entries = map(driver.sign_reading, count())
+    refused = next(entry for entry in entries if not driver.forward(entry, METER_KEY))
+    driver.advance(5000)
+    assert not driver.forward(following := next(entries), METER_KEY)
+    if is_saved_elsewhere:
+        driver.district.commit([refused])
+    else:
+        driver.advance(REFUSAL_EXPIRY_MS)
+    assert driver.forward(following, METER_KEY)
+
+
+@pytest.mark.parametrize("sender", [METER_KEY, create_key("bid", 1)], ids=["meter", "agent"])
+def test_replayed_readings_use_up_no_quota_of_valid_entries(small_quota_driver, sender):
+    driver = small_quota_driver
+    driver.district.commit([driver.sign_reading(1000)])
+    assert not all(driver.forward(driver.sign_reading(sequence), sender) for sequence in range(40))
+    driver.advance(TICK_MS)
+    driver.finalize_block(is_rejected=True)
+    assert driver.submit(SolveRequest(1, 1), create_key("bid", 1))
+    assert driver.forward(driver.sign_reading(1001), sender)
 
 
 def test_flooding_keys_get_few_bids_into_a_block_and_an_honest_site_all():

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from gridquorum.common.bounded_map import BoundedMap
 from gridquorum.consensus.tally import MAX_VOTES_PER_SIGNER
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT
+from gridquorum.protocol.payloads import Bid
 from gridquorum.validator.batches.fair_queue import MAX_QUEUED_ENTRIES_PER_KEY
 from gridquorum.validator.batches.pool import (
     MAX_ATTESTED_DIGESTS_PER_VALIDATOR,
@@ -60,6 +61,7 @@ def _create_limits(host):
         "SignatureCache": 2 * len(node.roster.sites) + MAX_BLOCK_BATCH_COUNT * MAX_BATCH_ENTRY_COUNT,
         "Relay._window": node.limits.max_pool_batches_per_relay,
         "KeyQuotas": 2 * key_count,
+        "ReadingOrder": key_count,
         "FairQueue._items": queued_count,
         "FairQueue._heap": queued_count,
         "FairQueue": key_count,
@@ -98,13 +100,29 @@ class MemoryChecker:
 
     def check_step(self):
         self._step_count += 1
+        self._check_relay_window()
         lengths = map(length_hint, map(getattr, self._owners, self._attributes))
         is_walk_due = self._node is not self._host.node or self._step_count % WALK_STEP_COUNT == 0
         # Some limits grow with the open views, so only a walk decides.
         if is_walk_due or any(map(gt, lengths, self._limits)):
             self.check_all()
 
+    def _check_relay_window(self):
+        """The batches with entries other than bids have a lower limit than the whole window."""
+        node = self._host.node
+        window, limit = node.relay._window, node.limits.window_batch_count
+        if len(window) > limit:
+            count = sum(
+                any(not isinstance(item.entry.payload, Bid) for item in batch.items.values())
+                for batch in window.values()
+            )
+            if count > limit:
+                raise CheckError(
+                    f"{self._host.name} has {count} open batches of other entries; the limit is {limit}"
+                )
+
     def check_all(self):
+        self._check_relay_window()
         host = self._host
         self._node, limits = host.node, _create_limits(host)
         self._owners, self._attributes, self._limits = [], [], []

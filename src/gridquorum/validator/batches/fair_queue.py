@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 from gridquorum.common.token_bucket import TokenBucket
 from gridquorum.protocol.encoding import DIGEST_SIZE, Digest, PublicKey
 from gridquorum.protocol.entries import Entry
+from gridquorum.validator.batches.key_quotas import EntryClass
 from gridquorum.validator.limits import get_entry_weight
 
 ENTRIES_PER_KEY_PER_TICK: Final = 3
@@ -24,6 +25,7 @@ class QueuedEntry(NamedTuple):
     authenticator: bytes
     # Whether `charged_key` is the signer's, and another key has submitted the entry.
     is_forwarded: bool
+    entry_class: EntryClass
 
 
 class _Position(NamedTuple):

@@ -17,10 +17,11 @@ from gridquorum import market
 from gridquorum.protocol.blocks import MAX_BATCH_ENTRY_COUNT, Batch, Block
 from gridquorum.protocol.encoding import Digest, PublicKey
 from gridquorum.protocol.entries import Entry, compute_deferral_ms
-from gridquorum.protocol.payloads import Bid, RoundId
+from gridquorum.protocol.payloads import Bid, Reading, RoundId
 from gridquorum.validator.batches.collection import SLACK_MS, Collection
 from gridquorum.validator.batches.fair_queue import FairQueue, QueuedEntry
-from gridquorum.validator.batches.key_quotas import KeyQuotas
+from gridquorum.validator.batches.key_quotas import EntryClass, KeyQuotas
+from gridquorum.validator.batches.reading_order import ReadingOrder
 from gridquorum.validator.limits import TICK_MS, Limits, compute_charged_size, get_entry_weight
 from gridquorum.validator.signatures.cache import SignatureCache
 from gridquorum.validator.timer import Timer
@@ -79,6 +80,7 @@ class Relay:
         self._last_round_ms = -inf
         self._sequence = 0
         self._quotas = KeyQuotas()
+        self._reading_order = ReadingOrder()
         # The unfinalized batches of this relay.
         self._window: dict[Digest, _PublishedBatch] = {}
 
@@ -98,16 +100,27 @@ class Relay:
             return True
         is_forged = not self._signatures.is_valid(entry)
         # Anyone can replay or garble an entry, which must not use up its signer's budget.
-        is_own = entry.public_key == sender_key or (not is_forged and market.is_pending(state, entry))
-        key = entry.public_key if is_own else sender_key
+        if entry.public_key == sender_key and not isinstance(bid, Reading):
+            entry_class = EntryClass.OTHER
+        elif is_forged or not market.is_pending(state, entry):
+            entry_class = EntryClass.REDUNDANT
+        else:
+            entry_class = EntryClass.READING if isinstance(bid, Reading) else EntryClass.OTHER
+        key = sender_key if entry_class is EntryClass.REDUNDANT else entry.public_key
         is_forwarded = key != sender_key
         if is_forwarded and any(entry.digest in published.items for published in self._window.values()):
             return True
         is_own_bid = isinstance(bid, Bid) and state.roster.is_bidding_key(bid.site, key)
-        item = QueuedEntry(entry, is_forged, key, authenticator, is_forwarded)
-        if not (self._quotas.has_credit(key, entry, is_own_bid, now_ms) and queue.try_push(item, tick)):
+        item = QueuedEntry(entry, is_forged, key, authenticator, is_forwarded, entry_class)
+        if entry_class is EntryClass.READING and self._reading_order.is_blocked(entry, state, now_ms):
             return False
-        self._quotas.charge_entry(key, entry, is_own_bid)
+        has_credit = self._quotas.has_credit(key, entry, entry_class, is_own_bid, now_ms)
+        is_queued = has_credit and queue.try_push(item, tick)
+        if entry_class is EntryClass.READING:
+            self._reading_order.record_attempt(entry, is_queued, now_ms)
+        if not is_queued:
+            return False
+        self._quotas.charge_entry(key, entry, entry_class, is_own_bid)
         if isinstance(bid, Bid):
             self._record_bid(bid, key, state, now_ms)
         elif len(queue) == 1:
@@ -153,7 +166,7 @@ class Relay:
             for index, item in enumerate(own.items.values() if own else (), offset):
                 # Whoever forwards an entry can make it a duplicate, which must not cost its signer more.
                 if index in rejected_indexes and not item.is_forwarded:
-                    self._quotas.charge_rejection(item.charged_key, item.entry)
+                    self._quotas.charge_rejection(item.charged_key, item.entry, item.entry_class)
 
     def _create_batch(
         self, has_bids: bool, free_weight: int, timer: Timer, tick: float
