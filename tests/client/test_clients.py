@@ -16,7 +16,7 @@ from gridquorum.protocol.entries import MAX_DEFERRAL_MS, sign_entry
 from gridquorum.protocol.errors import SafetyError, VerificationError
 from gridquorum.protocol.merkle import Path
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import Bid, SolveRequest
+from gridquorum.protocol.payloads import Bid, Reading, SolveRequest
 from gridquorum.protocol.votes import VoteKind
 from tests.client.fake_ledger import (
     FakeCluster,
@@ -314,6 +314,39 @@ async def test_entries_are_finalized_in_order_with_their_verified_results():
     ]
     assert results[0].height < results[1].height < results[2].height
     assert [cluster.ledger.blocks[result.height].block.entries[0] for result in results] == entries
+
+
+@run_in_loop
+async def test_flight_whose_receipts_were_lost_is_resent_and_gets_its_verdicts():
+    cluster = await FakeCluster.start()
+    ledger, genesis, key = cluster.ledger, cluster.genesis, create_key("meter", SITE)
+    client = Client(Verifier(genesis), key, first_validator=2)
+    readings = (Reading(index, index, (1,) * 4, bytes(32)) for index in range(8))
+    entries = [sign_entry(reading, key, genesis.fingerprint) for reading in readings]
+    results = list(map(client.submit, entries))
+    await finalize_until(cluster, results[0])
+    await wait_until(lambda: len(ledger.pending) == 7)
+    ledger.pending.remove(entries[2])
+    saved_height = ledger.finalize().context.height
+    ledger.rejections = {entry.digest: Reason.DUPLICATE for entry in entries}
+    ledger.rejections[entries[2].digest] = Reason.REPLAY
+    cluster.validators[2].connections[0].close()
+    results = await finalize_until(cluster, asyncio.gather(*results))
+    assert [result.is_saved for result in results] == [index != 2 for index in range(8)]
+    for entry, result in zip(entries[1:], results[1:], strict=True):
+        assert result.height > saved_height and result.rejection == ledger.rejections[entry.digest]
+        assert ledger.blocks[result.height].block.entries[result.entry_index] == entry
+
+
+@run_in_loop
+async def test_copy_of_a_bid_does_not_count_as_saved():
+    cluster = await FakeCluster.start()
+    client = Client(Verifier(cluster.genesis), KEY)
+    entry = sign_entry(Bid(SITE, 1, 1, encode_vector32(fill_vector(0))), KEY, cluster.genesis.fingerprint)
+    for reason in (Reason.OUT_OF_BOUNDS, Reason.DUPLICATE):
+        cluster.ledger.rejections = {entry.digest: reason}
+        result = await finalize_until(cluster, client.submit(entry))
+        assert (result.rejection, result.is_saved) == (reason, False)
 
 
 @run_in_loop

@@ -24,7 +24,7 @@ class LedgerClient:
             context = SimpleNamespace(height=self.district.height)
             header = SimpleNamespace(entries_root=tree.root, context=context, outcome=outcome)
             self.headers[context.height] = header
-        result = verify_receipt(Receipt(entry.digest, tree.get_path(0)), header)
+        result = verify_receipt(Receipt(entry.digest, tree.get_path(0)), header, entry)
         self.reasons.append(result.rejection)
         return result
 

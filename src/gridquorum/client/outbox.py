@@ -22,7 +22,7 @@ from gridquorum.protocol.encoding import MAX_COUNTER, Digest, PublicKey, encode
 from gridquorum.protocol.entries import Entry, compute_deferral_ms
 from gridquorum.protocol.errors import VerificationError
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.payloads import Reading
+from gridquorum.protocol.payloads import Bid, Reading
 from gridquorum.protocol.units import IDLE_BLOCK_INTERVAL_MS, INTERVAL_MS
 
 # Two days of one meter's readings, or 16 readings for each meter of the largest simulation.
@@ -32,7 +32,7 @@ MAX_QUEUED_COUNT: Final = 65_536
 # honest leader may hold an entry until its next idle block.
 RECEIPT_TIMEOUTS_S: Final = tuple(IDLE_BLOCK_INTERVAL_MS / 1000 + wait_s for wait_s in (1, 1, 2, 2, 2))
 FANOUT_FACTOR: Final = 4
-# Below a relay's burst and rate for one key, so that it refuses no entry in the middle of a flight.
+# Below a relay's burst and rate for one key. A relay that refuses a reading refuses the rest of its flight.
 MAX_FLIGHT_SIZE: Final = 48
 FLIGHT_ENTRIES_PER_SECOND: Final = 24
 # After an outage, an honest relay needs up to three blocks for a flight. One that needs more is replaced.
@@ -55,13 +55,15 @@ class SubmitResult(NamedTuple):
     next_sequence: int | None = None
     # If the entry is a copy, and not of a bid or a reading: the height of its first verdict.
     first_height: int | None = None
+    # The ledger calls a bid's copy a DUPLICATE whether or not it has accepted the first one.
+    is_bid_copy: bool = False
 
     @property
     def is_saved(self) -> bool:
-        return self.rejection in (None, Reason.DUPLICATE)
+        return self.rejection in (None, Reason.DUPLICATE) and not self.is_bid_copy
 
 
-def verify_receipt(receipt: Receipt, header: Header) -> SubmitResult:
+def verify_receipt(receipt: Receipt, header: Header, entry: Entry) -> SubmitResult:
     if not receipt.path.proves(receipt.entry_digest, header.entries_root):
         raise VerificationError(f"a receipt is not under the entries of height {header.context.height}")
     height, index = header.context.height, receipt.path.index
@@ -69,7 +71,8 @@ def verify_receipt(receipt: Receipt, header: Header) -> SubmitResult:
     if rejection is None:
         return SubmitResult(height, index, None)
     next_sequence = rejection.next_sequence if (rejection.next_sequence or 0) <= MAX_NEXT_SEQUENCE else None
-    return SubmitResult(height, index, rejection.reason, next_sequence, rejection.first_height)
+    is_bid_copy = rejection.reason == Reason.DUPLICATE and isinstance(entry.payload, Bid)
+    return SubmitResult(height, index, rejection.reason, next_sequence, rejection.first_height, is_bid_copy)
 
 
 @dataclass(slots=True, eq=False)
@@ -156,7 +159,7 @@ class Outbox:
     def handle_receipts(self, receipts: Iterable[Receipt], header: Header) -> None:
         """Raises VerificationError, and then takes none of the `receipts`."""
         results = {
-            receipt.entry_digest: verify_receipt(receipt, header)
+            receipt.entry_digest: verify_receipt(receipt, header, self._awaited[receipt.entry_digest].entry)
             for receipt in receipts
             if receipt.entry_digest in self._awaited
         }

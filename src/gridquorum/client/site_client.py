@@ -168,7 +168,7 @@ class SiteClient(Client):
             self.outbox.handle_receipts(update.receipts, header)
         for receipt in update.receipts:
             if self.on_bid_result is not None and receipt.entry_digest in self._tracked_bids:
-                result = verify_receipt(receipt, header)
+                result = verify_receipt(receipt, header, self._tracked_bids[receipt.entry_digest])
                 self.on_bid_result(self._tracked_bids.pop(receipt.entry_digest), result)
 
     def _derive_mac_keys(self) -> list[MacKey]:
