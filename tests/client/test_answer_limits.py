@@ -1,6 +1,7 @@
 """A validator cannot make a client receive or decode more than an answer to its request needs."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec import Raw
@@ -34,13 +35,14 @@ async def test_oversized_answer_is_refused_before_it_is_received(is_status, size
 async def test_unrequested_answer_closes_the_connection_but_a_late_one_does_not():
     cluster = await start_cluster()
     validator, reader = cluster.validators[0], Reader(Verifier(cluster.genesis), AUDITOR_KEY)
-    validator.mode, late_answer = "hang", encode(messages.ReadResult(1, cluster.ledger.proofs[1]))
-    read = asyncio.create_task(reader.read_header(validator=0))
-    await wait_until(lambda: validator.connections and reader._sessions[0]._answers)
+    late_answer = encode(messages.ReadResult(1, cluster.ledger.proofs[1]))
+    # The request must have arrived before the validator answers again, or it would get two answers.
+    with mock.patch.object(validator, "handle_frame") as handle_frame:
+        read = asyncio.create_task(reader.read_header(validator=0))
+        await wait_until(lambda: handle_frame.called)
     read.cancel()
     (connection,) = validator.connections
     connection.send(late_answer)
-    validator.mode = "honest"
     assert (await reader.read_header(validator=0)).height == 3
     assert validator.connections == [connection]
     connection.send(late_answer)

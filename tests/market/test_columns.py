@@ -101,7 +101,7 @@ def test_snapshot_shares_the_large_arrays_and_has_the_plain_encoding():
     assert any(np.shares_memory(part, state.schedule.plan.power_w) for part in parts)
 
 
-@pytest.mark.parametrize(("is_alternating", "max_size"), [(False, 46), (True, 1000)])
+@pytest.mark.parametrize(("is_alternating", "max_size"), [(False, 40), (True, 1000)])
 def test_flood_of_replayed_bids_hardly_enlarges_the_header(is_alternating, max_size):
     district = District()
     district.open_solve()
@@ -115,4 +115,7 @@ def test_flood_of_replayed_bids_hardly_enlarges_the_header(is_alternating, max_s
     expected = [*((None, reason) for reason in reasons), (1, Reason.DUPLICATE), (1, Reason.EQUIVOCATION)]
     assert outcome.rejections[0] == Rejection(1, 1, Reason.CONTAINED)
     assert outcome.rejections[1:] == tuple(Rejection(index, *item) for index, item in enumerate(expected, 6))
-    assert len(encode((outcome.listed_rejections, outcome.packed_rejections))) < max_size
+    listed = [(item.entry_index, item.site, item.reason) for item in outcome.listed_rejections]
+    assert (size := len(encode((listed, outcome.packed_rejections)))) < max_size
+    # A bid has neither `next_sequence` nor `first_height`, and each None takes one byte.
+    assert len(encode((outcome.listed_rejections, outcome.packed_rejections))) == size + 2 * len(listed)

@@ -70,19 +70,24 @@ def test_repeated_content_is_sent_once_to_each_receiver_and_the_suffix_always(pa
             assert (len(data) < len(frame) / 2) == (number > 0)
 
 
-def test_relay_of_a_town_refers_to_the_bids_of_its_last_round():
+# A vector that has moved by an interval matches nothing. Its 832 bytes with the signature then cost a bit
+# each and a bit per group of 8, which makes 949, and the slot and the size take under 11.
+@pytest.mark.parametrize(("is_shifted", "max_size"), [(False, 110), (True, 960)])
+def test_relay_of_a_town_refers_to_the_bids_of_its_last_round(is_shifted, max_size):
     rng, (encoder, decoder) = random.Random(1), (FrameEncoder(), FrameDecoder())
     compressor = DeltaCompressor(split_batch_prefix)
     bids = [(rng.randbytes(32), rng.randbytes(768)) for _ in range(50_000 // 31)]
     for _ in range(2):
         rng.shuffle(bids)
+        if is_shifted:
+            bids = [(key, old[4:384] + old[:4] + old[388:] + old[384:388]) for key, old in bids]
         size = 0
         for start in range(0, len(bids), 256):
             entries = tuple(key + rng.randbytes(64) + vector for key, vector in bids[start : start + 256])
             frame = encode(BatchMessage(Batch(0, 0, entries), b"tags"))
             size += len(data := encoder.encode(frame, compressor, get_batch_end(frame)))
             assert decode_frame(decoder, data) == frame
-    assert size / len(bids) < 110
+    assert size / len(bids) < max_size
 
 
 def test_stream_of_deltas_restarts_before_its_receivers_history_is_full():

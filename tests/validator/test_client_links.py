@@ -128,6 +128,17 @@ def test_flooding_keys_share_one_budget_in_a_solve_and_pause_no_honest_site(monk
         assert not validator.honest.pending_count
     allowances_s = 80 * (CLIENT_BURST_S + CLIENT_ALLOWANCE_S * validator.node.chain.height)
     assert validator.flood_s - allowances_s < 0.2 * validator.wall_s
+    # A new connection stays open, but has only what is left of its key's allowance.
+    served_counts = set()
+    for key in range(80):
+        has_allowance = validator.links._throttle.has_allowance(key)
+        (connection := FakeConnection(validator, key, pending_count=10)).deliver_frames()
+        assert connection.served_count == has_allowance
+        assert connection.is_deferred and not connection.is_closed
+        served_counts.add(connection.served_count)
+    assert 0 in served_counts
+    (honest := FakeConnection(validator, HONEST_KEY, cost_s=BID_S, pending_count=1)).deliver_frames()
+    assert honest.served_count == 1 and not honest.is_closed
 
 
 # The second is the first in an encoding that is not canonical.
