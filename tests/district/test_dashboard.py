@@ -37,10 +37,12 @@ def test_halt_is_shown_with_its_time_also_after_a_reload(tmp_path, mode):
         labels = "Halted since" if is_answered or mode == "crash" else "Halted since|No quorum, last block"
         expect(page.locator("#connection")).to_have_text(re.compile(labels))
         answer = api.get_json("v1/district")
-        time, halt_time = answer["time"][11:16], (answer["stalled_since"] or "")[11:16]
+        time, label = answer["time"][11:16], "Halted since 00:06"
+        if answer["stalled_since"] is not None or "|" not in labels:
+            assert answer["stalled_since"][11:16] == "00:06", "the fault begins in minute 6"
+        expected_labels = {label} if "|" not in labels else {label, f"No quorum, last block {time}"}
         for _ in range(2):
-            label = page.inner_text("#connection")
-            assert re.match(labels, label) and label.endswith(halt_time if "Halted" in label else time)
+            assert page.inner_text("#connection") in expected_labels
             assert f"are from Tue 12 Jan {time}, and are not being updated" in page.inner_text("#notices")
             assert page.inner_text("#validators-figure strong") == summary
             assert page.eval_on_selector("#electricity", "card => getComputedStyle(card).opacity") == "0.55"

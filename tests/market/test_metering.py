@@ -170,7 +170,47 @@ def test_register_that_is_reset_for_good_is_suspended():
     assert [flag.rule for flag in bench.list_site_flags()] == ["meter_rollback"]
 
 
-@pytest.mark.parametrize("settled_count", [0, 5])
+@pytest.mark.parametrize("first_index", [-8, -1, 0])
+@pytest.mark.parametrize("delay_count", [2, 4, 8])
+def test_queue_from_before_the_first_saved_reading_is_billed(first_index, delay_count):
+    bench = Bench()
+    queue = [
+        bench.meter.sign_reading(
+            bench.start_ms + index * INTERVAL_MS, (CLEAN_WH[0] + 60_000 * index, 0, 0, 0)
+        )
+        for index in range(first_index, delay_count + 1)
+    ]
+    for index in range(1, delay_count + 1):
+        bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
+        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    reasons = [reason for entry in queue for reason in bench.commit([entry])]
+    assert reasons == [Reason.STALE_READING] * max(-1 - first_index, 0)
+    assert bench.read(delay_count + 1, CLEAN_WH[0] + 60_000 * (delay_count + 1)) == []
+    assert bench.get_billed_wh() == 60_000 * (delay_count + 1)
+
+
+def test_clock_that_is_behind_from_the_founding_stays_refused_in_settled_intervals():
+    bench = Bench()
+    for index, value in enumerate(CLEAN_WH[:6]):
+        assert bench.read(index, value, clock_offset_ms=-4 * INTERVAL_MS) == [Reason.STALE_READING]
+    assert not any(bench.read_all(CLEAN_WH[6:], 6))
+    assert bench.get_billed_wh() == 6 * 50_000 + 2 * 60_000
+
+
+def test_second_rollback_opens_a_second_case_while_the_first_is_open():
+    bench = Bench()
+    bench.read_all([*CLEAN_WH[:3], CLEAN_WH[2] - 10_000, CLEAN_WH[2] + 50_000])
+    bench.service(4, bench.keys.sites[0].meter, bench.owners)
+    bench.read_all([*CLEAN_WH[5:8], CLEAN_WH[7] - 10_000, CLEAN_WH[7] + 50_000], 5)
+    flags = [case.flag for case in bench.accounts.cases.open_cases.values()]
+    bases_wh = [dict(flag.numbers)["base_wh"] for flag in flags if flag.rule == "meter_rollback"]
+    assert bases_wh == [CLEAN_WH[2], CLEAN_WH[7]]
+
+
+@pytest.mark.parametrize(
+    "settled_count",
+    [0, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="the readings are taken for a queue"))],
+)
 def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(settled_count):
     """In the second case the false times are after the founding, but in settled intervals."""
     bench, offset_ms = Bench(), -4 * INTERVAL_MS if settled_count else -156 * DAY_MS

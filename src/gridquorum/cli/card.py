@@ -36,7 +36,7 @@ def run_validator_card(
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.protocol.genesis import ValidatorCard, sign_card
 
-    _check_owner_key(directory, "validator", name)
+    _check_owner_key(directory, "validator")
     keys = [ensure_key_file(directory, role) for role in (KeyRole.OWNER, KeyRole.SIGNING, KeyRole.TLS)]
     owner, signing, tls = (key.public_key for key in keys)
     _write_card(directory, sign_card(ValidatorCard(name, owner, signing, tls, host, port), keys[0]))
@@ -86,7 +86,7 @@ def run_site_card(
     config_path = directory / "site.toml"
     if timezone is not None:
         load_timezone(config_path, timezone)
-    _check_owner_key(directory, "site", site.id)
+    _check_owner_key(directory, "site")
     owner, bidding = ensure_key_file(directory, KeyRole.OWNER), ensure_key_file(directory, KeyRole.BIDDING)
     _write_card(directory, create_site_card(site, owner, bidding.public_key, meter))
     if timezone is not None:
@@ -102,7 +102,7 @@ def run_feeder_card(directory: Directory, name: Name, meter_card_path: MeterCard
     from gridquorum.config.key_files import KeyRole, ensure_key_file
     from gridquorum.protocol.genesis import FeederCard, sign_card
 
-    _check_owner_key(directory, "feeder", name)
+    _check_owner_key(directory, "feeder")
     meter, owner = read_meter_card(meter_card_path), ensure_key_file(directory, KeyRole.OWNER)
     _write_card(directory, sign_card(FeederCard(name, owner.public_key, meter), owner))
 
@@ -118,12 +118,16 @@ def run_auditor_card(directory: Directory, name: Name) -> None:
     _write_config(directory / "auditor.toml", KeyRole.AUDITOR, "")
 
 
-def _check_owner_key(directory: Path, role: str, name: str) -> None:
+def _check_owner_key(directory: Path, role: str) -> None:
     """Owners keep that key elsewhere, and a new one would make their copy worthless."""
     from gridquorum.config.cards import CARD_SUFFIX
     from gridquorum.config.key_files import KeyRole
 
-    signs = (f"{name}.{role}{CARD_SUFFIX}", KeyRole.SIGNING.file_name, KeyRole.BIDDING.file_name)
+    signs = (
+        *(card.name for card in directory.glob(f"*.{role}{CARD_SUFFIX}")),
+        KeyRole.SIGNING.file_name,
+        KeyRole.BIDDING.file_name,
+    )
     path, names = directory / KeyRole.OWNER.file_name, {item.name for item in directory.glob("*")}
     if path.name not in names and (found := names.intersection(signs)):
         raise InputError(

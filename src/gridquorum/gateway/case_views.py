@@ -46,7 +46,9 @@ def describe_cases(members: Members, timeline: Timeline, own_site: int | None) -
 
     cases = sorted(_list_cases(members, timeline), key=get_rank)
     described = [_describe_case(members, case) for case in cases[:MAX_CASE_COUNT]]
-    return models.CasesAnswer(timeline.height, len(cases), sum(case.is_active for case in cases), described)
+    unread_count = timeline.flags.open_case_count - len(timeline.flags.open_cases)
+    active_count = sum(case.is_active for case in cases) + unread_count
+    return models.CasesAnswer(timeline.height, len(cases) + unread_count, active_count, described)
 
 
 def _describe_case(members: Members, case: _Case) -> models.Case:
@@ -85,10 +87,17 @@ def _list_cases(members: Members, timeline: Timeline) -> Iterator[_Case]:
         for applied in members.changes
         if isinstance(change := applied.change, MeterExchange) and applied.height <= timeline.height
     }
+    bills = timeline.header.outcome.bills if timeline.header else None
+    # The ledger refuses a service record for their meters.
+    departed_sites = {
+        site for site, first in members.unmetered_intervals.items() if bills and first <= bills.interval + 1
+    }
     for raised in (*history.open_cases.values(), *history.closed_cases):
         if _is_party_known(members, raised):
             is_serviced = service_heights.get(_get_meter_index(members, raised), 0) > raised.height
-            needs_service = raised.flag.rule in _SUSPENDING_RULES and not is_serviced
+            needs_service = raised.flag.rule in _SUSPENDING_RULES and not (
+                is_serviced or raised.flag.site in departed_sites
+            )
             is_active = needs_service or raised.closed_height is None
             yield _Case(raised, raised.time_ms, {raised.flag.rule: 1}, is_active, needs_service)
     for item in history.violations.values():

@@ -8,8 +8,10 @@ import numpy as np
 
 from gridquorum.client import ReadError, VerifyingReader
 from gridquorum.market.schedule import compute_totals
+from gridquorum.market.settlement.capped_prices import select_horizon
 from gridquorum.protocol.bills import Bill, BillsSummary
 from gridquorum.protocol.blocks import Header
+from gridquorum.protocol.changes import Upgrade
 from gridquorum.protocol.encoding import decode_power_vector
 from gridquorum.protocol.genesis import Genesis
 from gridquorum.protocol.outcome import (
@@ -22,6 +24,8 @@ from gridquorum.protocol.outcome import (
 from gridquorum.protocol.units import HORIZON
 
 MAX_SETTLED_INTERVAL_COUNT: Final = 96
+# Version 1 has no caps. The first block after the upgrade lists those of this version.
+_RULES_VERSION_WITH_UNLISTED_CAPS: Final = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -74,7 +78,11 @@ class DocumentLoader:
     async def load(self, header: Header, previous: Documents | None) -> Documents:
         """Raises ReadError without the latest schedule and bills. Older ones may have been moved away."""
         new, old = header.outcome, previous.header.outcome if previous else None
-        is_unchanged = old is not None and (new.schedule, new.bills) == (old.schedule, old.bills)
+        is_unchanged = old is not None and (new.schedule, new.bills, new.rules_version) == (
+            old.schedule,
+            old.bills,
+            old.rules_version,
+        )
         if previous and is_unchanged and not previous.lacks_schedules:
             return replace(previous, header=header)
         documents = Documents(header)
@@ -101,17 +109,15 @@ class DocumentLoader:
 
     async def _load_schedules(self, documents: Documents) -> None:
         """Follow the schedules back to the one that binds the first unsettled interval."""
-        outcome = documents.header.outcome
-        first_unsettled = outcome.bills.interval + 1 if outcome.bills else self._genesis.first_interval
-        reference = outcome.schedule
+        first_unsettled = self._get_unsettled_interval(documents.header)
+        reference = documents.header.outcome.schedule
         while reference:
             height = reference.height
             if (loaded := self._schedules.get(height) or await self._read_schedule(height)) is None:
                 return
-            if loaded.capped_prices is None and height < (header := documents.header).context.height:
-                if header.context.height != height + 1:
-                    header = (await self._reader.read_header(height + 1)).value
-                loaded = loaded._replace(capped_prices=header.outcome.capped_prices)
+            if loaded.capped_prices is None and height < documents.header.context.height:
+                prices = await self._read_capped_prices(height, loaded.summary, documents.header)
+                loaded = loaded._replace(capped_prices=prices)
             documents.schedules[height] = self._schedules[height] = loaded
             first_interval = loaded.summary.first_interval
             binding_interval = reference.binding_interval or first_interval
@@ -123,6 +129,26 @@ class DocumentLoader:
                 parent = await self._reader.read_header(height - 1)
                 self._predecessors[height] = parent.value.outcome.schedule
             reference = self._predecessors[height]
+
+    def _get_unsettled_interval(self, header: Header) -> int:
+        return header.outcome.bills.interval + 1 if header.outcome.bills else self._genesis.first_interval
+
+    async def _read_capped_prices(
+        self, height: int, summary: ScheduleSummary, latest: Header
+    ) -> tuple[CappedPrice, ...] | None:
+        """Return those of the schedule at `height`, or None if no header up to `latest` lists them."""
+        header = latest if latest.context.height == height + 1 else await self._read_header(height + 1)
+        if header.outcome.rules_version != _RULES_VERSION_WITH_UNLISTED_CAPS:
+            return header.outcome.capped_prices
+        for applied in self._reader.members.changes:
+            if isinstance(applied.change, Upgrade) and height < applied.height < latest.context.height:
+                first_interval = self._get_unsettled_interval(await self._read_header(applied.height))
+                prices = (await self._read_header(applied.height + 1)).outcome.capped_prices
+                return select_horizon(prices, summary.first_interval - first_interval)
+        return None
+
+    async def _read_header(self, height: int) -> Header:
+        return (await self._reader.read_header(height)).value
 
     async def _load_bills(self, documents: Documents) -> None:
         height = reference.height if (reference := documents.header.outcome.bills) else 0

@@ -48,6 +48,12 @@ class FlagHistory:
         self._latest_header: Header | None = None
 
     @property
+    def open_case_count(self) -> int:
+        """Includes the cases whose flags have not been read. Headers before rules version 3 lack those."""
+        count = self._latest_header.outcome.open_case_count if self._latest_header else None
+        return len(self.open_cases) if count is None else count
+
+    @property
     def has_all_open_cases(self) -> bool:
         count = self._latest_header.outcome.open_case_count if self._latest_header else None
         return not self.earlier_height or len(self.open_cases) == count

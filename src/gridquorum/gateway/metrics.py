@@ -81,7 +81,7 @@ class Metrics(Collector):
         follower, timeline = self._follower, self._follower.timeline
         yield GaugeMetricFamily("gridquorum_height", "The latest verified height.", timeline.height)
         yield GaugeMetricFamily(
-            "gridquorum_open_cases", "Flags that hold money.", len(timeline.flags.open_cases)
+            "gridquorum_open_cases", "Flags that hold money.", timeline.flags.open_case_count
         )
         yield CounterMetricFamily(
             "gridquorum_gateway_reads", "Reads from the validators.", follower.throttle.read_count

@@ -27,7 +27,7 @@ from gridquorum.market.settlement.accounts import (
     book_plan,
     record_bid_flags,
 )
-from gridquorum.market.settlement.capped_prices import list_capped_prices
+from gridquorum.market.settlement.capped_prices import list_capped_prices, list_migrated_prices
 from gridquorum.market.settlement.interval_end import (
     extend_secret,
     get_settlement_due_ms,
@@ -82,6 +82,10 @@ def execute_block(state: State, block: BlockInput) -> Transition:
     findings = Findings()
     parent_cases = state.accounts.cases
     state = _confirm_schedule(state, block.time_ms, findings)
+    if state.is_migrated:
+        findings.capped_prices = list_migrated_prices(
+            state.accounts.positions, state.accounts.unsettled_interval
+        )
     signed = _sort_entries(state.roster, block, findings)
     entries = _select_fresh_entries(state, signed)
     state = apply_declarations(state, entries.declarations, findings, block.time_ms)

@@ -115,6 +115,10 @@ export function renderCases({ cases, case_count: caseCount }, quorum) {
     ),
     cases.length
       ? createScrollRegion(title, articles)
-      : createPlaceholder("No site, meter or validator has been flagged recently."),
+      : createPlaceholder(
+          caseCount
+            ? "The gateway has not read the flags of the open cases yet."
+            : "No site, meter or validator has been flagged recently.",
+        ),
   ];
 }

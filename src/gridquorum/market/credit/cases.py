@@ -95,10 +95,15 @@ def list_changes(before: Cases, after: Cases) -> tuple[list[Flag], tuple[int, ..
 
 
 def open_case(cases: Cases, flag: Flag) -> Cases:
-    """Give `flag` a case number. One case per rule and party is open at a time, which bounds their number."""
+    """Add a case unless one with the rule and party of `flag` is open, which bounds their number."""
     party = (flag.rule, flag.site, flag.feeder)
     if any((other.rule, other.site, other.feeder) == party for other in list_flags(cases)):
         return cases
+    return add_case(cases, flag)
+
+
+def add_case(cases: Cases, flag: Flag) -> Cases:
+    """Give `flag` a case number."""
     number = cases.case_count + 1
     return replace(_put_case(cases, Case(replace(flag, case=number), {}, {})), case_count=number)
 

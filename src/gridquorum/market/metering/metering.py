@@ -99,7 +99,9 @@ def apply_readings(
 ) -> tuple[Metering, list[Rejection], list[Flag]]:
     """Apply the `readings` among a block's `entries`, which the keys of `meters` have signed."""
     table, drift, usage = metering.table.copy(), metering.drift, metering.usage
-    reasons, spans, violations = judge_readings(table, meters, readings, unsettled_interval, time_ms, height)
+    reasons, spans, violations = judge_readings(
+        table, meters, readings, unsettled_interval, time_ms, height, topology.genesis.first_interval
+    )
     rejections = _list_rejections(topology, readings, meters, reasons, table[meters, NEXT_SEQUENCE])
     if len(spans):
         usage = add_spans(usage, spans)
@@ -130,7 +132,9 @@ def apply_backlog(
     """Apply `readings` of the retired meter with `key`, for which `is_backlog_reading` holds."""
     retired, rows = metering.retired_meters[key], np.zeros(len(readings.indexes), np.int64)
     table, index = retired.table.copy(), topology.members.get_meter_index(retired.number)
-    reasons, spans, _ = judge_readings(table, rows, readings, unsettled_interval, time_ms, height)
+    reasons, spans, _ = judge_readings(
+        table, rows, readings, unsettled_interval, time_ms, height, topology.genesis.first_interval
+    )
     spans[:, METER] = index
     return replace(
         metering,

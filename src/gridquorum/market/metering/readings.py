@@ -12,8 +12,9 @@ by no more than the meter's rating and resolution allow. Otherwise the reading i
   meter is then suspended until a signed service record, because its registers pass the base again without
   having counted the energy between.
 
-A meter's first base must be recent, or follow its service record. A clock that is months behind would
-otherwise spread its energy over them.
+A meter's first base may arrive late, but not from a clock that is known to be behind, which would spread its
+energy over the offset. Such a clock dates readings before the meter's membership, and its delay is constant,
+whereas that of a queue falls.
 
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
 
@@ -53,6 +54,7 @@ from gridquorum.market.metering.meter_table import (
     RESOLUTIONS_WH,
     SAMPLE_SIZE,
     SEQUENCE,
+    STALE_DELAY_MS,
     TIME_MS,
     VERDICT_COUNT,
     VERDICTS,
@@ -89,6 +91,8 @@ MAX_GLITCH_MS: Final = 90 * MINUTE_MS
 MAX_GLITCH_FALL_COUNT: Final = 2
 # The largest offset of a time zone.
 MAX_CLOCK_SETBACK_MS: Final = 14 * HOUR_MS
+# Readings whose delays differ by less have the same clock offset.
+DELAY_TOLERANCE_MS: Final = 5 * MINUTE_MS
 # A small fall is a rollback only if the power that follows fits the base's this many times better.
 ROLLBACK_FIT_MARGIN: Final = 8
 # Of a market whose registers have only read 0.
@@ -131,10 +135,11 @@ def judge_readings(
     unsettled_interval: int,
     time_ms: int,
     height: int,
+    first_interval: int = 0,
 ) -> Verdicts:
     """Judge readings that the keys of `meters` signed, in the block with `time_ms` and `height`.
 
-    Updates `table`, to which nothing else may refer yet.
+    `first_interval` is the district's. Updates `table`, to which nothing else may refer yet.
     """
     heights = np.full(len(meters), height)
     digests = columns.digests.view("<i8"), columns.previous_digests.view("<i8")
@@ -147,7 +152,8 @@ def judge_readings(
     starts = np.flatnonzero(np.diff(meters[grouped], prepend=-1))
     groups = meters[grouped[starts]], starts, np.flatnonzero(np.diff(meters[grouped], append=-1))
     verdicts = np.zeros((len(meters), _VERDICT_SIZE), np.int64)
-    limits_ms = min(unsettled_interval * INTERVAL_MS, time_ms) - INTERVAL_MS, time_ms + MAX_CLOCK_SKEW_MS
+    oldest_ms = min(unsettled_interval * INTERVAL_MS, time_ms) - INTERVAL_MS
+    limits_ms = first_interval * INTERVAL_MS, oldest_ms, time_ms + MAX_CLOCK_SKEW_MS
     _judge_readings(0, len(starts), *groups, grouped, readings, *limits_ms, table, verdicts)
     spans = verdicts[order[verdicts[order, END_MS] > 0], :SPAN_COLUMN_COUNT]
     violations = map(_read_violation, verdicts[order[verdicts[order, _HAS_VIOLATION] > 0]].tolist())
@@ -205,6 +211,7 @@ def _judge_readings(
     last_positions: Annotated[Int64Array, Indexes("row", "reading")],
     grouped: Annotated[Int64Array, Indexes("reading", "reading")],
     readings: Annotated[Int64Array, Input(np.int64, "reading", _READING_SIZE)],
+    founding_ms: int,
     oldest_ms: int,
     latest_ms: int,
     table: Annotated[Int64Array, Output(np.int64, "meter", COLUMN_COUNT)],
@@ -214,7 +221,9 @@ def _judge_readings(
         for position in range(first_positions[row], last_positions[row] + 1):
             reading, verdict = readings[grouped[position]], verdicts[grouped[position]]
             verdict[METER] = meters[row]
-            verdict[_REASON] = _judge_reading(table[meters[row]], reading, oldest_ms, latest_ms, verdict)
+            verdict[_REASON] = _judge_reading(
+                table[meters[row]], reading, founding_ms, oldest_ms, latest_ms, verdict
+            )
 
 
 @kernel
@@ -234,13 +243,18 @@ def _list_last_spans(
 
 
 def _judge_reading(
-    meter: Int64Array, reading: Int64Array, oldest_ms: int, latest_ms: int, verdict: Int64Array
+    meter: Int64Array,
+    reading: Int64Array,
+    founding_ms: int,
+    oldest_ms: int,
+    latest_ms: int,
+    verdict: Int64Array,
 ) -> int:
     link = reading[_LINK:]
     reason = _find_verdict(meter, link)
     if reason != _NO_VERDICT:
         return Reason.DUPLICATE.value if reason == ACCEPTED else reason
-    reason = _judge_new_reading(meter, reading, oldest_ms, latest_ms, verdict)
+    reason = _judge_new_reading(meter, reading, founding_ms, oldest_ms, latest_ms, verdict)
     # Anyone can repeat a replay, which must not displace the verdicts. It stays one without a record.
     if reason != Reason.REPLAY.value:
         remember_verdict(meter, link, reason)
@@ -257,7 +271,12 @@ def _find_verdict(meter: Int64Array, link: Int64Array) -> int:
 
 
 def _judge_new_reading(
-    meter: Int64Array, reading: Int64Array, oldest_ms: int, latest_ms: int, verdict: Int64Array
+    meter: Int64Array,
+    reading: Int64Array,
+    founding_ms: int,
+    oldest_ms: int,
+    latest_ms: int,
+    verdict: Int64Array,
 ) -> int:
     time_ms, is_fresh = reading[TIME_MS], reading[_LINK + SEQUENCE] >= meter[NEXT_SEQUENCE]
     link_count = min(meter[LINK_COUNT], RECENT_READING_COUNT)
@@ -274,10 +293,16 @@ def _judge_new_reading(
                 verdict[_HAS_VIOLATION], meter[IS_SUSPENDED] = 1 - meter[IS_SUSPENDED], 1
                 verdict[_FIRST_HEIGHT], verdict[_NUMBERS] = meter[link + LINK_HEIGHT], meter[link + SEQUENCE]
                 return Reason.EQUIVOCATION.value
+    if is_fresh and time_ms < oldest_ms and not (_has_sample(meter, BASE) or meter[IS_SERVICED]):
+        # Without a base, LAST_TIME_MS is the time at which the meter has joined, or 0.
+        is_before_membership = time_ms < max(founding_ms, meter[LAST_TIME_MS]) - INTERVAL_MS
+        delay_ms = latest_ms - time_ms
+        if is_before_membership and not meter[STALE_DELAY_MS]:
+            meter[STALE_DELAY_MS] = delay_ms
+        if is_before_membership or abs(delay_ms - meter[STALE_DELAY_MS]) < DELAY_TOLERANCE_MS:
+            return Reason.STALE_READING.value
     if time_ms < meter[LAST_TIME_MS] or not is_fresh:
         return Reason.REPLAY.value
-    if not (_has_sample(meter, BASE) or meter[IS_SERVICED]) and time_ms < oldest_ms:
-        return Reason.STALE_READING.value
     if link_count == RECENT_READING_COUNT:
         link_count -= 1
         _copy_columns(meter[LINKS + LINK_SIZE :], meter[LINKS:], link_count * LINK_SIZE)

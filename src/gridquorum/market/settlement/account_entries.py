@@ -134,8 +134,9 @@ def apply_readings(
         block.time_ms,
         block.height,
     )
+    # Each suspension has its own evidence and ruling. The service records between them bound their number.
     for flag in flags:
-        cases = case_rules.open_case(cases, flag)
+        cases = case_rules.add_case(cases, flag)
     return replace(accounts, metering=metering, cases=cases), rejections + refusals
 
 
