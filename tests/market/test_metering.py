@@ -189,12 +189,37 @@ def test_queue_from_before_the_first_saved_reading_is_billed(first_index, delay_
     assert bench.get_billed_wh() == 60_000 * (delay_count + 1)
 
 
+@pytest.mark.parametrize("delay_ms", [0, 200, 5_000])
+def test_first_queue_of_a_reading_per_minute_is_billed_at_any_usual_rate_of_delivery(delay_ms):
+    bench = Bench()
+    for index in range(1, 5):
+        bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
+        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    for minute in range(61):
+        entry = bench.meter.sign_reading(
+            bench.start_ms + 60_000 * minute, (CLEAN_WH[0] + 4000 * minute, 0, 0, 0)
+        )
+        assert bench.commit([entry], bench.time_ms + delay_ms) == []
+    assert (bench.read(5, CLEAN_WH[5]), bench.get_billed_wh()) == ([], 300_000)
+
+
 def test_clock_that_is_behind_from_the_founding_stays_refused_in_settled_intervals():
     bench = Bench()
     for index, value in enumerate(CLEAN_WH[:6]):
         assert bench.read(index, value, clock_offset_ms=-4 * INTERVAL_MS) == [Reason.STALE_READING]
     assert not any(bench.read_all(CLEAN_WH[6:], 6))
     assert bench.get_billed_wh() == 6 * 50_000 + 2 * 60_000
+
+
+@pytest.mark.xfail(strict=True, reason="the two readings look like those around an outage")
+def test_single_first_reading_of_a_clock_that_is_behind_replaces_no_estimate():
+    bench = Bench()
+    for index in range(1, 6):
+        bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
+        bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
+    bench.read(5, CLEAN_WH[0], clock_offset_ms=-4 * INTERVAL_MS)
+    bench.read_all(CLEAN_WH[1:3], 6)
+    assert bench.get_billed_wh() >= 6 * 50_000 + 60_000
 
 
 def test_second_rollback_opens_a_second_case_while_the_first_is_open():
@@ -207,10 +232,7 @@ def test_second_rollback_opens_a_second_case_while_the_first_is_open():
     assert bases_wh == [CLEAN_WH[2], CLEAN_WH[7]]
 
 
-@pytest.mark.parametrize(
-    "settled_count",
-    [0, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="the readings are taken for a queue"))],
-)
+@pytest.mark.parametrize("settled_count", [0, 5])
 def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(settled_count):
     """In the second case the false times are after the founding, but in settled intervals."""
     bench, offset_ms = Bench(), -4 * INTERVAL_MS if settled_count else -156 * DAY_MS
@@ -218,7 +240,9 @@ def test_first_readings_of_a_clock_that_is_behind_are_refused_and_estimated(sett
         bench.commit(time_ms=bench.start_ms + index * INTERVAL_MS)
         bench.commit(time_ms=bench.accounts.settlement_deadline_ms)
     for index, value in enumerate(CLEAN_WH[:3], settled_count):
-        assert bench.read(index, value, clock_offset_ms=offset_ms) == [Reason.STALE_READING]
+        # Only the second reading can show that the first was not the start of a queue.
+        expected = [] if index == settled_count > 0 else [Reason.STALE_READING]
+        assert bench.read(index, value, clock_offset_ms=offset_ms) == expected
     assert not any(bench.read_all(CLEAN_WH[3:7], settled_count + 3))
     assert bench.get_billed_wh() == (settled_count + 3) * 50_000 + 3 * 60_000
 

@@ -12,7 +12,7 @@ CAUSE_BY_REASON: Final = {
     "IMPLAUSIBLE_REGISTER": "a register fell, or rose faster than the meter's rating; pass cumulative Wh",
     "METER_SUSPENDED": "the meter is suspended; rebase it with `gridquorum member exchange-meter`",
     "FUTURE_READING": "the reading's time is ahead of the ledger's; check this machine's clock",
-    "STALE_READING": "the meter's first reading is dated before its membership; check the meter's clock",
+    "STALE_READING": "the meter's first readings are dated too early; check the meter's clock",
     "REPLAY": (
         "the ledger has a later reading of this meter; if that repeats, check the meter's clock, or run "
         "`gridquorum meter sign --submit` once to renumber its readings"

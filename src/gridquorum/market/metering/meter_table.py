@@ -27,9 +27,8 @@ IS_SERVICED, IS_SUSPENDED, LAST_TIME_MS, LINK_COUNT = range(MARKET_COUNT, MARKET
 # A glitch is the refused readings since the base: the time of the first, and in how many consecutive ones up
 # to the last a register fell.
 GLITCH_START_MS, GLITCH_FALL_COUNT = LINK_COUNT + 1, LINK_COUNT + 2
-# A meter without a base has no glitch. The column then holds the delay of its first reading from before its
-# membership, or 0.
-STALE_DELAY_MS: Final = GLITCH_START_MS
+# Before a meter's first span or glitch, the column holds the delay of a late first reading, or 0.
+FIRST_DELAY_MS: Final = GLITCH_START_MS
 # Three samples, and then the latest correctly signed readings, believed or not, from the oldest on.
 BASE, PREVIOUS_BASE, LAST_REFUSED, LINKS = (GLITCH_FALL_COUNT + 1 + index * SAMPLE_SIZE for index in range(4))
 LINKS_END: Final = LINKS + RECENT_READING_COUNT * LINK_SIZE

@@ -13,7 +13,7 @@ by no more than the meter's rating and resolution allow. Otherwise the reading i
   having counted the energy between.
 
 A meter's first base may arrive late, but not from a clock that is known to be behind, which would spread its
-energy over the offset. Such a clock dates readings before the meter's membership, and its delay is constant,
+energy over the offset. Such a clock dates readings before the meter's membership, or its delay is constant,
 whereas that of a queue falls.
 
 Registers are cumulative, so lost readings lose no energy. The hash chain is checked where they are adjacent.
@@ -33,6 +33,7 @@ from gridquorum.market.metering.meter_table import (
     DIGEST,
     DIGEST_WORD_COUNT,
     EXCESSES_WH,
+    FIRST_DELAY_MS,
     GLITCH_FALL_COUNT,
     GLITCH_START_MS,
     HEIGHT,
@@ -54,7 +55,6 @@ from gridquorum.market.metering.meter_table import (
     RESOLUTIONS_WH,
     SAMPLE_SIZE,
     SEQUENCE,
-    STALE_DELAY_MS,
     TIME_MS,
     VERDICT_COUNT,
     VERDICTS,
@@ -293,14 +293,9 @@ def _judge_new_reading(
                 verdict[_HAS_VIOLATION], meter[IS_SUSPENDED] = 1 - meter[IS_SUSPENDED], 1
                 verdict[_FIRST_HEIGHT], verdict[_NUMBERS] = meter[link + LINK_HEIGHT], meter[link + SEQUENCE]
                 return Reason.EQUIVOCATION.value
-    if is_fresh and time_ms < oldest_ms and not (_has_sample(meter, BASE) or meter[IS_SERVICED]):
-        # Without a base, LAST_TIME_MS is the time at which the meter has joined, or 0.
-        is_before_membership = time_ms < max(founding_ms, meter[LAST_TIME_MS]) - INTERVAL_MS
-        delay_ms = latest_ms - time_ms
-        if is_before_membership and not meter[STALE_DELAY_MS]:
-            meter[STALE_DELAY_MS] = delay_ms
-        if is_before_membership or abs(delay_ms - meter[STALE_DELAY_MS]) < DELAY_TOLERANCE_MS:
-            return Reason.STALE_READING.value
+    is_late = is_fresh and time_ms < oldest_ms and not meter[IS_SERVICED]
+    if is_late and _detect_slow_clock(meter, time_ms, founding_ms, latest_ms - time_ms):
+        return Reason.STALE_READING.value
     if time_ms < meter[LAST_TIME_MS] or not is_fresh:
         return Reason.REPLAY.value
     if link_count == RECENT_READING_COUNT:
@@ -311,6 +306,31 @@ def _judge_new_reading(
     if meter[IS_SUSPENDED]:
         return Reason.METER_SUSPENDED.value
     return ACCEPTED if _judge_registers(meter, reading, verdict) else Reason.IMPLAUSIBLE_REGISTER.value
+
+
+def _detect_slow_clock(meter: Int64Array, time_ms: int, founding_ms: int, delay_ms: int) -> bool:
+    """Whether a reading from a settled interval is from a clock that is behind, and not from a queue.
+
+    Drops a first base that this reading shows to be from such a clock.
+    """
+    if _has_sample(meter, PREVIOUS_BASE) or _has_sample(meter, LAST_REFUSED):
+        return False
+    change_ms = abs(delay_ms - meter[FIRST_DELAY_MS])
+    if _has_sample(meter, BASE):
+        # In a queue, the delay falls by about the time between the two readings.
+        if 2 * change_ms >= min(time_ms - meter[BASE + TIME_MS], DELAY_TOLERANCE_MS):
+            return False
+        meter[BASE + TIME_MS] = NO_SAMPLE_MS
+        return True
+    if change_ms < DELAY_TOLERANCE_MS:
+        return True
+    # Before the first reading, LAST_TIME_MS is the time at which the meter has joined, or 0.
+    is_before_membership = bool(time_ms < max(founding_ms, meter[LAST_TIME_MS]) - INTERVAL_MS)
+    if is_before_membership:
+        meter[FIRST_DELAY_MS] = meter[FIRST_DELAY_MS] or delay_ms
+    elif time_ms >= meter[LAST_TIME_MS]:  # It becomes the base.
+        meter[FIRST_DELAY_MS] = delay_ms
+    return is_before_membership
 
 
 def _conflicts_with_link(reading: Int64Array, link: Int64Array) -> bool:
