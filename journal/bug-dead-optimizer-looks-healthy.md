@@ -10,4 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/deployment/test_own_optimizer.py`, `test_optimizer_that_exits_between_calls_ends_the_agent`.
+**Test:** `tests/deployment/test_own_optimizer.py`, `test_optimizer_that_exits_ends_the_agent_with_a_failure`,
+case `between calls`.

@@ -114,29 +114,22 @@ def test_agent_with_a_hung_optimizer_answers_http_and_stops_on_sigterm(root, nam
         agent.kill()
 
 
-@pytest.mark.parametrize("statement", ["sys.exit()", "os._exit(0)"])
-def test_optimizer_that_exits_ends_the_agent_with_a_failure(root, statement):
-    directory = root / "cold-store"
-    (directory / "plant.py").write_text(f"import os, sys\ndef create():\n    {statement}\n")
-    (directory / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
-    agent = processes.Service("site", directory)
-    agent.config.write_text(f'optimizer = "plant:create"\n{founders.SITE_CONFIG}')
-    founders.run_command("site", "init", agent.config)
-    agent.start()
-    try:
-        assert agent.process.wait(processes.TIMEOUT_S) == 1
-        assert "constructor failed" in json.dumps(agent.read_log())
-    finally:
-        agent.kill()
-
-
-def test_optimizer_that_exits_between_calls_ends_the_agent(root):
+@pytest.mark.parametrize(
+    ("statement", "expected_error"),
+    [
+        ("sys.exit()", "constructor failed"),
+        ("os._exit(0)", "constructor failed"),
+        pytest.param(
+            "threading.Timer(0.5, os._exit, [3]).start()", "ended with status 3", id="between calls"
+        ),
+    ],
+)
+def test_optimizer_that_exits_ends_the_agent_with_a_failure(root, statement, expected_error):
     directory = root / "cold-store"
     (directory / "plant.py").write_text(
-        "import os, threading\n"
-        "class Plant:\n"
+        "import os, sys, threading\nclass Plant:\n"
         "    start_solve = compute_fallback = adopt_schedule = lambda *_: [[0] * 96] * 2\n"
-        "threading.Timer(0.5, os._exit, [3]).start()\n"
+        f"    def __init__(self):\n        {statement}\n"
     )
     (directory / "devices.toml").write_text(founders.STORE_DEVICES.split("[[")[0])
     agent = processes.Service("site", directory)
@@ -145,6 +138,6 @@ def test_optimizer_that_exits_between_calls_ends_the_agent(root):
     agent.start()
     try:
         assert agent.process.wait(processes.TIMEOUT_S) == 1
-        assert "the optimizer's process has ended with status 3" in json.dumps(agent.read_log())
+        assert expected_error in json.dumps(agent.read_log())
     finally:
         agent.kill()
