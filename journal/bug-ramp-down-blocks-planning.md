@@ -10,6 +10,7 @@ one before.
 
 **Fix:** Once a whole interval has passed without a schedule, a generator's plan may begin beyond its ramp, at 0.25
 units of account per kWh of the excess. Its set-points approach that plan at the full ramp rate, and never faster.
+bug-relaxed-ramp-publishes-impossible-row.md narrows this to the retry of an infeasible solve.
 
 **Rejected or failed:** Following a failed solve's last bid would let one false need move every generator off the
 schedule in force. Limiting every set-point downwards by the ramp broke the restart after a trip.

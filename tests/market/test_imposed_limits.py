@@ -11,7 +11,7 @@ from gridquorum.protocol.parameters import MarketParameters, MeteringParameters
 from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, INTERVAL_MS, PRICE_SCALE
 from gridquorum.simulation import account_unit, founding
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSilent
-from gridquorum.site.specification import CurtailableLoad, Pv, Storage
+from gridquorum.site.specification import Chp, CurtailableLoad, Generator, HeatPump, Pv, Storage
 from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
@@ -38,6 +38,19 @@ def create_heat_sites(boiler, load_kw, profile=1.0):
         create_site("works", *loads, electricity=(300, 0), heat=(1500, 0)),
         boiler,
     )
+
+
+def list_published_plans(end_minute, *arguments, **keys):
+    """Run `start_district(*arguments, **keys)`, and return it with every plan that it has published."""
+    plans = []
+
+    def record_plan(_, transition):
+        if (end := transition.outcome.solve_end) and end.failure is None:
+            plans.append(transition.state.schedule.plan)
+
+    district = start_district(*arguments, on_block=record_plan, **keys)
+    district.run_until(end_minute)
+    return district, plans
 
 
 def test_shift_in_a_held_row_stays_when_new_drift_cannot_be_repaid():
@@ -233,3 +246,111 @@ def test_ramp_from_local_control_does_not_block_the_first_schedule():
     district.run_until(16)
     assert list_final_failures(district) == []
     assert district.physics.compute_power_w()[2, HEAT] == pytest.approx(-800_000, rel=0.06)
+
+
+@pytest.mark.parametrize("market", ["electricity", "heat"])
+def test_failed_solves_do_not_relax_a_ramp_that_did_not_cause_them(market):
+    """The engine would gain from starting at full power, since its cost falls when the boiler returns."""
+    engine = Generator(market=market, max_kw=250, cost_per_kwh="cost", ramp_kw=5)
+    sites = (
+        *create_heat_sites(create_boiler_site(400), 300),
+        create_site("engine", engine, **{market: (0, 250)}),
+    )
+    outage = DeviceOutage(sites=("boiler",), device_type="generator", at_minute=1, duration_minutes=43)
+    columns = {"cost": np.where(np.arange(HORIZON) < 3, 3, 0.01)}
+    district, plans = list_published_plans(44.5, sites, [outage], columns, reading_period_ms=300_000)
+    assert list_final_failures(district) and plans[-1].first_interval == district.time_ms // INTERVAL_MS + 1
+    assert max(-plan.power_w[3, :, 0].sum() for plan in plans) <= 1000 * 4 * engine.ramp_kw + 1
+
+
+def test_relaxed_ramp_is_passed_only_by_the_shortage_and_only_in_its_market():
+    engine = Generator(market="electricity", max_kw=300, cost_per_kwh=0.01, ramp_kw=5)
+    standby = Generator(market="heat", max_kw=400, cost_per_kwh=0.5)
+    sites = (
+        *create_heat_sites(create_boiler_site(1000, ramp_kw=20), 500),
+        create_site("engine", engine, electricity=(0, 300)),
+        create_site("standby", standby, heat=(0, 400)),
+    )
+    district = start_district(sites)
+    for agent in district.agents[2:4]:
+        agent.planner.record_state(0, agent.controller.interval, 0.0)
+    district.run_until(0)
+    first_w = -district.state.schedule.plan.power_w[..., 0]
+    assert first_w[3, ELECTRICITY] <= 5001
+    assert first_w[2, HEAT] <= 100_000 + 2 * TOLERANCE_W
+
+
+COUPLED_PLANTS = {
+    "chp": (Chp(max_kw=500, heat_to_power_ratio=2.0, cost_per_kwh=0.25), (0, 500)),
+    "heat pump": (HeatPump(max_kw=250, cop=4.0), (250, 0)),
+}
+
+
+@pytest.mark.parametrize("heat_limit_kw", [1000, 3000])
+@pytest.mark.parametrize("adder_micros", [60_000, 3_000_000])
+@pytest.mark.parametrize("plant", COUPLED_PLANTS)
+def test_electricity_range_does_not_keep_a_plant_from_ending_a_heat_shortage(
+    plant, adder_micros, heat_limit_kw
+):
+    device, limits_kw = COUPLED_PLANTS[plant]
+    loads = create_load(600), create_load(800, "heat")
+    sites = (
+        create_grid_site(1000, 0),
+        create_site("works", *loads, electricity=(700, 0), heat=(1000, 0)),
+        create_site("plant", device, electricity=limits_kw, heat=(0, heat_limit_kw)),
+    )
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=adder_micros))
+    district = start_district(sites, parameters=parameters)
+    district.run_until(1)
+    assert list_final_failures(district) == []
+    assert district.state.schedule.plan.power_w[2, HEAT] == pytest.approx(-800_000, abs=TOLERANCE_W)
+    assert get_prices(district).max() < 0.25 and not district.flags
+
+
+@pytest.mark.parametrize(
+    ("plant", "cost_per_kwh", "adder_micros"),
+    [
+        *((plant, 3, 120_000) for plant in ("boiler", *COUPLED_PLANTS)),
+        pytest.param("boiler", 0.8, 120_000, marks=mark_known_bug("the price is below the scarcity price")),
+        pytest.param("boiler", 3, 3_000_000, marks=mark_known_bug("a range grows at most eightfold")),
+    ],
+)
+def test_range_does_not_shed_load(plant, cost_per_kwh, adder_micros):
+    boiler = create_boiler_site(1000).devices[0]
+    device, limits_kw = COUPLED_PLANTS.get(plant, (boiler, (0, 0)))
+    process = CurtailableLoad(
+        market="heat", profile=1.0, scale_kw=800, min_fraction=0, cost_per_kwh=cost_per_kwh
+    )
+    sites = (
+        create_grid_site(1000, 0),
+        create_site("works", create_load(600), process, electricity=(700, 0), heat=(1000, 0)),
+        create_site("plant", device, electricity=limits_kw, heat=(0, 1000)),
+    )
+    parameters = MarketParameters(metering=MeteringParameters(deviation_adder_micros_per_kwh=adder_micros))
+    district, plans = list_published_plans(1, sites, parameters=parameters)
+    assert min(plan.power_w[1, HEAT].min() for plan in plans) == pytest.approx(800_000, abs=TOLERANCE_W)
+    assert max(plan.prices.max() for plan in plans) < PRICE_SCALE / 4 and not district.flags
+
+
+@pytest.mark.parametrize("cost_per_kwh", [1.5, 3.5])
+def test_shift_does_not_set_a_scarcity_price_below_the_cap(cost_per_kwh):
+    process = CurtailableLoad(
+        market="heat", profile=1.0, scale_kw=200, min_fraction=0, cost_per_kwh=cost_per_kwh
+    )
+    sites = *create_heat_sites(create_boiler_site(790), 580), create_site("process", process, heat=(300, 0))
+    district = start_district(sites, [create_step(200, 1, 10, "heat")])
+    for minute in (3, 6, 11, 16, 31):
+        district.run_until(minute)
+        assert get_prices(district)[HEAT].max() < 0.1
+
+
+@mark_known_bug("each generator may pass its ramp by the whole shortage")
+def test_generators_together_pass_their_ramps_only_by_the_shortage():
+    boiler = create_boiler_site(1000, ramp_kw=20)
+    standby = create_site("standby", Generator(market="heat", max_kw=400, cost_per_kwh=0.5), heat=(0, 400))
+    second = create_site("second", *boiler.devices, heat=(0, 1000))
+    district = start_district((*create_heat_sites(boiler, 540), second, standby))
+    for agent in district.agents[2:4]:
+        agent.planner.record_state(0, agent.controller.interval, 0.0)
+    district.run_until(0)
+    assert -district.state.schedule.plan.power_w[2:4, HEAT, 0].sum() <= 140_000 + 2 * TOLERANCE_W

@@ -6,15 +6,18 @@ import numpy as np
 import pytest
 
 from gridquorum.protocol.outcome import Trigger
-from gridquorum.protocol.units import ELECTRICITY
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
-from gridquorum.site.specification import CurtailableLoad, Generator, Storage
+from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Storage
+from tests.known_bugs import mark_known_bug
 from tests.market.plant_district import (
     create_boiler_site,
     create_grid_site,
     create_load,
     create_site,
+    get_prices,
+    list_final_failures,
     start_district,
 )
 
@@ -79,3 +82,31 @@ def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
     assert district.time_ms % 60_000 > 30_000
     assert district.solve_ends[-1].failure is None
     assert district.state.schedule.plan.rounds.all()
+
+
+@pytest.mark.parametrize(
+    "delay_ms",
+    [3000, 3700, pytest.param(4500, marks=mark_known_bug("a solve has too few rounds with that site"))],
+)
+def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(delay_ms):
+    battery = Storage(market="electricity", capacity_kwh=200, max_kw=100, initial_kwh=100, efficiency=0.92)
+    chp = Chp(max_kw=300, cost_per_kwh=0.25, heat_to_power_ratio=1.2)
+    loads = create_load(350, profile="load"), create_load(250, "heat")
+    sites = (
+        create_grid_site(2000, 300, import_price="tariff"),
+        create_boiler_site(900, ramp_kw=100),
+        create_site("chp", chp, electricity=(0, 300), heat=(0, 360)),
+        create_site("works", *loads, electricity=(900, 150), heat=(450, 0)),
+        create_site("offices", *loads, battery, electricity=(900, 150), heat=(450, 0)),
+    )
+    hours = np.arange(HORIZON) // 4
+    columns = {
+        "tariff": np.where((hours >= 8) & (hours < 17), 0.3, 0.12),
+        "load": 0.7 + 0.3 * np.sin(hours / 3.82),
+    }
+    slow = SiteSlow(sites=("boiler",), at_solve=1, at_round=1, delay_ms=delay_ms)
+    district = start_district(sites, [slow], columns)
+    district.run_until(1)
+    assert list_final_failures(district) == []
+    heat_prices = get_prices(district)[HEAT]
+    assert (heat_prices.min(), heat_prices.max()) == pytest.approx((-0.042, 0.108), abs=0.01)

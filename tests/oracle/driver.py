@@ -29,7 +29,10 @@ from gridquorum.simulation.scenario_feeders import FeederSpecification, FlowLimi
 from gridquorum.site.agent_history import SolveHistory, StepInput
 from gridquorum.site.devices import create_model
 from gridquorum.site.planner import SitePlanner
+from tests.oracle.central import solve_central
+from tests.oracle.comparison import MAX_PRICE_ERROR
 from tests.oracle.model import PlanInputs
+from tests.oracle.program import InfeasibleError
 from tests.scenario.random_districts import RandomDistrict
 from tests.site.builders import set_outage
 
@@ -98,18 +101,42 @@ class Driver:
         accounts = structs.replace(self.state.accounts, credit=self._founding_credit)
         parent = structs.replace(self.state, solve=None, accounts=accounts)
         self.state = start_solve(parent, block, Trigger.DRIFT, self.shift_w)
-        self.problems = list(map(self.create_problem, range(len(self.keys))))
-        result = Result(KINDS[step], *self._run_rounds())
-        retry, tolerance_w = self.state.solve, self.genesis.parameters.balance_tolerance_w
-        is_balanced = self.solve_end.max_imbalance_w <= tolerance_w
-        if retry is not None and is_balanced and self.solve_end.failure.feeder is None:
-            # The shift would have made power scarce, so the oracle gets the retry's too.
-            self.state, self.shift_w = structs.replace(parent, solve_count=retry.number), retry.task.shift_w
-            return self.run_solve(step)
+        result = self._run_attempt(step)
+        while self._is_retry_justified():
+            self.shift_w = self.state.solve.task.shift_w
+            result = self._run_attempt(step)
         if not result.is_published:
             # A retry would solve another problem than the oracle.
             self.state = structs.replace(parent, solve_count=self.state.solve_count)
         return result
+
+    def _run_attempt(self, step):
+        self.problems = list(map(self.create_problem, range(len(self.keys))))
+        return Result(KINDS[step], *self._run_rounds())
+
+    def _is_retry_justified(self):
+        """Whether a balanced solve is retried with its shift, or without one that the oracle finds scarce."""
+        retry, parameters = self.state.solve, self.genesis.parameters
+        if retry is None or self.solve_end.max_imbalance_w > parameters.balance_tolerance_w:
+            return False
+        if self.solve_end.failure.feeder is not None:
+            return False
+        is_dropped = retry.task.shift_w != self.shift_w
+        if not is_dropped.any():
+            return bool(retry.task.range_extensions_w)
+        if retry.task.shift_w[is_dropped].any():
+            return False
+        # A solve's prices are optimal for some target within the tolerance, so this takes the scarcest.
+        inputs, signs = self.describe_inputs(), -np.sign(self.shift_w)
+        inputs.target_kw -= signs * is_dropped * self.scenario.balance_tolerance_kw
+        try:
+            prices = solve_central(self.scenario, inputs).prices
+        except InfeasibleError:
+            return True
+        billing = parameters.billing
+        scarcity_price = billing.price_cap_micros_per_kwh * billing.scarcity_cap_ppm / 1e12
+        min_price = (1 - MAX_PRICE_ERROR) * scarcity_price * parameters.account_unit.value
+        return bool((prices * signs)[is_dropped].min() > min_price)
 
     def create_problem(self, site):
         """The oracle knows no trading limits, so one that binds shows as a cost gap."""

@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
+from gridquorum.market import solve_lifecycle
 from gridquorum.market.solve_lifecycle import MAX_OVERDUE_REPEAT_COUNT
 from tests.known_bugs import mark_known_bug
 from tests.oracle import driver as driver_module
-from tests.oracle.comparison import measure_price_error, measure_schedule
+from tests.oracle.comparison import is_feasible, measure_price_error, measure_schedule
 from tests.oracle.differential import MAX_LOST_OPPORTUNITY, MAX_PRICE_ERROR, run_district
 from tests.oracle.stressed_districts import StressedDistrict
 
@@ -57,6 +58,13 @@ def test_overdue_solve_is_repeated_until_its_prices_are_accurate(seed, monkeypat
 @mark_known_bug("the error is an estimate, and misses 0.37% of lost opportunity here")
 def test_search_is_accurate_beside_a_grid_connection_of_twenty_times_the_volume():
     assert [verdict for verdict in run_district(3099, 4) if verdict.list_violations()] == []
+
+
+def test_comparison_detects_a_harmless_shift_that_is_dropped(monkeypatch):
+    monkeypatch.setattr(solve_lifecycle, "find_harmful_shifts", lambda _, solve: solve.task.shift_w != 0)
+    driver = StressedDistrict(1, max_site_count=12).driver
+    assert driver.run_step("c").is_published
+    assert not driver.run_step("d").is_published and is_feasible(driver)
 
 
 def test_comparison_detects_prices_that_are_a_tenth_too_high():

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 from msgspec import structs
 
-from gridquorum.market.arrays import stack_bounds
+from gridquorum.market.arrays import Mask, stack_bounds
 from gridquorum.market.block import BlockInput, Findings
 from gridquorum.market.corrections import open_correction, plan_correction, relax_correction
 from gridquorum.market.credit.cases import get_flagged_sites, get_quarantined_sites
@@ -28,13 +28,20 @@ from gridquorum.market.solve.failures import (
     describe_missed_solve,
     list_lost_suppliers,
     plan_containment,
+    plan_ramp_excesses,
     plan_range_extension,
 )
 from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import Grace, Participation, start_grace
 from gridquorum.market.solve.phases import advance_time, close_round
+from gridquorum.market.solve.range_extensions import plan_scarcity_extension
 from gridquorum.market.solve.requests import encode_terms
-from gridquorum.market.solve.shifts import describe_harmful_shift, find_harmful_shifts, reduce_shift
+from gridquorum.market.solve.shifts import (
+    compute_price_thresholds,
+    describe_harmful_shift,
+    find_harmful_shifts,
+    reduce_shift,
+)
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
 from gridquorum.market.solve.submissions import Submissions
 from gridquorum.market.state import State
@@ -178,11 +185,15 @@ def _end_solve(state: State, solve: Solve, block: BlockInput, findings: Findings
         # Heard at any time: a leader could otherwise strip a site's next grace period by omitting it late.
         state = structs.replace(state, is_site_expected=solve.participation.heard_rounds > 0)
     is_harmful = find_harmful_shifts(state.roster.topology, solve)
+    scarcity_price, _ = compute_price_thresholds(state.roster.topology)
     if lost_sites := list_lost_suppliers(solve):
         cause = FailureCause.UNCONVERGED if solve.failure_cause is None else solve.failure_cause
         failure = _describe_failure(state, structs.replace(solve, failure_cause=cause))
         # A restarted agent can answer only a solve with a new number.
         state = _open_solve(state, block, structs.replace(task, lost_sites=lost_sites))
+    elif scarcity := plan_scarcity_extension(solve, _find_trusted_sites(state, block), scarcity_price):
+        extension_w, failure = scarcity
+        state = _retry_with_extension(state, block, task, extension_w)
     elif is_harmful.any():
         failure = describe_harmful_shift(task, is_harmful)
         state = _open_solve(state, block, structs.replace(task, shift_w=task.shift_w * ~is_harmful))
@@ -257,12 +268,14 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
         state, retry = relax_correction(state, task.correction, task.first_interval, failure, block.time_ms)
         return state if retry is None else _open_solve(state, block, structs.replace(task, correction=retry))
     accounts, interval = state.accounts, block.time_ms // INTERVAL_MS
-    is_trusted = find_trusted_sites(accounts.credit, get_flagged_sites(accounts.cases), interval)
-    if (extension_w := plan_range_extension(solve, is_trusted, tolerance_w)) is not None:
-        extensions_w = (*task.range_extensions_w, extension_w)
-        return _open_solve(state, block, structs.replace(task, range_extensions_w=extensions_w))
+    if (
+        extension_w := plan_range_extension(solve, _find_trusted_sites(state, block), tolerance_w)
+    ) is not None:
+        return _retry_with_extension(state, block, task, extension_w)
     if solve.margins.is_binding(state.roster.topology, solve.bids.answers.power_w, tolerance_w):
         return _open_solve(state, block, structs.replace(task, has_margins=False))
+    if _is_schedule_outdated(state, task) and (excesses_w := plan_ramp_excesses(solve, tolerance_w)):
+        return _open_solve(state, block, structs.replace(task, ramp_excesses_w=excesses_w))
     claimed_qwh = compute_claimed_energy(solve, tolerance_w)
     if task.containment is None:
         is_backed = find_backed_sites(state.roster.topology, accounts.credit, accounts.claims, claimed_qwh)
@@ -274,6 +287,29 @@ def _retry_infeasible(state: State, solve: Solve, failure: SolveFailure, block: 
     vectors_w = solve.bids.answers.power_w, solve.bids.held_w
     accounts = record_failure(accounts, failure, task.first_interval, *vectors_w, claimed_qwh > 0)
     return structs.replace(state, accounts=accounts)
+
+
+def _find_trusted_sites(state: State, block: BlockInput) -> Mask:
+    accounts = state.accounts
+    return find_trusted_sites(
+        accounts.credit, get_flagged_sites(accounts.cases), block.time_ms // INTERVAL_MS
+    )
+
+
+def _retry_with_extension(state: State, block: BlockInput, task: Task, extension_w: Int64Array) -> State:
+    extensions_w = (*task.range_extensions_w, extension_w)
+    return _open_solve(state, block, structs.replace(task, range_extensions_w=extensions_w))
+
+
+def _is_schedule_outdated(state: State, task: Task) -> bool:
+    """Whether no solve was published in the interval in which `task` opened, nor in the one before.
+
+    A ramp from the set-points in force could then fail every solve.
+    """
+    if state.schedule is None:
+        return True
+    plan = state.schedule.plan
+    return plan.first_interval - (plan.correction is None) < task.first_interval - 2
 
 
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:

@@ -139,6 +139,8 @@ class OpenSolve(Record, frozen=True):
     shift_w: PowerVector
     # The root of a document with one encoded Request per asked site, in the order of the sites.
     requests_root: Digest
+    # By market: how far a generator's first value may pass its ramp; upwards if positive, else downwards.
+    ramp_excesses_w: tuple[int, int] = (0, 0)
 
 
 class SolveFailure(Record, frozen=True):

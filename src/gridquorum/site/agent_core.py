@@ -323,17 +323,10 @@ class AgentCore:
             if correction.is_single_interval:
                 row_w = np.zeros(VECTOR_SHAPE, np.int64) if scheduled_w is None else scheduled_w
                 remainder = remainder._replace(later_terms=(row_w, request.decode_prices(header.outcome)))
-        self.planner.is_schedule_outdated = self._is_schedule_outdated(solve, header)
+        self.planner.ramp_excesses_w = solve.ramp_excesses_w
         return self.planner.create_problem(
             solve.first_interval, shifted_mask, scheduled_w, limits_w, margins_w, remainder
         )
-
-    def _is_schedule_outdated(self, solve: OpenSolve, header: Header) -> bool:
-        """Whether no solve was published in the interval in which `solve` opened, nor in the one before."""
-        if self.row is None or (schedule := header.outcome.schedule) is None:
-            return True
-        solved_interval = self.row.first_interval - (schedule.corrected_interval != self.row.first_interval)
-        return solved_interval < solve.first_interval - 2
 
     def renumber_payload(self, payload: Fallback | SolveRequest | Tariff, next_sequence: int) -> Entry:
         """Sign `payload` again, and all later ones, with at least the ledger's `next_sequence`."""

@@ -56,9 +56,8 @@ class SitePlanner:
         self.forecast = forecast
         self.demand_cost_factor = 1.0
         self.account_unit_value = 1.0
-        # Set while no schedule has been published for a whole interval. A ramp from the set-points in force
-        # could then fail every solve, so a plan may begin beyond it. The set-points still keep the ramp.
-        self.is_schedule_outdated = False
+        # The open solve's: by market, how far a plan may begin beyond a ramp. The set-points still keep it.
+        self.ramp_excesses_w = (0, 0)
         # A site that has left the district trades at none of its prices.
         self.has_left = False
         # If set, no interval from this one on is discarded, and states are projected at most one day past it.
@@ -113,7 +112,7 @@ class SitePlanner:
             isinstance(device, Generator | Chp) and device.ramp_kw is not None
             for device in self.specification.devices
         )
-        is_ramp_relaxed = self.is_schedule_outdated and has_ramp and remainder is None
+        is_ramp_relaxed = any(self.ramp_excesses_w) and has_ramp and remainder is None
         if rescheduling is None and margins_w is None and remainder is None and not is_ramp_relaxed:
             return self._reuse_problem(first_interval)
         return self._build_problem(
@@ -233,7 +232,8 @@ class SitePlanner:
         is_ramp_relaxed: bool = False,
     ) -> LocalProblem:
         context = PlanContext(self.forecast, first_interval, self.demand_cost_factor, self.account_unit_value)
-        context.is_ramp_relaxed = is_ramp_relaxed
+        if is_ramp_relaxed:
+            context.ramp_excesses_kw = np.array(self.ramp_excesses_w) / W_PER_KW
         if margins_w is not None:
             context.grid_margins_kw = margins_w / W_PER_KW
         devices = self._list_devices(first_interval, None if remainder is None else remainder.fraction)

@@ -101,7 +101,7 @@ class LocalProblem:
         self.devices, self.remainder = devices, remainder
         # In a correction, by market: the part of the first mean that no set-point can still change.
         self.uncontrolled_kw = np.zeros(MARKET_COUNT)
-        self.warnings, self.is_ramp_relaxed = context.warnings, context.is_ramp_relaxed
+        self.warnings, self.is_ramp_relaxed = context.warnings, context.ramp_excesses_kw is not None
         self.controls: list[Sequence[int | FloatArray]] = []
         self._site_id = specification.id
         limits_w = np.array([(limits.lower_w, limits.upper_w) for limits in specification.limits])

@@ -8,37 +8,48 @@ from gridquorum.market.arrays import Mask
 from gridquorum.market.credit.ranges import DRAW, SUPPLY, clip_to_range, measure_range
 from gridquorum.market.exchange.accuracy import select_large_supplies
 from gridquorum.market.exchange.weights import PRICE_FLOOR, SCARCITY_PRICE
+from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.solve.pacing import RETURN_TIMEOUT_MS
 from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
+from gridquorum.market.solve.range_extensions import plan_extension
 from gridquorum.market.solve.solve import Containment, Solve
 from gridquorum.protocol.outcome import FailureCause, MissedSolve, SolveFailure
-from gridquorum.protocol.units import Int64Array
+from gridquorum.protocol.units import MARKET_COUNT, Int64Array
 
 # Bounds the size of the block's header.
 MAX_NAMED_SITE_COUNT: Final = 64
-MAX_RANGE_EXTENSION_COUNT: Final = 3
 # Of the imbalance. With no room to spare, the price would stay at its maximum.
 RANGE_EXTENSION_FACTOR: Final = 2
 # A price that differs from the first by less than this fraction is as accurate as any other.
 CHANGED_PRICE_DIVISOR: Final = 20
 
 
+def plan_ramp_excesses(solve: Solve, tolerance_w: int) -> tuple[int, int] | None:
+    """Return by market how far a retry lets generators begin beyond their ramps, if a ramp can be the cause.
+
+    That is so where the first interval would fail without its shift, and some site helps more in the second.
+    """
+    excess_w, power_w = _find_failing_excesses(solve, tolerance_w)[..., 0], solve.bids.answers.power_w
+    shift_w, signs = solve.task.shift_w[:, 0], np.sign(excess_w[0])
+    excess_w[0] = signs * (np.abs(excess_w[0]) + (shift_w * signs).clip(max=0)).clip(0)
+    largest_w = excess_w[np.abs(excess_w).argmax(0), np.arange(MARKET_COUNT)]
+    signs = np.sign(largest_w)
+    is_ramping = ((power_w[..., 0] - power_w[..., 1]) * signs > MIN_TOLERANCE_W).any(0)
+    if any(solve.task.ramp_excesses_w) or not is_ramping.any():
+        return None
+    # With no room to spare, the price would stay at its maximum.
+    electricity_w, heat_w = ((largest_w + signs * tolerance_w) * is_ramping).tolist()
+    return electricity_w, heat_w
+
+
 def plan_range_extension(solve: Solve, is_trusted: Mask, tolerance_w: int) -> Int64Array | None:
     """Return what a retry adds to the ranges that keep trusted sites from removing the imbalance, if any."""
-    bids, excess_w = solve.bids, _find_failing_excesses(solve, tolerance_w)
-    if len(solve.task.range_extensions_w) >= MAX_RANGE_EXTENSION_COUNT:
-        return None
+    excess_w = _find_failing_excesses(solve, tolerance_w)
     if not _exceeds_shift(solve, excess_w, tolerance_w):
         return None
-    signs, allowed_w = solve.exchange.zones.spread_signs(np.sign(excess_w)), bids.limits.allowed_w
-    is_limited = measure_range(bids.answers.power_w * (bids.answers.power_w * signs < 0)) >= allowed_w
-    is_limited[..., SUPPLY] &= (signs > 0).any(-1)
-    is_limited[..., DRAW] &= (signs < 0).any(-1)
-    is_limited &= (is_trusted & (bids.accepted_rounds > 0) & (bids.violation_counts == 0))[:, None, None]
     # A shortage, which is an excess of draw, needs supply.
     needed_w = RANGE_EXTENSION_FACTOR * measure_range(-excess_w).max(0)
-    extension_w: Int64Array = np.minimum(needed_w, bids.bounds_w - allowed_w) * is_limited
-    return extension_w if extension_w.any() else None
+    return plan_extension(solve, is_trusted, solve.exchange.zones.spread_signs(np.sign(excess_w)), needed_w)
 
 
 def plan_containment(

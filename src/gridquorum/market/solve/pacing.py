@@ -4,7 +4,7 @@
 2. A site is *slow* once a bid of it is over MAX_STALE_ROUND_COUNT rounds late. That ends when it answers a
    round in half of that time, or when it has not been heard for LATE_BID_TIMEOUT_MS.
 3. A *paced* round awaits only the slow sites, so it lasts until they answer, or for the longest window.
-   `phases.py` decides when pacing begins. It ends at a deadline, so that a slow site cannot fail a solve.
+   `phases.py` decides when pacing begins. It ends at a deadline, which leaves the others time to balance.
 4. A large supplier that has just fallen silent counts as slow for RETURN_TIMEOUT_MS: in the same solve if it
    has not bid there, and otherwise in a retry. So do the slow sites of a paced solve in its retry.
 """
@@ -22,6 +22,8 @@ from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import Int64Array
 
 LATE_BID_TIMEOUT_MS: Final = 5_000
+# The longest collection window of a small district.
+PACED_ROUND_MS: Final = 2_000
 # Enough for an agent to restart.
 RETURN_TIMEOUT_MS: Final = 10_000
 # An answer within half of this shows that a lost site is not slow.

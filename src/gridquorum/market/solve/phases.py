@@ -75,7 +75,7 @@ from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
 from gridquorum.market.solve.admission import Admission, find_forgers, reject_forgeries
 from gridquorum.market.solve.failures import list_lost_suppliers
-from gridquorum.market.solve.pacing import Pacing
+from gridquorum.market.solve.pacing import PACED_ROUND_MS, Pacing
 from gridquorum.market.solve.participation import (
     CONNECTING_GRACE_FACTOR,
     MAX_LATE_ROUND_COUNT,
@@ -243,7 +243,9 @@ def _await_large_sites(solve: Solve, is_first_bid: Mask, parameters: MarketParam
     slow_step_w = first.zones.sum_steps(first.step_bits, solve.is_slow)
     if (MISSING_STEP_DIVISOR * slow_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
         return solve
-    pacing = replace(solve.pacing, end_ms=task.pacing_deadline_ms)
+    misses_rounds = solve.pacing.latencies_ms[solve.is_slow].max() > PACED_ROUND_MS
+    end_ms = task.extended_pacing_deadline_ms if misses_rounds else task.pacing_deadline_ms
+    pacing = replace(solve.pacing, end_ms=end_ms)
     return _restart_search(full, first, pacing) if is_first_bid.any() else replace(solve, pacing=pacing)
 
 

@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
 from gridquorum.market.exchange.zones import MIN_TOLERANCE_W
 from gridquorum.market.members.topology import Topology
@@ -13,11 +14,18 @@ from gridquorum.protocol.outcome import SolveFailure
 from gridquorum.protocol.units import ELECTRICITY, PRICE_SCALE, VECTOR_SHAPE, Int64Array
 
 
+def compute_price_thresholds(topology: Topology) -> tuple[int, int]:
+    """Return the price above which power is scarce, and the price cap, in the unit of a solve's prices."""
+    billing = topology.members.parameters.billing
+    cap = billing.price_cap_micros_per_kwh * PRICE_SCALE // MICROS_PER_CURRENCY
+    return cap * billing.scarcity_cap_ppm // PPM, cap
+
+
 def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
     """Return by market and interval where a balanced solve is not to be published with its shift.
 
     That is where the shift takes the members' rows past the grid contract, or where it pushes a price beyond
-    the price cap.
+    the scarcity price or the price cap.
     """
     shift_w, prices = solve.task.shift_w, solve.progress.prices
     is_harmful = np.zeros(VECTOR_SHAPE, np.bool_)
@@ -25,9 +33,9 @@ def find_harmful_shifts(topology: Topology, solve: Solve) -> Mask:
         return is_harmful
     # A later retry might not finish.
     if not solve.is_past_closing_deadline:
-        cap_micros, signs = topology.members.parameters.billing.price_cap_micros_per_kwh, -np.sign(shift_w)
-        cap = cap_micros * PRICE_SCALE // MICROS_PER_CURRENCY
-        is_harmful = (prices[0] * signs > cap) & (solve.first_prices * signs <= cap)
+        signs = -np.sign(shift_w)
+        for threshold in compute_price_thresholds(topology):
+            is_harmful |= (prices[0] * signs > threshold) & (solve.first_prices * signs <= threshold)
     import_w = shift_w[ELECTRICITY] - solve.bids.answers.power_w[topology.grid_sites, ELECTRICITY].sum(0)
     excess_w = import_w * DIRECTION_SIGNS[:, None] - solve.margins.limits_w[GRID_LIMIT, ELECTRICITY]
     is_shifted = shift_w[ELECTRICITY] * DIRECTION_SIGNS[:, None] > 0

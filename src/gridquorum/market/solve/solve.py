@@ -66,6 +66,8 @@ class Task(Struct, frozen=True):
     range_extensions_w: tuple[Int64Array, ...] = ()
     # The silent large suppliers that this solve, or an earlier attempt, has awaited beyond the grace period.
     lost_sites: tuple[int, ...] = ()
+    # As in `OpenSolve`.
+    ramp_excesses_w: tuple[int, int] = (0, 0)
 
     @property
     def strict_deadline_ms(self) -> int:
@@ -76,6 +78,11 @@ class Task(Struct, frozen=True):
     def pacing_deadline_ms(self) -> int:
         """It is after the closing deadline, since the others could not balance without a large site."""
         return (self.closing_deadline_ms + self.deadline_ms) // 2
+
+    @property
+    def extended_pacing_deadline_ms(self) -> int:
+        """For a large site that answers only every second or third paced round."""
+        return self.deadline_ms - (self.deadline_ms - self.closing_deadline_ms) // 10
 
 
 class Progress(Struct, frozen=True):
@@ -236,6 +243,7 @@ class Solve(Struct, frozen=True, dict=True):
             self.max_imbalance_w,
             encode_power_vector(task.shift_w),
             self.request_document.root,
+            task.ramp_excesses_w,
         )
 
     def get_result(self) -> tuple[Plan, WarmStart] | None:

@@ -16,7 +16,7 @@ from gridquorum.site.forecast import Forecast
 from gridquorum.site.solver.program import Term, Values, create_durations
 from gridquorum.site.specification import Chp, Generator
 
-# In units of account per kWh: above the usual gain from leaving a ramp, and below a scarcity price.
+# In units of account per kWh: it favours plant within its ramp, and is below a scarcity price.
 RAMP_EXCESS_COST = 0.25
 
 
@@ -56,10 +56,10 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
                 Term(output, -1 / np.roll(durations, 1), lag=1),
                 Term(change, -1.0),
             ]
-            if context.is_ramp_relaxed:
-                max_kw = create_first_interval_values(np.inf)
+            for sign, excess_kw in self._list_ramp_excesses(context):
                 cost = RAMP_EXCESS_COST * context.account_unit_value
-                terms += [Term(builder.add_variable(0.0, max_kw, cost), sign) for sign in (-1.0, 1.0)]
+                excess = builder.add_variable(0.0, create_first_interval_values(excess_kw), cost)
+                terms.append(Term(excess, -sign))
             builder.add_row(terms, create_first_interval_values(state or 0.0))
         return [output]
 
@@ -80,6 +80,17 @@ class GeneratorModel(DeviceModel[Generator | Chp]):
             return controls_kw
         reach_kw = self.device.ramp_kw * np.arange(1.0, HORIZON + 1)
         return controls_kw.clip(state - reach_kw, state + reach_kw)
+
+    def _list_ramp_excesses(self, context: PlanContext) -> list[tuple[float, float]]:
+        """Return each direction in which the first output may pass the ramp, with its limit in kW."""
+        if context.ramp_excesses_kw is None:
+            return []
+        couplings = self.get_couplings(context.forecast, context.first_interval, HORIZON)
+        outputs_kw = [
+            -float(context.ramp_excesses_kw[market] / factor) for _, market, factor in couplings if factor
+        ]
+        limits_kw = {sign: max((sign * kw for kw in outputs_kw), default=0.0) for sign in (-1.0, 1.0)}
+        return [(sign, limit_kw) for sign, limit_kw in limits_kw.items() if limit_kw > 0]
 
     def _compute_output_range(self, context: PlanContext, last_output_kw: State) -> tuple[Values, Values]:
         """After an outage, the output returns to its range at the full ramp rate."""

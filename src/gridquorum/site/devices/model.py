@@ -49,8 +49,8 @@ class PlanContext:
     controls_kw: Sequence[float] = ()
     # What a grid keeps free of its export limit, and of its import limit, by interval.
     grid_margins_kw: FloatArray = field(default_factory=lambda: np.zeros((2, HORIZON)))
-    # Whether a generator's first value may be beyond its ramp.
-    is_ramp_relaxed: bool = False
+    # By market: the supply, or if negative its reduction, that a generator may add beyond its first ramp.
+    ramp_excesses_kw: FloatArray | None = None
     builder: ProgramBuilder = field(default_factory=ProgramBuilder)
     warnings: list[str] = field(default_factory=list)
     # The terms of the objective that no variable changes.

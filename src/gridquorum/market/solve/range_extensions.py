@@ -1,0 +1,67 @@
+"""Credit must neither stop a plan nor make power scarce, so a retry widens the bid ranges that do."""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.market.arithmetic import PPM
+from gridquorum.market.arrays import Mask
+from gridquorum.market.credit.ranges import measure_range
+from gridquorum.market.solve.solve import Phase, Solve
+from gridquorum.protocol.outcome import SolveFailure
+from gridquorum.protocol.units import Int64Array
+
+MAX_RANGE_EXTENSION_COUNT: Final = 3
+# The ratio of a site's bounds only estimates that of its plant, so each further retry multiplies it by this.
+COUPLING_GROWTH_FACTOR: Final = 4
+
+
+def plan_extension(
+    solve: Solve, is_trusted: Mask, signs: Int64Array, needed_w: Int64Array
+) -> Int64Array | None:
+    """Return what a retry adds to the ranges that keep trusted sites from helping, if any.
+
+    `signs` is 1 where a site's market lacks supply, and -1 where it lacks draw. `needed_w` is the range to
+    add there. A CHP or a heat pump may be limited in the other market, whose range then grows in proportion.
+    """
+    bids, extension_count = solve.bids, len(solve.task.range_extensions_w)
+    if extension_count >= MAX_RANGE_EXTENSION_COUNT:
+        return None
+    power_w, allowed_w, bounds_w = bids.answers.power_w, bids.limits.allowed_w, bids.bounds_w
+    is_helping = power_w * signs < 0
+    helping_w = measure_range(power_w * is_helping)
+    is_limited = (helping_w >= allowed_w) & (measure_range(-signs) > 0)
+    coupled_w = measure_range(power_w * (is_helping[:, ::-1] & (power_w * signs <= 0)))
+    is_coupled = (coupled_w > 0) & (coupled_w >= allowed_w) & (allowed_w < bounds_w)
+    is_limited |= (helping_w > 0) & is_coupled[:, ::-1].any(-1, keepdims=True)
+    extension_w = np.minimum(needed_w, bounds_w) * is_limited
+    share_ppm = (extension_w * PPM // bounds_w.clip(1)).max(-1, keepdims=True)[:, ::-1]
+    share_ppm = (share_ppm * COUPLING_GROWTH_FACTOR**extension_count).clip(max=PPM)
+    extension_w = np.maximum(extension_w, bounds_w * share_ppm // PPM * is_coupled)
+    is_eligible = is_trusted & (bids.accepted_rounds > 0) & (bids.violation_counts == 0)
+    added_w: Int64Array = np.minimum(extension_w, bounds_w - allowed_w) * is_eligible[:, None, None]
+    return added_w if added_w.any() else None
+
+
+def plan_scarcity_extension(
+    solve: Solve, is_trusted: Mask, scarcity_price: int
+) -> tuple[Int64Array, SolveFailure] | None:
+    """Return the extension that replaces a balanced solve, and its failure, if ranges bind at scarce prices.
+
+    No imbalance shows what is needed, so each retry doubles those ranges.
+    """
+    prices = solve.progress.prices
+    # A later retry might not finish.
+    is_late = solve.time_ms >= solve.task.strict_deadline_ms
+    if solve.progress.phase != Phase.PUBLISHED or prices is None or solve.task.correction or is_late:
+        return None
+    # Containment has removed an excess on purpose.
+    if solve.task.containment is not None or not (is_scarce := np.abs(prices) > scarcity_price).any():
+        return None
+    signs = solve.exchange.zones.spread(np.sign(prices) * is_scarce)
+    if (extension_w := plan_extension(solve, is_trusted, signs, solve.bids.limits.allowed_w)) is None:
+        return None
+    zone, market, offset = map(int, np.unravel_index(np.abs(prices).argmax(), prices.shape))
+    # The imbalance is the power that the ranges withhold from the scarcest interval.
+    imbalance_w = int(np.sign(prices[zone, market, offset]) * extension_w[:, market].sum())
+    return extension_w, SolveFailure(market, solve.task.first_interval + offset, imbalance_w)
