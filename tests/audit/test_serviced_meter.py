@@ -30,7 +30,9 @@ def service_meter(district, name, gap_ms, is_during_solve):
         assert district.state.solve is not None
     service = MeterService(1, SITE, 0, create_meter_card(name), time_ms)
     entries = [district.sign_with(service, "owner", SITE), district.sign_with(service, "feeder", 0)]
-    first = district.sign_with(Reading(0, time_ms + gap_ms, (500, 0, 0, 0), bytes(32)), "meter", name)
+    # A rebased meter keeps its key, and with it the numbers that it has used.
+    sequence, district.sequence_offsets[name] = last.sequence + 1 if name == SITE else 0, 2
+    first = district.sign_with(Reading(sequence, time_ms + gap_ms, (500, 0, 0, 0), bytes(32)), "meter", name)
     assert district.commit([*entries, first], elapsed_ms=gap_ms + 1).rejections == ()
     district.meters[name] = (500, first.digest)
     if is_during_solve:

@@ -178,6 +178,21 @@ def test_refused_reading_is_refused_again(district):
     assert district.list_reasons(entries) == expected
 
 
+@pytest.mark.parametrize("offset_ms", [1, 60_000], ids=["replay", "forgotten future reading"])
+def test_rejected_reading_stays_rejected_after_a_rebase(district, offset_ms):
+    rejected, first = sign_reading(district, 1, offset_ms), sign_reading(district, 2)
+    others = [sign_reading(district, 3 + index) for index in range(REMEMBERED_READING_COUNT)]
+    service = MeterService(1, 1, 0, district.genesis.sites[1].meter, district.time_ms)
+    for entries in ([first], [rejected]) if offset_ms == 1 else ([rejected], [first]):
+        assert len(district.list_reasons(entries)) == (entries == [rejected])
+    district.commit(others)
+    district.commit([district.sign_with(service, "holder", owner) for owner in range(3)], elapsed_ms=60_000)
+    assert district.state.accounts.metering.service_count == 1
+    (rejection,) = district.commit([rejected]).rejections
+    assert rejection.reason == Reason.REPLAY
+    assert district.list_reasons([sign_reading(district, rejection.next_sequence)]) == []
+
+
 def test_whole_flight_of_saved_readings_is_known_whatever_others_replay(district):
     entries = [sign_reading(district, index, index) for index in range(3 * REMEMBERED_READING_COUNT)]
     assert district.list_reasons(entries) == []

@@ -56,6 +56,8 @@ class ChangingDistrict(District):
         self.sites = list(range(FOUNDER_COUNT))
         # By the name of each meter that sends readings: its register, and the digest of its last entry.
         self.meters = dict.fromkeys((*self.sites, "check"), (0, ZERO_DIGEST))
+        # By meter: how far its sequence numbers are ahead of the intervals.
+        self.sequence_offsets = {}
         # By name: the energy per interval, if it is not the usual.
         self.step_by_meter, self.supplying_meters = {}, [0]
         self.contents, self.bills, self.summaries = [], [], []
@@ -115,7 +117,8 @@ class ChangingDistrict(District):
             drawn_wh += self.step_by_meter.get(name, usual_wh)
             # The grid connection supplies what the check meter measures.
             registers_wh = (0, drawn_wh, 0, 0) if name in self.supplying_meters else (drawn_wh, 0, 0, 0)
-            reading = Reading(time_ms // INTERVAL_MS, time_ms, registers_wh, digest)
+            sequence = time_ms // INTERVAL_MS + self.sequence_offsets.get(name, 0)
+            reading = Reading(sequence, time_ms, registers_wh, digest)
             entries.append(self.sign_with(reading, "meter", name))
             self.meters[name] = (drawn_wh, entries[-1].digest)
         return entries

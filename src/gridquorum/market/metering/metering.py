@@ -25,7 +25,6 @@ from gridquorum.market.metering.meter_table import (
     NEXT_SEQUENCE,
     NO_SAMPLE_MS,
     TIME_MS,
-    VERDICT_COUNT,
     Meter,
     create_rows,
 )
@@ -160,7 +159,8 @@ def apply_service(
     meter = Meter(service.card, old.service_count + 1, height, old.secret)
     table[index] = create_rows((meter,), max(service.time_ms, table[index, LAST_TIME_MS]))
     if meter.card.key == old.card.key:
-        table[index, VERDICT_COUNT:] = metering.table[index, VERDICT_COUNT:]
+        # Replays have no remembered verdict, so they stay rejected only while their numbers stay used up.
+        table[index, NEXT_SEQUENCE:] = metering.table[index, NEXT_SEQUENCE:]
     return replace(
         replace_meters(metering, (*metering.meters[:index], meter, *metering.meters[index + 1 :])),
         table=table,
