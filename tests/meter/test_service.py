@@ -9,8 +9,10 @@ from unittest import mock
 import pytest
 
 from gridquorum.client.meter import ReadingChain
+from gridquorum.client.readings import SignedReading
 from gridquorum.config.client_config import Credentials
 from gridquorum.local_io import reading_queue
+from gridquorum.local_io.disk_thread import DiskThread
 from gridquorum.meter import service as service_module
 from gridquorum.meter.service import MAX_READING_SPACING_MS, MeterService
 from gridquorum.protocol.errors import InputError
@@ -18,6 +20,7 @@ from gridquorum.protocol.outcome import Reason
 from gridquorum.protocol.units import DAY_MS
 from tests.market.district import create_key
 from tests.market.ledger_client import LedgerClient
+from tests.network.support import wait_until
 
 
 class Bench(LedgerClient):
@@ -113,6 +116,25 @@ def test_renumbering_that_is_interrupted_at_any_write_loses_no_reading(bench, wr
     bench.add_sample(restarted := bench.create_service("first"))
     assert bench.drain(restarted) == []
     assert bench.reasons.count(None) == 2 + 5 + 1
+
+
+def test_forwarded_readings_whose_numbers_are_used_up_do_not_delay_a_valid_one(bench, monkeypatch):
+    monkeypatch.setattr(reading_queue, "MAX_IN_FLIGHT_READING_COUNT", 2)
+    first, second = (ReadingChain(bench.credentials, bench.directory / name, bench) for name in "ab")
+    entries = [first.sign_reading(bench.get_time_ms() + index, [0] * 4) for index in range(20)]
+    bench.district.time_ms += 1000
+    bench.district.commit([second.sign_reading(bench.get_time_ms(), [0] * 4)])
+    entries.append(second.sign_reading(bench.get_time_ms(), [0] * 4))
+    queue = reading_queue.ReadingQueue(bench.directory, DiskThread())
+    queue.add_readings([SignedReading(entry, entry.payload) for entry in entries])
+
+    async def drain_queue():
+        task = asyncio.create_task(queue.submit_forever(bench))
+        await wait_until(lambda: not len(queue))
+        assert task.cancel()
+
+    bench.runner.run(drain_queue())
+    assert bench.reasons[-1] is None and len(bench.reasons) <= 3
 
 
 def test_copies_that_are_told_the_same_next_sequence_do_not_equivocate(bench):

@@ -15,6 +15,7 @@ from gridquorum.client.readings import CAUSE_BY_REASON, SignedReading
 from gridquorum.config.durable_files import PRIVATE_MODE, replace_file, sync_directory
 from gridquorum.health.problems import Problem, ProblemCode, format_duration
 from gridquorum.local_io.disk_thread import DiskThread
+from gridquorum.protocol.encoding import PublicKey
 from gridquorum.protocol.entries import parse_entry
 from gridquorum.protocol.errors import DecodeError, InputError
 from gridquorum.protocol.payloads import Reading
@@ -57,6 +58,8 @@ class ReadingQueue:
         self._progress_s = time.monotonic()
         # Gets the ledger's next sequence number after each replay.
         self.on_replay: Callable[[int], None] = lambda _: None
+        # By meter key: the latest such number.
+        self._next_sequences: dict[PublicKey, int] = {}
         self.saved_height = 0
         # The cause and remedy of the latest rejection, until a reading is saved.
         self.rejection: str | None = None
@@ -126,9 +129,12 @@ class ReadingQueue:
 
     async def _submit_reading(self, client: Client, name: str) -> None:
         """`replace_readings` may remove `name` at each await, and in `on_replay`."""
-        if name in self and (signed := await self._disk.run_operation(_read_file, self._directory / name)):
+        signed = await self._disk.run_operation(_read_file, self._directory / name) if name in self else None
+        # A used number can only be rejected, which is slow under a relay's quota and delays later readings.
+        if signed and signed.reading.sequence >= self._next_sequences.get(signed.entry.public_key, 0):
             result = await client.submit(signed.entry)
             if result.next_sequence is not None:
+                self._next_sequences[signed.entry.public_key] = result.next_sequence
                 self.on_replay(result.next_sequence)
             if name in self:
                 self._record_result(name, result)
