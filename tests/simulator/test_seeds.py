@@ -80,6 +80,9 @@ def test_planted_bug_is_caught(name):
         for seed in range(MAX_SEARCHED_SEED_COUNT):
             try:
                 run_seed(seed, 4, **arguments)
+            except IndexError as error:
+                # A trusted snapshot with a flipped bit can break execution before any check sees it.
+                other_failures.append(error)
             except (CheckError, SafetyError, VerificationError) as error:
                 # A bug may break several rules, and the seed decides which of them is checked first.
                 if re.search(pattern, str(error)):
