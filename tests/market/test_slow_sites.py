@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from gridquorum.protocol.outcome import Trigger
-from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON
+from gridquorum.protocol.units import ELECTRICITY, HEAT, HORIZON, PRICE_SCALE
 from gridquorum.simulation import in_process
 from gridquorum.simulation.events import DeviceOutage, LoadStep, SiteSlow
 from gridquorum.site.specification import Chp, CurtailableLoad, Generator, Storage
@@ -16,7 +16,6 @@ from tests.market.plant_district import (
     create_grid_site,
     create_load,
     create_site,
-    get_prices,
     list_final_failures,
     start_district,
 )
@@ -85,10 +84,15 @@ def test_retry_after_the_closing_deadline_still_awaits_a_slow_site():
 
 
 @pytest.mark.parametrize(
-    "delay_ms",
-    [3000, 3700, pytest.param(4500, marks=mark_known_bug("a solve has too few rounds with that site"))],
+    ("delay_ms", "solve_index"),
+    [
+        (3000, -1),
+        (3700, -1),
+        (4500, -1),
+        pytest.param(3000, 0, marks=mark_known_bug("the first solve is overdue")),
+    ],
 )
-def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(delay_ms):
+def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(delay_ms, solve_index):
     battery = Storage(market="electricity", capacity_kwh=200, max_kw=100, initial_kwh=100, efficiency=0.92)
     chp = Chp(max_kw=300, cost_per_kwh=0.25, heat_to_power_ratio=1.2)
     loads = create_load(350, profile="load"), create_load(250, "heat")
@@ -105,8 +109,14 @@ def test_supplier_that_is_slower_than_a_paced_round_does_not_fail_a_cold_solve(d
         "load": 0.7 + 0.3 * np.sin(hours / 3.82),
     }
     slow = SiteSlow(sites=("boiler",), at_solve=1, at_round=1, delay_ms=delay_ms)
-    district = start_district(sites, [slow], columns)
+    prices = []
+
+    def record_prices(_, transition):
+        if (end := transition.outcome.solve_end) and end.failure is None:
+            prices.append(transition.state.schedule.plan.prices / PRICE_SCALE)
+
+    district = start_district(sites, [slow], columns, on_block=record_prices)
     district.run_until(1)
     assert list_final_failures(district) == []
-    heat_prices = get_prices(district)[HEAT]
+    heat_prices = prices[solve_index][HEAT]
     assert (heat_prices.min(), heat_prices.max()) == pytest.approx((-0.042, 0.108), abs=0.01)

@@ -22,8 +22,8 @@ from gridquorum.market.solve.participation import MAX_STALE_ROUND_COUNT
 from gridquorum.protocol.units import Int64Array
 
 LATE_BID_TIMEOUT_MS: Final = 5_000
-# The longest collection window of a small district.
-PACED_ROUND_MS: Final = 2_000
+# A round this long has used its whole collection window of 2 s.
+PACED_ROUND_MS: Final = 1_900
 # Enough for an agent to restart.
 RETURN_TIMEOUT_MS: Final = 10_000
 # An answer within half of this shows that a lost site is not slow.
@@ -58,6 +58,13 @@ class Pacing(Struct, frozen=True):
 
     def is_active(self, time_ms: int) -> bool:
         return self.end_ms is not None and time_ms < self.end_ms
+
+    def has_overrun(self, answered_rounds: Int64Array) -> bool:
+        """Whether a bid in the last block is for an earlier round that awaited it in vain; 0 is no bid."""
+        rounds = answered_rounds[(answered_rounds > 0) & (answered_rounds < len(self.start_times_ms) - 1)]
+        return any(
+            self.start_times_ms[item] - self.start_times_ms[item - 1] >= PACED_ROUND_MS for item in rounds
+        )
 
     def find_first_open_round(self, time_ms: int) -> int:
         """Apply rule 1."""

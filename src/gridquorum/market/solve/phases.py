@@ -75,7 +75,7 @@ from gridquorum.market.members.roster import Roster
 from gridquorum.market.solve.active_set import choose_asked_sites, include_all_sites
 from gridquorum.market.solve.admission import Admission, find_forgers, reject_forgeries
 from gridquorum.market.solve.failures import list_lost_suppliers
-from gridquorum.market.solve.pacing import PACED_ROUND_MS, Pacing
+from gridquorum.market.solve.pacing import Pacing
 from gridquorum.market.solve.participation import (
     CONNECTING_GRACE_FACTOR,
     MAX_LATE_ROUND_COUNT,
@@ -243,9 +243,7 @@ def _await_large_sites(solve: Solve, is_first_bid: Mask, parameters: MarketParam
     slow_step_w = first.zones.sum_steps(first.step_bits, solve.is_slow)
     if (MISSING_STEP_DIVISOR * slow_step_w.sum((0, 2)) <= first.total_step_w.sum((0, 2))).all():
         return solve
-    misses_rounds = solve.pacing.latencies_ms[solve.is_slow].max() > PACED_ROUND_MS
-    end_ms = task.extended_pacing_deadline_ms if misses_rounds else task.pacing_deadline_ms
-    pacing = replace(solve.pacing, end_ms=end_ms)
+    pacing = replace(solve.pacing, end_ms=task.pacing_deadline_ms)
     return _restart_search(full, first, pacing) if is_first_bid.any() else replace(solve, pacing=pacing)
 
 
@@ -459,12 +457,15 @@ def _admit_bids(
     first_open_round = solve.pacing.find_first_open_round(solve.time_ms)
     heard_rounds = admission.admit(submissions, solve.exchange, solve.participation, first_open_round)
     new_rounds = heard_rounds * (heard_rounds > solve.participation.heard_rounds)
+    pacing, task = solve.pacing.close_round(new_rounds, solve.time_ms), solve.task
+    if pacing.end_ms == task.pacing_deadline_ms and pacing.has_overrun(new_rounds * solve.is_slow):
+        pacing = replace(pacing, end_ms=task.extended_pacing_deadline_ms)
     accepted_count = len(submissions) - (len(findings.rejections) - rejection_count)
     return replace(
         solve,
         bids=admission.build_table(),
         participation=solve.participation.record_bids(heard_rounds, solve.round),
-        pacing=solve.pacing.close_round(new_rounds, solve.time_ms),
+        pacing=pacing,
         submission_count=solve.submission_count + accepted_count,
     )
 
