@@ -4,8 +4,9 @@ import random
 
 import pytest
 
+from gridquorum.market.metering.meter_table import RATINGS_W
 from gridquorum.protocol.outcome import Reason
-from gridquorum.protocol.units import HOUR_MS, INTERVAL_MS, MINUTE_MS
+from gridquorum.protocol.units import HEAT, HOUR_MS, INTERVAL_MS, MINUTE_MS
 from tests.market.metered_district import MeteredDistrict, create_scenario
 
 SEEDS = range(12)
@@ -140,3 +141,19 @@ def test_high_value_in_several_believed_readings_has_no_lasting_effect():
         (MINUTE_MS * index, 5_000_001 + 500 * index + 2_000 * (5 <= index < 10), 0) for index in range(30)
     ]
     check_honest(SingleMeter(), samples, 500 * 29)
+
+
+@pytest.mark.parametrize("rollback_wh", [0, 2_000_000])
+def test_first_heat_value_leaves_electricity_billed_and_checked(rollback_wh):
+    district = SingleMeter()
+    district.accounts.metering.table[0, RATINGS_W + HEAT] = 500_000
+    entries = [
+        district.physics.meters[0].sign_reading(
+            district.start_ms + index * MINUTE_MS,
+            (5_000_001 + 501 * index - rollback_wh * (index > 3), 0, 70_000_123 * (index > 3), 0),
+        )
+        for index in range(120)
+    ]
+    district.commit(entries, district.start_ms + 120 * MINUTE_MS)
+    assert district.list_rules() == ["meter_rollback"] * bool(rollback_wh)
+    assert district.sum_spans_wh() == 501 * (3 if rollback_wh else 119)

@@ -312,3 +312,77 @@ def test_shares_do_not_depend_on_when_readings_arrive():
     for _ in range(INTERVAL_COUNT + 1):
         timely.run_interval()
     assert late.list_totals(LineKind.RENT) == pytest.approx(timely.list_totals(LineKind.RENT), rel=0.001)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("meters", [[0], [GRID], [CHECK_METER], [0, GRID, CHECK_METER]], ids=str)
+def test_lost_readings_of_a_district_on_schedule_change_no_total(seed, meters):
+    timely, lost = ExactDistrict(seed, deviating_sites=()), ExactDistrict(seed, deviating_sites=())
+    for index in range(10):
+        timely.run_interval()
+        lost.run_interval(dead_meters=meters * (1 < index < 7))
+    assert lost.list_totals(*OWN_KINDS) == pytest.approx(timely.list_totals(*OWN_KINDS), abs=20_000)
+    assert lost.sum_billed_wh(0) == lost.true_wh[0, :10].sum()
+    lost.check_no_gap()
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("late_count", [0, 10])
+def test_refund_that_lost_readings_move_to_other_prices_is_no_feeder_loss(seed, late_count):
+    # A gap within the tolerance is a loss that all sites share.
+    district = ExactDistrict(seed, deviating_sites=(), meter_tolerance_ppm=1)
+    district.true_wh[[0, GRID, CHECK_METER], 3] -= district.true_wh[0, 3]
+    for index in range(14):
+        district.run_interval({CHECK_METER: 0} if index < late_count else {}, [0] * (1 < index < 7))
+    assert district.sum_billed_wh(0) == district.true_wh[0, :14].sum()
+    assert sum(district.list_totals(LineKind.FEEDER_LOSS)) < 20_000
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("late_count", [5, 8, 11])
+def test_silent_premium_does_not_depend_on_when_the_check_meter_reports(seed, late_count):
+    timely, late = ExactDistrict(seed, deviating_sites=()), ExactDistrict(seed, deviating_sites=())
+    for district in (timely, late):
+        district.true_wh[[0, GRID, CHECK_METER], 2:8] += 50_000
+        for index in range(14):
+            if index == 8:
+                assert district.commit(district.exchange_meter(0)) == []
+            is_late = district is late and index < late_count
+            district.run_interval({CHECK_METER: 0} if is_late else {}, [0] * (1 < index < 8))
+    assert timely.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
+    assert late.list_totals(*GAP_KINDS) == pytest.approx(timely.list_totals(*GAP_KINDS), rel=0.01)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a reading is taken back only after its interval is checked and billed"
+)
+def test_high_reading_at_a_boundary_has_no_lasting_effect():
+    district = ExactDistrict(0, deviating_sites=())
+    for index in range(10):
+        district.sign_readings(5 * MINUTE_MS)
+        district.sign_readings(10 * MINUTE_MS)
+        glitch_wh = 30_000 * (index == 5)
+        district.true_wh[0, index] += glitch_wh
+        district.run_interval(offsets_ms=())
+        district.true_wh[0, index] -= glitch_wh
+    assert district.sum_lines(0, LineKind.DEVIATION_ADDER) == 0
+    district.check_no_gap()
+
+
+@pytest.mark.xfail(strict=True, reason="a service record that keeps the key forgets the meter's base at once")
+def test_backlog_from_before_a_service_record_with_the_same_card_is_billed():
+    district = ExactDistrict(0)
+    for _ in range(4):
+        district.run_interval({0: 0})
+    record = MeterService(0, 0, 0, district.topology.meter_cards[0], district.start_ms + 4 * INTERVAL_MS)
+    district.commit([district.sign(record, keys.owner) for keys in district.keys.validators[:3]])
+    assert district.commit(district.queues[0]) == []
+
+
+def test_check_meter_does_not_follow_a_migrated_estimate_that_is_longer_than_its_own():
+    end_ms = 6 * INTERVAL_MS
+    table = estimates.create_estimates(np.arange(2), np.array([0, 4 * INTERVAL_MS]), end_ms)
+    current = estimates.create_estimates(np.arange(2), end_ms, end_ms + INTERVAL_MS)
+    spans, feeders = np.array([[0, 0, end_ms, 420_000, 0, 0, 0]]), estimates.Feeders(np.array([1]), 0)
+    _, corrections = estimates.correct_estimates(table, spans, current, np.zeros(2, int), feeders, end_ms)
+    assert corrections.sum_meters(corrections.energy_wh, 2)[:, 0].tolist() == [420_000, 0]

@@ -2,7 +2,9 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from gridquorum.market.members.grid_replacement import _transfer_position
 from gridquorum.protocol.bills import LineKind
 from gridquorum.protocol.changes import GridReplacement, ParameterChange, SiteExit, SiteJoin
 from gridquorum.protocol.encoding import encode_power_vector, encode_vector32
@@ -169,3 +171,17 @@ def test_statement_applies_a_cap_only_from_the_trade_that_fixed_it(tmp_path):
     summary = district.summaries[-1]
     assert summary.prices_micros_per_kwh[0] < summary.shadow_prices_micros_per_kwh[0]
     assert_statements_match(district, tmp_path, [1, 2])
+
+
+def test_correction_in_the_interval_of_a_replacement_pays_one_holder():
+    district = start_district()
+    apply_change(district, GridReplacement(NEW_GRID_CARD))
+    accounts, interval = district.state.accounts, district.get_interval()
+    # A correction trades the interval in progress as the plan has it, with the row moved.
+    moved = _transfer_position(accounts.positions[interval], GRID, SUCCESSOR)
+    assert moved.power_w[SUCCESSOR, 0]
+    positions = {**accounts.positions, interval: moved}
+    district.state = replace(district.state, accounts=replace(accounts, positions=positions))
+    settle_intervals(district, 1)
+    assert sum(bill.metered_wh[0] for bill in district.bills[-1]) == 0
+    assert district.bills[-1][SUCCESSOR].metered_wh[0] == 0

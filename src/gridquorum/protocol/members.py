@@ -53,6 +53,8 @@ class Members:
         self.final_intervals: dict[int, int] = {}
         # By site that has left: the first interval in which its meter no longer counts.
         self.unmetered_intervals: dict[int, int] = {}
+        # By successor of a grid connection: the first interval that its predecessor's meter does not measure.
+        self.takeover_intervals: dict[int, int] = {}
         # By meter number.
         self.service_counts: dict[int, int] = {}
         # By feeder, oldest first.
@@ -158,6 +160,7 @@ class Members:
                     self.final_intervals[site] = next_interval + HORIZON
                     # The successor's meter measures the same flow.
                     self.unmetered_intervals[site] = next_interval
+                    self.takeover_intervals[len(self.sites)] = next_interval
                 self.join_heights[len(self.sites)] = applied.height
                 self._add_site(change.card)
             case SiteExit(site=site):

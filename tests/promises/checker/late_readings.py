@@ -1,6 +1,6 @@
 """Each bill's fee and rent, including what late readings change in those of earlier intervals."""
 
-from collections import namedtuple
+from collections import defaultdict, namedtuple
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,6 +10,7 @@ from tests.promises.checker.wire import INTERVAL_MS, QWH_PER_KWH
 # `fees_micros` is by market. `rent_micros` is negative before the missed rows' cover limits it.
 Charges = namedtuple("Charges", "fees_micros rent_micros corrected_rent_micros")
 MAX_REVISABLE_TRADE_COUNT = 8
+MAX_EVEN_SPAN_MS = 18 * 60_000
 
 
 @dataclass
@@ -45,28 +46,63 @@ class BilledInterval:
 def iterate_charges(district, signed, positions, documents, site):
     """Yield the site's `Charges` for each of `documents`."""
     is_grid, estimated = district.sites[site].is_grid_connection, []
+    # By interval: its net energy beyond that of an even spread.
+    shifts_wh, known_ends_ms = defaultdict(int), set()
     for document in documents:
+        row_w, position = np.array(document.bills[site].scheduled_w), positions.get(document.interval)
+        expected = {item.document.interval: (item.estimated_wh, item.uncovered_ms) for item in estimated}
+        expected[document.interval] = row_w // 4, INTERVAL_MS
+        for span in signed.list_spans(site, document.height):
+            if span.end_ms not in known_ends_ms and span.end_ms - span.start_ms > MAX_EVEN_SPAN_MS:
+                _add_shifts(shifts_wh, span, expected)
+            known_ends_ms.add(span.end_ms)
         fees_micros, corrected_rent_micros = np.zeros(2, np.int64), 0
         for earlier in estimated:
             old_fees_micros, old_rent_micros = earlier.compute_charges()
-            earlier.apply_readings(*signed.measure_interval(site, earlier.document.interval, document.height))
+            measured_wh, covered_ms = signed.measure_interval(
+                site, earlier.document.interval, document.height
+            )
+            earlier.apply_readings(measured_wh + shifts_wh[earlier.document.interval], covered_ms)
             new_fees_micros, new_rent_micros = earlier.compute_charges()
             fees_micros += new_fees_micros - old_fees_micros
             corrected_rent_micros += max(new_rent_micros, 0) - max(old_rent_micros, 0)
-        row_w, position = np.array(document.bills[site].scheduled_w), positions.get(document.interval)
         measured_wh, covered_ms = signed.measure_interval(site, document.interval, document.height)
         current = BilledInterval(
             document,
             row_w,
             district.deviation_adder_micros_per_kwh * (not is_grid and not document.summary.is_unplanned),
             _compute_traded_rent(signed, position.trades, document, site) if is_grid and position else None,
-            measured_wh,
+            measured_wh + shifts_wh[document.interval],
             row_w * (INTERVAL_MS - covered_ms) // (4 * INTERVAL_MS),
             INTERVAL_MS - covered_ms,
         )
         own_fees_micros, rent_micros = current.compute_charges()
         yield Charges((fees_micros + own_fees_micros).tolist(), rent_micros, corrected_rent_micros)
         estimated = [item for item in (*estimated, current) if item.uncovered_ms]
+
+
+def _add_shifts(shifts_wh, span, expected):
+    """Each register fills the estimates in proportion, and its excess is spread evenly.
+
+    `expected` has by interval, oldest first, the estimated energy and the time that it stands for.
+    """
+    parts = [(interval, *span.cut_interval(interval)) for interval in expected]
+    total_ms = sum(overlap_ms for _, _, overlap_ms in parts)
+    for register in range(4 if total_ms else 0):
+        market, sign, weights_wh = register // 2, -1 if register % 2 else 1, []
+        for interval, _, overlap_ms in parts:
+            estimated_wh, uncovered_ms = expected[interval]
+            weights_wh.append(
+                max(sign * (int(estimated_wh[market]) * min(overlap_ms, uncovered_ms) // uncovered_ms), 0)
+            )
+        total_wh = sum(int(even_wh[register]) for _, even_wh, _ in parts)
+        filled_wh, earlier_wh, elapsed_ms = min(total_wh, sum(weights_wh)), 0, 0
+        for count, (interval, even_wh, overlap_ms) in enumerate(parts, 1):
+            elapsed_ms += overlap_ms
+            sum_wh = filled_wh * sum(weights_wh[:count]) // max(sum(weights_wh), 1)
+            sum_wh += (total_wh - filled_wh) * elapsed_ms // total_ms
+            shifts_wh[interval] += sign * (sum_wh - earlier_wh - even_wh[register]) * (np.arange(2) == market)
+            earlier_wh = sum_wh
 
 
 def _compute_traded_rent(signed, trades, document, site):

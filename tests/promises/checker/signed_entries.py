@@ -1,11 +1,28 @@
 """The bids, bounds and fallbacks that sites signed, and their meters' readings."""
 
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.msgpack import decode
 
 from tests.promises.checker import wire
+
+
+class Span(NamedTuple):
+    start_ms: int
+    end_ms: int
+    steps_wh: np.ndarray
+
+    def cut_interval(self, interval):
+        """Return the interval's part of the steps in an even spread, and its part of the time."""
+        length_ms = self.end_ms - self.start_ms
+        first_ms, last_ms = (
+            min(max(index * wire.INTERVAL_MS - self.start_ms, 0), length_ms)
+            for index in (interval, interval + 1)
+        )
+        steps_wh = self.steps_wh * last_ms // length_ms - self.steps_wh * first_ms // length_ms
+        return steps_wh, last_ms - first_ms
 
 
 class SignedEntries:
@@ -95,23 +112,23 @@ class SignedEntries:
         steps_wh = (end_wh - start_wh) % wire.REGISTER_MODULUS
         return (steps_wh[::2] - steps_wh[1::2]).tolist()
 
-    def measure_interval(self, site, interval, max_height):
-        """Return the net energy by market in the readings up to `max_height`, and their covered time."""
+    def list_spans(self, site, max_height):
+        """Return the times of each two adjacent readings up to `max_height`, and their registers' steps."""
         samples = {}
         for height, time_ms, registers_wh in self._readings.get(self._district.sites[site].meter_key, ()):
             if height <= max_height:
                 samples.setdefault(time_ms, registers_wh)
+        return [
+            Span(start_ms, end_ms, (samples[end_ms] - samples[start_ms]) % wire.REGISTER_MODULUS)
+            for start_ms, end_ms in pairwise(sorted(samples))
+        ]
+
+    def measure_interval(self, site, interval, max_height):
+        """Return the net energy by market in the readings up to `max_height`, and their covered time."""
         energy_wh, covered_ms = np.zeros(4, np.int64), 0
-        for start_ms, end_ms in pairwise(sorted(samples)):
-            first_ms = max(interval * wire.INTERVAL_MS, start_ms) - start_ms
-            last_ms = min((interval + 1) * wire.INTERVAL_MS, end_ms) - start_ms
-            if first_ms < last_ms:
-                steps_wh, length_ms = (
-                    (samples[end_ms] - samples[start_ms]) % wire.REGISTER_MODULUS,
-                    end_ms - start_ms,
-                )
-                energy_wh += steps_wh * last_ms // length_ms - steps_wh * first_ms // length_ms
-                covered_ms += last_ms - first_ms
+        for span in self.list_spans(site, max_height):
+            steps_wh, overlap_ms = span.cut_interval(interval)
+            energy_wh, covered_ms = energy_wh + steps_wh, covered_ms + overlap_ms
         return energy_wh[::2] - energy_wh[1::2], covered_ms
 
     def list_grid_terms(self, site, interval, max_height):

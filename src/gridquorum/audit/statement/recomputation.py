@@ -64,7 +64,8 @@ def recompute_bills(members: Members, site: int, records: Records) -> Iterator[B
         position = next(positions)
         departed_count = max(1 + bill.interval - members.unmetered_intervals.get(site, bill.interval + 1), 0)
         prices = np.array([position.prices_micros_per_kwh], np.int64)
-        usage, deliveries = settle_usage(usage, bill.interval, position.power_w, np.array([departed_count]))
+        expected_w = position.power_w * (bill.interval >= members.takeover_intervals.get(site, 0))
+        usage, deliveries = settle_usage(usage, bill.interval, expected_w, np.array([departed_count]))
         if index == 0 and summary.previous_height and members.has_leaf(site, summary.previous_height):
             # This bill is exact, although its first reading was not read.
             usage = structs.replace(create_usage(1, bill.interval + 1), span_batches=usage.span_batches)

@@ -1,7 +1,8 @@
 """Turns the meters' spans into one interval's energy.
 
-Energy between two readings is spread evenly over their time. A site's time that no readings cover when its
-interval is settled is estimated at the schedule, and corrected in a later interval if readings then cover it.
+Energy between two readings is spread evenly over their time, except as `long_spans.py` says. A site's time
+that no readings cover when its interval is settled is estimated at the schedule, and corrected in a later
+interval if readings then cover it.
 """
 
 from typing import Final, NamedTuple
@@ -10,7 +11,8 @@ import numpy as np
 
 from gridquorum.market.arrays import Mask
 from gridquorum.market.metering import estimates as estimate_rules
-from gridquorum.market.metering.estimates import MAX_OVERHANG_MS, Corrections, Feeders
+from gridquorum.market.metering.estimates import Corrections, Feeders
+from gridquorum.market.metering.long_spans import MAX_OVERHANG_MS
 from gridquorum.market.metering.usage import (
     BOUNDARY_TOLERANCE_MS,
     END_MS,
@@ -79,17 +81,26 @@ def settle_usage(
     is_reporting = np.isin(np.arange(count), spans[:, METER])
     _, covered_until_ms = _measure_coverage(spans, usage.covered_until_ms, end_ms)
     is_expired = departed_counts > DEPARTED_BACKLOG_INTERVAL_COUNT
-    estimates, corrections = estimate_rules.correct_estimates(
-        usage.estimates,
-        spans[(spans[:, START_MS] < start_ms) & ~is_applied],
-        np.where(is_expired, end_ms, covered_until_ms),
-        feeders,
-        end_ms,
-    )
-
+    late_spans = spans[(spans[:, START_MS] < start_ms) & ~is_applied]
     spans, starts_ms = spans[is_present[spans[:, METER]]], np.full(count, start_ms)
     steps_wh = sum_rows(cut_spans(spans, start_ms, end_ms), spans[:, METER], count)
     uncovered_ms = (INTERVAL_MS - _measure_coverage(spans, starts_ms, end_ms)[0]) * is_present
+    current = estimate_rules.create_estimates(
+        np.arange(count), np.where(is_present, start_ms, end_ms), end_ms
+    )
+    # As if the check meters had no readings: their estimates are then their sites' energy.
+    is_site = np.arange(count) < len(scheduled_w)
+    current[:, estimate_rules.ESTIMATED_WH] = _estimate_energy_wh(
+        get_net_wh(steps_wh) * is_site[:, None],
+        scheduled_w,
+        np.where(is_site, uncovered_ms, INTERVAL_MS),
+        feeders,
+    )
+    current[is_site, estimate_rules.ESTIMATED_WH] = scheduled_w // QWH_PER_WH
+    estimates, corrections = estimate_rules.correct_estimates(
+        usage.estimates, late_spans, current, np.where(is_expired, end_ms, covered_until_ms), feeders, end_ms
+    )
+    steps_wh += corrections.shifts_wh
     measured_wh = get_net_wh(steps_wh)
     estimated_wh = _estimate_energy_wh(measured_wh, scheduled_w, uncovered_ms, feeders)
     net_wh = measured_wh + estimated_wh
@@ -118,7 +129,7 @@ def settle_usage(
     is_estimated[corrections.estimates[:, METER]] |= ~is_present[corrections.estimates[:, METER]]
     is_estimated |= is_awaited
     # A check meter's estimate is of the whole interval.
-    is_derived = (np.arange(count) >= len(scheduled_w)) & (uncovered_ms > 0)
+    is_derived = ~is_site & (uncovered_ms > 0)
     deliveries = Deliveries(
         net_wh=net_wh,
         gross_wh=np.abs(steps_wh[:, ::2]) + np.abs(steps_wh[:, 1::2]) + np.abs(estimated_wh),
@@ -156,11 +167,7 @@ def _estimate_energy_wh(
     """Return by meter the energy of the uncovered time."""
     site_count, count = len(scheduled_w), len(measured_wh)
     sites_wh = scheduled_w * uncovered_ms[:site_count, None] // (QWH_PER_WH * INTERVAL_MS)
-    through_wh, has_feeder = (
-        feeders.add_losses(measured_wh[:site_count] + sites_wh),
-        feeders.check_meters >= 0,
-    )
-    flows_wh = sum_rows(through_wh[has_feeder], feeders.check_meters[has_feeder], count)
+    flows_wh = feeders.sum_flows(measured_wh[:site_count] + sites_wh, count)
     estimated_wh: Int64Array = (flows_wh - measured_wh) * (uncovered_ms > 0)[:, None]
     estimated_wh[:site_count] = sites_wh
     return estimated_wh

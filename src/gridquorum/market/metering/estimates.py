@@ -13,6 +13,7 @@ import numpy as np
 
 from gridquorum.market.arithmetic import PPM
 from gridquorum.market.arrays import Mask
+from gridquorum.market.metering.long_spans import MAX_EVEN_SPAN_MS, MAX_OVERHANG_MS, divide_steps
 from gridquorum.market.metering.usage import (
     END_MS,
     METER,
@@ -22,7 +23,7 @@ from gridquorum.market.metering.usage import (
     scale_rows,
     sum_rows,
 )
-from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MARKET_COUNT, MINUTE_MS, QWH_PER_WH, Int64Array
+from gridquorum.protocol.units import DAY_MS, INTERVAL_MS, MARKET_COUNT, QWH_PER_KWH, QWH_PER_WH, Int64Array
 
 # An estimate is a row that begins like a span. Rows are ordered by meter, and then by time.
 # EXPIRY_MS is 0 until the meter's readings have skipped the uncovered time.
@@ -43,8 +44,6 @@ ESTIMATE_COLUMN_COUNT: Final = RENT.stop
 MAX_CORRECTION_WH: Final = 1 << 30
 # Beyond this and four per meter, the oldest estimates are merged, and then have their mean price.
 MAX_ESTIMATE_COUNT: Final = 1 << 17
-# A span that reaches further beyond an interval could move energy to another price.
-MAX_OVERHANG_MS: Final = 3 * MINUTE_MS
 # For this long, a skipped time of a check meter still follows the corrections of its sites.
 SKIPPED_RETENTION_MS: Final = 7 * DAY_MS
 # Times are below 2^44 ms, and meter indexes below 2^19.
@@ -55,9 +54,15 @@ class Feeders(NamedTuple):
     # By site: the index of its check meter, or -1.
     check_meters: Int64Array
     loss_ppm: int
+    tolerance_ppm: int = 0
 
     def add_losses(self, values: Int64Array) -> Int64Array:
         return np.asarray(values + np.abs(values) * self.loss_ppm // PPM)
+
+    def sum_flows(self, site_values: Int64Array, meter_count: int) -> Int64Array:
+        """Return by meter what `site_values` and their losses add to a check meter."""
+        has_feeder = self.check_meters >= 0
+        return sum_rows(self.add_losses(site_values)[has_feeder], self.check_meters[has_feeder], meter_count)
 
 
 class Corrections(NamedTuple):
@@ -71,6 +76,10 @@ class Corrections(NamedTuple):
     is_measured: Mask
     # Whether it had ended before.
     is_unexpected: Mask
+    # By meter: what late readings of its check meter add to the `silent_premium` of waits that had ended.
+    late_premiums_micros: Int64Array
+    # By meter and register: what the division of a long span adds to its even part in this interval.
+    shifts_wh: Int64Array
 
     def sum_meters(self, values: Int64Array, meter_count: int) -> Int64Array:
         return sum_rows(values, self.estimates[:, METER], meter_count)
@@ -88,15 +97,25 @@ def find_awaited_rows(estimates: Int64Array) -> Mask:
     return is_awaited
 
 
-def apply_spans(estimates: Int64Array, spans: Int64Array, site_count: int) -> Int64Array:
-    """Replace estimated energy with that of `spans`, which have not been applied before."""
+def apply_spans(
+    estimates: Int64Array, spans: Int64Array, current: Int64Array, site_count: int
+) -> tuple[Int64Array, Int64Array]:
+    """Replace estimated energy with that of new `spans`. Also return `Corrections.shifts_wh`."""
     first_rows = _find_rows(estimates, END_MS, spans[:, METER], spans[:, START_MS] + 1)
     counts = (_find_rows(estimates, START_MS, spans[:, METER], spans[:, END_MS]) - first_rows).clip(0)
     rows = np.arange(counts.sum()) + (first_rows + counts - counts.cumsum()).repeat(counts)
-    spans, starts_ms, ends_ms = spans.repeat(counts, 0), estimates[rows, START_MS], estimates[rows, END_MS]
-    overlaps_ms = np.minimum(spans[:, END_MS], ends_ms) - np.maximum(spans[:, START_MS], starts_ms)
+    starts_ms, ends_ms = estimates[rows, START_MS], estimates[rows, END_MS]
+    steps_wh = cut_spans(spans.repeat(counts, 0), starts_ms, ends_ms)
+    shifts_wh, offsets = np.zeros((len(current), steps_wh.shape[1]), np.int64), counts.cumsum() - counts
+    for index in np.flatnonzero((counts > 0) & (spans[:, END_MS] - spans[:, START_MS] > MAX_EVEN_SPAN_MS)):
+        parts, meter = slice(offsets[index], offsets[index] + counts[index]), spans[index, METER]
+        changes_wh = _compute_shifts_wh(spans[index], np.vstack((estimates[rows[parts]], current[meter])))
+        steps_wh[parts] += changes_wh[:-1]
+        shifts_wh[meter] += changes_wh[-1]
+    spans = spans.repeat(counts, 0)
+    overlaps_ms = _compute_overlaps_ms(spans, estimates[rows])
     is_long = np.maximum(starts_ms - spans[:, START_MS], spans[:, END_MS] - ends_ms) > MAX_OVERHANG_MS
-    measured_wh = sum_rows(get_net_wh(cut_spans(spans, starts_ms, ends_ms)), rows, len(estimates))
+    measured_wh = sum_rows(get_net_wh(steps_wh), rows, len(estimates))
     uncovered_ms = estimates[:, UNCOVERED_MS]
     covered_ms = np.minimum(sum_rows(overlaps_ms, rows, len(estimates)), uncovered_ms)
     replaced_wh = np.where(
@@ -109,28 +128,56 @@ def apply_spans(estimates: Int64Array, spans: Int64Array, site_count: int) -> In
     estimates[:, ESTIMATED_WH] -= replaced_wh
     estimates[:, DUE_WH] += measured_wh - replaced_wh
     estimates[rows[is_long], IS_INTERPOLATED] = 1
-    return estimates
+    return estimates, shifts_wh
 
 
 def correct_estimates(
-    estimates: Int64Array, spans: Int64Array, awaited_from_ms: Int64Array, feeders: Feeders, time_ms: int
+    estimates: Int64Array,
+    spans: Int64Array,
+    current: Int64Array,
+    awaited_from_ms: Int64Array,
+    feeders: Feeders,
+    time_ms: int,
 ) -> tuple[Int64Array, Corrections]:
-    """Return the remaining estimates. `awaited_from_ms` is by meter: readings skip earlier times."""
+    """Return the remaining estimates. `awaited_from_ms` is by meter: readings skip earlier times.
+
+    `current` is by meter: an estimate of the whole interval that is being settled, or of no time.
+    """
     was_awaited, old_due_wh = find_awaited_rows(estimates), estimates[:, DUE_WH]
     was_uncovered = estimates[:, UNCOVERED_MS] > 0
-    estimates = apply_spans(estimates, spans, len(feeders.check_meters))
+    site_count, current = len(feeders.check_meters), current.copy()
+    # The sites come first, because a check meter's long span is divided by their energies.
+    estimates, shifts_wh = apply_spans(estimates, spans[spans[:, METER] < site_count], current, site_count)
     _follow_sites(estimates, old_due_wh, feeders)
+    current[:, ESTIMATED_WH] += feeders.sum_flows(get_net_wh(shifts_wh[:site_count]), len(current))
+    followed_wh = estimates[:, DUE_WH]
+    estimates, check_shifts_wh = apply_spans(
+        estimates, spans[spans[:, METER] >= site_count], current, site_count
+    )
+    check_rows, has_check_row = _find_check_rows(estimates, feeders)
+    is_unmeasured = has_check_row & ((estimates[:, UNCOVERED_MS] > 0) | (estimates[:, IS_INTERPOLATED] > 0))
+    premiums_micros = is_unmeasured * _value_gaps(
+        estimates[check_rows], (estimates[:, DUE_WH] - followed_wh)[check_rows], feeders
+    )
+    estimates[:, SILENT_PREMIUM] += premiums_micros
     is_skipped = find_awaited_rows(estimates) & (estimates[:, END_MS] <= awaited_from_ms[estimates[:, METER]])
     estimates[is_skipped, EXPIRY_MS] = time_ms + SKIPPED_RETENTION_MS
     energy_wh, is_ended = _limit_corrections(estimates), was_awaited & ~find_awaited_rows(estimates)
     is_measured = was_uncovered & (estimates[:, UNCOVERED_MS] == 0) & (estimates[:, IS_INTERPOLATED] == 0)
     rows = is_ended | is_measured | energy_wh.any(1)
     corrections = Corrections(
-        estimates[rows], energy_wh[rows], is_ended[rows], is_measured[rows], ~was_awaited[rows]
+        estimates[rows],
+        energy_wh[rows],
+        is_ended[rows],
+        is_measured[rows],
+        ~was_awaited[rows],
+        sum_rows(premiums_micros * ~was_awaited, estimates[:, METER], len(current)),
+        shifts_wh + check_shifts_wh,
     )
     estimates[:, DUE_WH] -= energy_wh
     estimates[:, DEVIATION_QWH] += QWH_PER_WH * energy_wh
     is_retained = (estimates[:, UNCOVERED_MS] > 0) & (estimates[:, EXPIRY_MS] > time_ms)
+    is_retained |= is_unmeasured & find_awaited_rows(estimates)[check_rows]
     return estimates[find_awaited_rows(estimates) | is_retained | estimates[:, DUE_WH].any(1)], corrections
 
 
@@ -147,6 +194,46 @@ def _find_rows(estimates: Int64Array, column: int, meters: Int64Array, times_ms:
     return np.searchsorted(keys, meters << _TIME_BITS | times_ms)
 
 
+def _compute_overlaps_ms(spans: Int64Array, estimates: Int64Array) -> Int64Array:
+    starts_ms = np.maximum(spans[:, START_MS], estimates[:, START_MS])
+    overlaps_ms: Int64Array = (np.minimum(spans[:, END_MS], estimates[:, END_MS]) - starts_ms).clip(0)
+    return overlaps_ms
+
+
+def _compute_shifts_wh(span: Int64Array, estimates: Int64Array) -> Int64Array:
+    """Return by estimate and register its part of the long `span`, less that of an even spread."""
+    spans = np.tile(span, (len(estimates), 1))
+    even_wh = cut_spans(spans, estimates[:, START_MS], estimates[:, END_MS])
+    overlaps_ms, uncovered_ms = _compute_overlaps_ms(spans, estimates), estimates[:, UNCOVERED_MS]
+    expected_wh = scale_rows(
+        estimates[:, ESTIMATED_WH], np.minimum(overlaps_ms, uncovered_ms), uncovered_ms.clip(1)
+    )
+    return divide_steps(even_wh.sum(0), expected_wh, overlaps_ms) - even_wh
+
+
+def _find_check_rows(estimates: Int64Array, feeders: Feeders) -> tuple[Int64Array, Mask]:
+    """Return by estimate the row of its site's check meter that includes its whole time, and if one does."""
+    check_meters = np.append(feeders.check_meters, -1)[
+        estimates[:, METER].clip(max=len(feeders.check_meters))
+    ]
+    rows = _find_rows(estimates, END_MS, check_meters, estimates[:, END_MS]).clip(max=len(estimates) - 1)
+    is_found = (estimates[rows, METER] == check_meters) & (
+        estimates[rows, START_MS] <= estimates[:, START_MS]
+    )
+    return rows, is_found & (estimates[:, END_MS] <= estimates[rows, END_MS])
+
+
+def _value_gaps(checks: Int64Array, gaps_wh: Int64Array, feeders: Feeders) -> Int64Array:
+    """Return the value of what check meters show beyond their estimates `checks` and the tolerance."""
+    flows_wh = (checks[:, ROW_W] + checks[:, DEVIATION_QWH]) // QWH_PER_WH + checks[:, DUE_WH] - gaps_wh
+    tolerance_wh = np.abs(flows_wh) * 2 * feeders.tolerance_ppm // PPM
+    excess_wh = (gaps_wh - gaps_wh.clip(-tolerance_wh, tolerance_wh)).clip(
+        -MAX_CORRECTION_WH, MAX_CORRECTION_WH
+    )
+    values_micros: Int64Array = (excess_wh * checks[:, PRICES] // (QWH_PER_KWH // QWH_PER_WH)).clip(0).sum(1)
+    return values_micros
+
+
 def _follow_sites(estimates: Int64Array, old_due_wh: Int64Array, feeders: Feeders) -> None:
     """Add in place the sites' new corrections to their check meters' estimates of the same intervals."""
     is_changed = (estimates[:, METER] < len(feeders.check_meters)) & (estimates[:, DUE_WH] != old_due_wh).any(
@@ -156,11 +243,8 @@ def _follow_sites(estimates: Int64Array, old_due_wh: Int64Array, feeders: Feeder
     billed_wh = (sites[:, ROW_W] + sites[:, DEVIATION_QWH]) // QWH_PER_WH
     changes_wh = feeders.add_losses(billed_wh + sites[:, DUE_WH])
     changes_wh -= feeders.add_losses(billed_wh + old_due_wh[is_changed])
-    check_meters = feeders.check_meters[sites[:, METER]]
-    rows = _find_rows(estimates, END_MS, check_meters, sites[:, END_MS]).clip(max=len(estimates) - 1)
-    found = estimates[rows]
-    is_estimated = (found[:, METER] == check_meters) & (found[:, UNCOVERED_MS] > 0)
-    is_estimated &= (found[:, START_MS] < sites[:, END_MS]) & (sites[:, END_MS] <= found[:, END_MS])
+    rows, is_found = (values[is_changed] for values in _find_check_rows(estimates, feeders))
+    is_estimated = is_found & (estimates[rows, UNCOVERED_MS] > 0)
     for columns in (ESTIMATED_WH, DUE_WH):
         np.add.at(estimates[:, columns], rows[is_estimated], changes_wh[is_estimated])
 

@@ -193,8 +193,13 @@ def measure_interval(
         departed_counts[site] = 1 + interval - topology.members.unmetered_intervals[site]
     power_w, site_feeders = position.power_w.astype(np.int64), topology.meter_feeders[:site_count]
     feeders = Feeders(
-        np.where(site_feeders < 0, -1, site_count + site_feeders), topology.parameters.feeder_loss_ppm
+        np.where(site_feeders < 0, -1, site_count + site_feeders),
+        topology.parameters.feeder_loss_ppm,
+        topology.parameters.meter_tolerance_ppm,
     )
+    # A correction may trade to a successor the energy that the former grid connection's meter still measures.
+    for site, first_interval in topology.members.takeover_intervals.items():
+        power_w[site] *= interval >= first_interval
     usage, deliveries = settle_usage(metering.usage, interval, power_w, departed_counts, feeders)
     if departed_counts.any():
         metering = replace(metering, table=metering.table.copy())

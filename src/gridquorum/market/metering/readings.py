@@ -343,7 +343,12 @@ def _judge_registers(meter: Int64Array, sample: Int64Array, verdict: Int64Array)
     """Return whether `sample` is believed."""
     base, refused = meter[BASE:], meter[LAST_REFUSED:]
     is_continued = _has_sample(meter, LAST_REFUSED) and _can_follow(meter, refused, sample)
-    if not _has_sample(meter, BASE) or (is_continued and _is_base_unset(meter, sample)):
+    is_unset = is_continued and _is_base_unset(meter, sample)
+    if is_unset and _has_base_value(meter):
+        # The other market's energy is still billed, and its registers are still checked.
+        _rebase_unset_market(meter)
+        is_unset, is_continued = False, not _can_follow(meter, base, refused)
+    if not _has_sample(meter, BASE) or is_unset:
         meter[PREVIOUS_BASE + TIME_MS] = NO_SAMPLE_MS
         _copy_columns(sample[REGISTERS_WH:], meter[RESOLUTIONS_WH:], REGISTER_COUNT)
     elif is_continued and _is_base_glitch(meter, sample):
@@ -391,6 +396,24 @@ def _is_base_unset(meter: Int64Array, sample: Int64Array) -> bool:
         ):
             return True
     return False
+
+
+def _has_base_value(meter: Int64Array) -> bool:
+    has_value = False
+    for register in range(REGISTER_COUNT):
+        has_value |= meter[BASE + REGISTERS_WH + register] != 0
+    return has_value
+
+
+def _rebase_unset_market(meter: Int64Array) -> None:
+    """Give the market that only read 0 the refused reading's values, as if it had always had them."""
+    for market in range(MARKET_COUNT):
+        column = REGISTERS_WH + 2 * market
+        if not (meter[BASE + column] or meter[BASE + column + 1]):
+            values_wh = meter[LAST_REFUSED + column :]
+            _copy_columns(values_wh, meter[BASE + column :], 2)
+            _copy_columns(values_wh, meter[PREVIOUS_BASE + column :], 2)
+            _copy_columns(values_wh, meter[RESOLUTIONS_WH + 2 * market :], 2)
 
 
 def _is_base_glitch(meter: Int64Array, sample: Int64Array) -> bool:

@@ -561,8 +561,9 @@ class Draft:
     ) -> Int64Array:
         """Return by feeder what silent sites pay of `unpaid`, the gaps that are no longer in doubt.
 
-        Energy is spread evenly between two readings, so a site could draw at a high price and withhold those
-        between. The next meter up shows that energy, and the sites without readings of it pay for it first.
+        Two readings do not show when the energy between them flowed, so a site could draw at a high price
+        and withhold those between. The next meter up shows that energy, and the sites without readings of it
+        pay for it first.
         `unpaid` and `is_in_doubt` are by feeder, and end with the district, for the sites without one.
         """
         topology, deliveries, feeders = self._topology, self._deliveries, self._feeders
@@ -583,7 +584,12 @@ class Draft:
         owed = corrections.estimates[:, estimates.SILENT_PREMIUM] * (
             corrections.is_ended & ~corrections.is_measured
         )
-        values += (corrections.sum_meters(owed, len(self._metered_w)) - self._estimate_premiums[0])[sites]
+        # A refund that no readings of the interval support adds to its gap, as does a missed row's premium.
+        refunds = (-compute_corrected_costs(corrections).energy_micros).clip(0).sum(1)
+        refunds += corrections.estimates[:, estimates.GAP_PREMIUM] * corrections.is_ended
+        owed += refunds * corrections.estimates[:, estimates.IS_INTERPOLATED]
+        owed = corrections.sum_meters(owed, len(self._metered_w)) + corrections.late_premiums_micros
+        values += (owed - self._estimate_premiums[0])[sites] * self._is_member
         values += self._silent_premiums
         charges = np.zeros_like(values)
         for feeder in np.unique(feeders[(values > 0) & (unpaid[feeders] > 0)]).tolist():

@@ -1,0 +1,27 @@
+"""Divides among its intervals the energy of a span in which readings are missing.
+
+An even spread would move the energy of a site that has followed its schedule to other prices. Each register
+therefore first fills the intervals' estimates, in proportion. Only its excess over them is spread evenly.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from gridquorum.protocol.units import INTERVAL_MS, MINUTE_MS, Int64Array
+
+# A span that reaches further beyond an interval could move energy to another price.
+MAX_OVERHANG_MS: Final = 3 * MINUTE_MS
+# A meter that signs once per interval has no longer span.
+MAX_EVEN_SPAN_MS: Final = INTERVAL_MS + MAX_OVERHANG_MS
+
+
+def divide_steps(steps_wh: Int64Array, expected_wh: Int64Array, overlaps_ms: Int64Array) -> Int64Array:
+    """Return by interval its part of `steps_wh`, which is by register. `expected_wh` is net, by market."""
+    # Python integers, because a product of two energies can exceed int64.
+    weights = np.stack((expected_wh, -expected_wh), 2).reshape(len(expected_wh), -1).clip(0).astype(object)
+    weights, elapsed_ms = weights.cumsum(0), overlaps_ms.astype(object).cumsum()[:, None]
+    filled_wh = np.minimum(steps_wh.astype(object), weights[-1])
+    totals_wh = weights * filled_wh // np.maximum(weights[-1], 1)
+    totals_wh += (steps_wh - filled_wh) * elapsed_ms // max(elapsed_ms[-1, 0], 1)
+    return np.asarray(np.diff(totals_wh, axis=0, prepend=0), np.int64)
