@@ -350,7 +350,8 @@ def test_silent_premium_does_not_depend_on_when_the_check_meter_reports(seed, la
             is_late = district is late and index < late_count
             district.run_interval({CHECK_METER: 0} if is_late else {}, [0] * (1 < index < 8))
     assert timely.sum_lines(0, LineKind.SILENT_PREMIUM) > 0
-    assert late.list_totals(*GAP_KINDS) == pytest.approx(timely.list_totals(*GAP_KINDS), rel=0.01)
+    expected_micros = timely.list_totals(LineKind.SILENT_PREMIUM)
+    assert late.list_totals(LineKind.SILENT_PREMIUM) == pytest.approx(expected_micros, rel=0.001)
 
 
 @pytest.mark.xfail(

@@ -204,6 +204,9 @@ def _compute_shifts_wh(span: Int64Array, estimates: Int64Array) -> Int64Array:
     """Return by estimate and register its part of the long `span`, less that of an even spread."""
     spans = np.tile(span, (len(estimates), 1))
     even_wh = cut_spans(spans, estimates[:, START_MS], estimates[:, END_MS])
+    # A migrated or merged estimate does not show how its energy was scheduled.
+    if (estimates[:, END_MS] - estimates[:, START_MS] > INTERVAL_MS).any():
+        return np.zeros_like(even_wh)
     overlaps_ms, uncovered_ms = _compute_overlaps_ms(spans, estimates), estimates[:, UNCOVERED_MS]
     expected_wh = scale_rows(
         estimates[:, ESTIMATED_WH], np.minimum(overlaps_ms, uncovered_ms), uncovered_ms.clip(1)
