@@ -4,11 +4,24 @@ from collections import defaultdict
 
 import numpy as np
 
-from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS
+from gridquorum.protocol.units import HORIZON, INTERVAL_HOURS, INTERVAL_MS, FloatArray
 from gridquorum.simulation import control
 from gridquorum.simulation.launcher.fleet import Fleet
 from gridquorum.simulation.report import MemberSavings, SavingsReport
 from gridquorum.simulation.scenario import Scenario, find_grid
+
+
+def compute_congestion_adjustments(
+    draw_kw: FloatArray, standalone_draw_kw: FloatArray, congestion_prices: FloatArray
+) -> FloatArray:
+    """Return, by member, what to add to its costs with and without cooperation."""
+    # The congestion rent returns to the members that draw, as in their bills.
+    rents, drawn_kw = INTERVAL_HOURS * (congestion_prices * draw_kw).sum(axis=0), draw_kw.clip(min=0)
+    refunds = drawn_kw * (rents / np.maximum(drawn_kw.sum(axis=0), 1e-9))
+    # Lone members share the same connection. Where they would overload it, its capacity has the same price.
+    surcharges = INTERVAL_HOURS * congestion_prices * standalone_draw_kw
+    is_overloaded = surcharges.sum(axis=0) > rents
+    return np.column_stack((-refunds.sum(axis=1), (surcharges - refunds) @ is_overloaded))
 
 
 async def compute_savings(scenario: Scenario, fleet: Fleet, time_ms: int) -> SavingsReport | None:
@@ -24,12 +37,10 @@ async def compute_savings(scenario: Scenario, fleet: Fleet, time_ms: int) -> Sav
         if not (members := [item for result in results.values() for item in result.members]):
             continue
         series = np.array([np.frombuffer(item.series, "<f4").reshape(3, HORIZON) for item in members], float)
-        totals_kw, drawn_kw = series[:, :2].sum(axis=0), series[:, 0].clip(min=0)
-        # The congestion rent returns to the members that draw, as in their bills.
-        rents = INTERVAL_HOURS * (series[:, 2] * series[:, 0]).sum(axis=0)
-        refunds = drawn_kw @ (rents / np.maximum(drawn_kw.sum(axis=0), 1e-9))
-        for item, refund, site_series in zip(members, refunds, series, strict=True):
-            costs[item.site] += (item.cost - refund, item.standalone_cost)
+        totals_kw = series[:, :2].sum(axis=0)
+        adjustments = compute_congestion_adjustments(series[:, 0], series[:, 1], series[:, 2])
+        for item, adjustment, site_series in zip(members, adjustments, series, strict=True):
+            costs[item.site] += np.add((item.cost, item.standalone_cost), adjustment)
             peaks_kw[item.site] = np.maximum(peaks_kw[item.site], site_series[:2].max(axis=1))
         district_peaks_kw.append(totals_kw.max(axis=1))
     if not costs:
