@@ -66,14 +66,10 @@ def test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step(tmp
         load_dashboard(page, api)
         notice = page.locator("#notices [data-key=failure]")
         expect(notice).to_contain_text(re.compile(r"shortage of [\d.,]+ [kM]W of electricity on \w+ \d+ Jan"))
-        # The first outage can open a solve that publishes before the other sites have learned of theirs.
-        solves = api.get_json("v1/solves?count=128")["solves"]
-        solve = next(item["solve"] for item in solves if item["outcome"] == "published")
-        time = "Tue 12 Jan 00:00" if solve == 2 else "Tue 12 Jan 00:06"
-        expect(notice).to_contain_text(f"The schedule of solve {solve}, published {time}, stays in force.")
+        expect(notice).to_contain_text("The schedule of solve 2, published Tue 12 Jan 00:00, stays in force.")
         expect(notice).to_contain_text("Next step: For an imbalance")
         expect(page.locator("#notices [data-key=schedule_stale]")).to_contain_text(
-            f"No schedule has been published since {time}."
+            "No schedule has been published since Tue 12 Jan 00:00."
         )
 
 

@@ -4,10 +4,13 @@ from copy import copy
 
 import pytest
 
+from gridquorum.protocol.outcome import FailureCause
+from gridquorum.protocol.payloads import SolveRequest
 from gridquorum.protocol.units import HORIZON, INTERVAL_MS
 from gridquorum.simulation.events import DeviceOutage
 from tests.attacks.test_money import HOSPITAL, PLANT, create_scenario, run_district
 from tests.known_bugs import mark_known_bug
+from tests.market.district import District
 from tests.market.metered_district import START_INTERVAL
 
 
@@ -15,13 +18,39 @@ class LedgerHaltError(Exception):
     """Its argument is the header of a block that is notarized, and not yet final."""
 
 
-@mark_known_bug("a site's inputs are frozen during a solve, and it cannot withdraw from it")
 def test_solve_does_not_publish_the_supply_of_a_plant_that_has_failed():
     """The plant fails in the second round of the second solve, which trades one more interval."""
     outage = DeviceOutage(("plant",), "generator", at_solve=2, at_round=2)
     district = run_district(create_scenario(1500), 0, outage)
     position = district.state.accounts.positions.get(START_INTERVAL + HORIZON)
     assert position is None or not position.power_w[PLANT].any()
+
+
+def test_restarted_solve_plans_without_the_failed_plant_and_needs_no_other():
+    district = run_district(
+        create_scenario(), 0, DeviceOutage(("plant",), "generator", at_solve=2, at_round=2)
+    )
+    assert [end.failure and end.failure.cause for end in district.solve_ends[1:]] == [
+        FailureCause.WITHDRAWN,
+        None,
+    ]
+    assert not district.state.schedule.plan.power_w[PLANT].any() and not district.flags
+
+
+@pytest.mark.parametrize(("delay_ms", "restart_count"), [(0, 2), (8000, 1), (16_000, 0)])
+def test_withdrawals_are_few_and_early_and_keep_the_deadline(delay_ms, restart_count):
+    district = District()
+    district.run_solve()
+    first_solve, deadline_ms = district.open_solve().solve, district.state.solve.task.deadline_ms
+    for _ in range(4):
+        district.commit(elapsed_ms=delay_ms // 2 + 1, closes_round=False)
+        request = SolveRequest(1, district.height, district.outcome.open_solve.solve)
+        district.commit([district.sign(request, 1)], elapsed_ms=delay_ms // 2 + 1, closes_round=False)
+        assert district.state.solve.task.deadline_ms == deadline_ms
+        if district.outcome.solve_end is None:
+            break
+    assert district.outcome.open_solve.solve == first_solve + restart_count
+    assert district.run_solve().failure is None
 
 
 @mark_known_bug("the confirming block's time is no bound on when sites see that block")

@@ -8,6 +8,7 @@ from msgspec import structs
 from gridquorum.market.block import Findings, IndexedEntry
 from gridquorum.market.feeder_limits import compute_feeder_limits
 from gridquorum.market.restrictions import apply_restriction, is_signed_by_owner
+from gridquorum.market.solve.withdrawals import withdraw_bids
 from gridquorum.market.standing import Declaration, apply_declaration, limit_request_rate
 from gridquorum.market.state import State
 from gridquorum.protocol.entries import Entry
@@ -38,6 +39,9 @@ def apply_declarations(
                 standings[site], reason = limit_request_rate(standings[site], time_ms)
                 state = _expect_site(state, site)
                 state = structs.replace(state, is_solve_requested=state.is_solve_requested or reason is None)
+                if reason is None and state.solve and state.solve.number == payload.withdrawn_solve:
+                    solve = withdraw_bids(state.solve, time_ms, state.roster.parameters.solve_timeout_ms)
+                    state = structs.replace(state, solve=solve)
         elif reason is None and isinstance(payload, FeederRestriction):
             state, reason = _restrict_feeder(state, payload, time_ms)
         elif reason is None and isinstance(payload, Rejoin | VoteEvidence):

@@ -44,6 +44,7 @@ from gridquorum.market.solve.shifts import (
 )
 from gridquorum.market.solve.solve import CorrectionTask, Solve, Task
 from gridquorum.market.solve.submissions import Submissions
+from gridquorum.market.solve.withdrawals import plan_restart
 from gridquorum.market.state import State
 from gridquorum.protocol.encoding import encode_power_vector
 from gridquorum.protocol.outcome import FailureCause, Reason, SolveEnd, SolveFailure, Trigger
@@ -97,6 +98,8 @@ def advance_solve(state: State, block: BlockInput, submissions: Submissions, fin
         return state
     if block.closes_round and not solve.has_ended:
         solve = close_round(solve, current, state.roster, block.check_signatures, findings)
+    if solve.failure_cause == FailureCause.WITHDRAWN:
+        return _restart_after_withdrawal(state, solve, block, findings)
     if solve.has_ended:
         return _end_solve(state, solve, block, findings)
     return structs.replace(state, solve=solve)
@@ -310,6 +313,17 @@ def _is_schedule_outdated(state: State, task: Task) -> bool:
         return True
     plan = state.schedule.plan
     return plan.first_interval - (plan.correction is None) < task.first_interval - 2
+
+
+def _restart_after_withdrawal(state: State, solve: Solve, block: BlockInput, findings: Findings) -> State:
+    """The header names no site, since that would show whose plant has failed."""
+    task, failure = solve.task, SolveFailure(0, solve.task.first_interval, 0, FailureCause.WITHDRAWN)
+    findings.solve_end = SolveEnd(
+        solve.number, task.trigger, solve.round - 1, solve.submission_count, 0, failure, is_retried=True
+    )
+    # The retry serves the requests so far, unless it may plan only one interval.
+    state = structs.replace(state, is_solve_requested=task.correction is not None)
+    return _pace_retry(_open_solve(state, block, plan_restart(task, block.time_ms)), solve, ())
 
 
 def _restart_after_halt(state: State, task: Task, block: BlockInput) -> State:

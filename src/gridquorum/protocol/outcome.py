@@ -83,6 +83,8 @@ class FailureCause(IntEnum):
     INTERRUPTED = 2
     # Like INFEASIBLE, but the solve ran out of steps or time before the answers proved that.
     UNCONVERGED = 3
+    # A site withdrew its bids. Such a solve is always retried.
+    WITHDRAWN = 4
 
 
 class Rejection(Record, frozen=True):

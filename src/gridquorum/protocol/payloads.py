@@ -56,6 +56,8 @@ class SolveRequest(Record, frozen=True, tag=4):
 
     site: Index
     sequence: Counter
+    # The open solve, if the site can no longer follow its bids in it.
+    withdrawn_solve: Counter | None = None
 
 
 class Reading(Record, frozen=True, tag=5):

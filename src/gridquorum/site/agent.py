@@ -11,7 +11,8 @@ Together with `AgentCore`, it keeps these rules:
   intervals that the schedule binds. Until the next block has said which those are, it goes by its own clock.
 - It submits a fallback at the start. It recomputes the fallback hourly and after `request_solve()`, and
   replaces it if the mean change in a market exceeds 2% of the connection's width.
-- Inputs are frozen for a solve. After changing the planner's inputs, call `request_solve()`.
+- Inputs are frozen for a solve. After changing the planner's inputs, call `request_solve()`. If a device
+  has failed, that request withdraws the site's bids.
 - Its sequence numbers start from the clock. If the ledger has a higher one, it continues from there, and
   signs its latest entry of that type again.
 """

@@ -94,6 +94,7 @@ class AgentCore:
         self._tariff_forecast: Forecast | None = None
         # Whether the ledger has been told of the inputs that changed since the latest solve.
         self._is_change_announced = False
+        self._withdrawn_solve = 0
         self._held_request_times_ms: list[int] = []
         # The missed solve, or else the schedule in force, at the latest of those requests.
         self._held_request_solve: int | None = None
@@ -215,6 +216,10 @@ class AgentCore:
         """Return a request if an input has changed or the site is held. `header` is the latest one."""
         if self.planner.has_left:
             return None
+        if (solve := header.outcome.open_solve) is not None and self._must_withdraw(solve):
+            self._is_change_announced, self._fallback_review_interval = True, 0
+            self._withdrawn_solve = solve.solve
+            return self.sign_payload(SolveRequest(self.site, self.take_sequence(), solve.solve))
         if self.controller.record.needs_solve and not self._is_change_announced:
             self._is_change_announced, self._fallback_review_interval = True, 0
         elif not self._request_solve_if_held(header):
@@ -273,6 +278,13 @@ class AgentCore:
         """Build the problem of the next roll, to shorten its first round."""
         if self.row is not None and self._history is None:
             self.planner.prepare_problem(max(self.row.first_interval + 1, self.controller.interval))
+
+    def _must_withdraw(self, solve: OpenSolve) -> bool:
+        """Whether a device has failed since the inputs of `solve` were frozen."""
+        history = self._history
+        if history is None or history.solve != solve.solve or solve.solve == self._withdrawn_solve:
+            return False
+        return self.controller.record.needs_solve and self.planner.has_lost_device(history.problem)
 
     def _request_solve_if_held(self, header: Header) -> bool:
         """A site is held if it starts during a solve, and has no row if nobody was heard in the first one.

@@ -124,6 +124,13 @@ class SitePlanner:
         with contextlib.suppress(ForecastError):
             self._reuse_problem(first_interval)
 
+    def has_lost_device(self, problem: LocalProblem) -> bool:
+        """Whether a device is out of service in an interval in which `problem` may use it."""
+        return problem.specification is self.specification and any(
+            timeline.get_outage_length(problem.first_interval) > frozen.outage_length
+            for timeline, frozen in zip(self.timelines, problem.devices, strict=True)
+        )
+
     def adopt_plan(self, first_interval: int, plan: LocalPlan) -> None:
         """Put the set-points of `plan` in force from `first_interval` on."""
         if first_interval != plan.problem.first_interval:

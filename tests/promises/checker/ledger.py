@@ -107,7 +107,7 @@ class Ledger:
             number, round_count, cause, is_retried = header.solve_end
             solve = self.solves[number]
             solve.last_height, solve.round_count, solve.failure_cause = header.height, round_count, cause
-            if is_retried and cause in (wire.INFEASIBLE, wire.UNCONVERGED):
+            if is_retried and cause in (wire.INFEASIBLE, wire.UNCONVERGED, wire.WITHDRAWN):
                 deadline_height = solve.deadline_height
         if header.open_solve and header.open_solve[0] not in self.solves:
             self.solves[header.open_solve[0]] = Solve(

@@ -46,6 +46,7 @@ _OUTCOMES = {
     wire.TIMEOUT: "timed out",
     wire.INTERRUPTED: "interrupted",
     wire.UNCONVERGED: "unconverged",
+    wire.WITHDRAWN: "withdrawn",
 }
 
 

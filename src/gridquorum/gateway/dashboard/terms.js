@@ -22,6 +22,7 @@ export const FAILURE_CAUSES = {
   unconverged: { text: "Supply and demand had not met when the solve ran out of rounds." },
   timeout: { text: "The bids did not balance within the time limit." },
   interrupted: { text: "The ledger halted during the solve." },
+  withdrawn: { text: "A site withdrew its bids, so the solve started again." },
 };
 
 export const CONDITIONS = {

@@ -68,6 +68,7 @@ class Task(Struct, frozen=True):
     lost_sites: tuple[int, ...] = ()
     # As in `OpenSolve`.
     ramp_excesses_w: tuple[int, int] = (0, 0)
+    withdrawal_count: int = 0
 
     @property
     def strict_deadline_ms(self) -> int:

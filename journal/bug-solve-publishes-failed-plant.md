@@ -1,0 +1,22 @@
+# A solve published the supply of a plant that had already failed
+
+**Found by** the reader of the project's history, a model. The dashboard's outage test had been changed to accept it.
+
+**How it showed.** A plant failed in a solve's second round. The solve sold its output for one more interval, and since the
+next solve was infeasible, that schedule stayed in force.
+
+**Cause.** A site freezes its inputs for a solve, because changed bids would break the convexity rule. Its request for a solve
+opened only the next one.
+
+**Fix.** If a device fails after the freeze, the request names the open solve. The ledger ends that solve as `withdrawn`, and
+starts it again with the same deadline. The header names no site.
+
+**Rejected.** Restarting at every request would let ordinary forecasts repeat most solves. If the site only fell silent, its
+last bid would be published.
+
+**Cost.** A field in the request, and a new cause of failure. Nobody can check a withdrawal, so it uses the site's allowance of
+requests, and counts twice per solve, in the first quarter of the timeout. A plant that fails later, or while the request is on its way, is
+treated like one that fails just after the publication.
+
+**Test.** `tests/market/test_unfollowed_schedules.py`, and the restored
+`test_outage_of_the_grid_and_the_generators_is_explained_with_a_next_step`.
