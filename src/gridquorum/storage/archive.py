@@ -186,6 +186,22 @@ class ArchiveReader:
         for stream in sorted(streams):
             self._read_stream(name, stream)
 
+    def list_damaged_heights(self, heights: range, pause: Callable[[], None]) -> list[int]:
+        """Return those of the segment that are absent or damaged. `pause` is called before each chunk."""
+        name, chunks, damaged_heights = get_segment_name(heights), list[_Chunk](), set(heights)
+        with suppress(DamageError):
+            chunks = self._read_index(name)
+        intact_streams: set[_Stream] = set()
+        for chunk in chunks:
+            pause()
+            with suppress(DamageError):
+                for stream in chunk[1:]:
+                    if stream and stream not in intact_streams:
+                        self._read_stream(name, stream)
+                        intact_streams.add(stream)
+                damaged_heights.difference_update(chunk.heights)
+        return sorted(damaged_heights)
+
     def _get_name(self, height: int) -> str:
         return get_segment_name(get_segment_heights(height, self.block_count))
 

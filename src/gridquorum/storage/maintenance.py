@@ -1,4 +1,4 @@
-"""The slow work that runs beside the store: writing a snapshot, and sealing an archive segment."""
+"""The slow work that runs beside the store: writing a snapshot, and sealing or checking a segment."""
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -6,7 +6,7 @@ from typing import Final
 
 from gridquorum.protocol.blocks import FinalizedBlock
 from gridquorum.protocol.encoding import Digest
-from gridquorum.storage.archive import get_segment_heights, get_segment_name, write_segment
+from gridquorum.storage.archive import ArchiveReader, get_segment_heights, get_segment_name, write_segment
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.history import History
 from gridquorum.storage.snapshots import is_first_of_span, write_snapshot
@@ -51,6 +51,28 @@ class Sealing:
             wait_until_idle()
             if finalized := self._source.read_block(height):
                 yield finalized
+
+
+class SegmentCheck:
+    """Reads a sealed segment's checksums, so that damage is found while peers still hold the blocks."""
+
+    def __init__(self, disk: Disk, fingerprint: Digest, heights: range) -> None:
+        self.heights = heights
+        self._reader = ArchiveReader(disk, fingerprint, len(heights))
+        self._damaged_heights: list[int] = []
+
+    def run(self, wait_until_idle: Callable[[], None] = lambda: None) -> None:
+        """May run on any thread, but not while a maintenance job is unfinished."""
+        self._damaged_heights = self._reader.list_damaged_heights(self.heights, wait_until_idle)
+
+    def publish(self, history: History) -> int:
+        """Add the damaged heights to the gaps, and return how many are new. On the store's thread."""
+        if self._reader.is_moved(self.heights.start):
+            return 0
+        heights = list(filter(history.is_sealed, self._damaged_heights))
+        for height in heights:
+            history.mark_missing(height)
+        return len(heights)
 
 
 @dataclass

@@ -18,7 +18,13 @@ from gridquorum.protocol.errors import SafetyError
 from gridquorum.protocol.proofs import Proof
 from gridquorum.protocol.votes import Certificate, Vote
 from gridquorum.storage import snapshots
-from gridquorum.storage.archive import get_notice_name, list_archive_segments, list_restored_segments
+from gridquorum.storage.archive import (
+    get_notice_name,
+    get_segment_heights,
+    get_segment_name,
+    list_archive_segments,
+    list_restored_segments,
+)
 from gridquorum.storage.chunks import Documents, Inclusions
 from gridquorum.storage.disk import ARCHIVE_DIRECTORY, Disk
 from gridquorum.storage.envelope import TEMPORARY_SUFFIX
@@ -28,7 +34,7 @@ from gridquorum.storage.frames import FrameKind, Location, list_segments
 from gridquorum.storage.height_set import HeightSet
 from gridquorum.storage.log import Log
 from gridquorum.storage.log_records import BlockRecord, CommitRecord
-from gridquorum.storage.maintenance import Job, Sealing, select_heights_to_seal
+from gridquorum.storage.maintenance import Job, Sealing, SegmentCheck, select_heights_to_seal
 from gridquorum.storage.manifest import MANIFEST_NAME, Manifest, write_manifest
 from gridquorum.storage.replay import Replay
 
@@ -252,6 +258,19 @@ class Store:
             self._history.mark_absent_segments()
             self._compact_log()
         self._prune_snapshots()
+
+    def create_segment_check(self, max_height: int) -> SegmentCheck | None:
+        """Return the check of the highest sealed segment up to `max_height`. It also finds a removed file."""
+        block_count = self._manifest.archive_block_count
+        for height in range(min(max_height, self.height), 0, -block_count):
+            heights = get_segment_heights(height, block_count)
+            if any(map(self._history.is_sealed, heights)) and not self._history.archive.is_moved(height):
+                return SegmentCheck(self._disk, self._fingerprint, heights)
+        return None
+
+    def finish_segment_check(self, check: SegmentCheck) -> None:
+        if count := check.publish(self._history):
+            _logger.warning("%d blocks of %s are damaged", count, get_segment_name(check.heights))
 
     def _adopt_restored_segments(self) -> None:
         if restored := [

@@ -23,6 +23,7 @@ from gridquorum.protocol.keys import SigningKey
 from gridquorum.protocol.members import Members
 from gridquorum.protocol.signature_library import check_signature_library
 from gridquorum.storage.disk import FileDisk
+from gridquorum.storage.scrubber import Scrubber
 from gridquorum.storage.store import Store, compute_store_limits
 from gridquorum.validator.effects import Effects, Job
 from gridquorum.validator.hosting.allocator import release_memory, tune_allocator
@@ -87,6 +88,7 @@ class ValidatorProcess:
         self.workers = Workers() if worker_count else None
         self.node = node = Node(genesis, index, signing_key, store, clock, nonce, earlier, worker_count)
         self._roster = node.chain.tip.state.roster
+        self._scrubber = Scrubber(store)
         self._retired_keys: set[bytes] = set()
         self._address = (listen_host, committee.cards[index].port)
         self._signing_key = signing_key
@@ -260,11 +262,16 @@ class ValidatorProcess:
     async def _maintain_store(self) -> None:
         # Between solves only: compression would compete with a round for the disk and the interpreter.
         store = self.node.store
-        if self.node.dissemination.collection is None and (job := store.take_maintenance_job()):
+        if self.node.dissemination.collection is not None:
+            return
+        if job := store.take_maintenance_job():
             await asyncio.to_thread(job.run, self._wait_for_solve_end)
             store.finish_maintenance_job(job)
             if job.sealing:
                 release_memory()
+        elif check := self._scrubber.take_check(start_s := time.monotonic()):
+            await asyncio.to_thread(check.run, self._wait_for_solve_end)
+            self._scrubber.finish_check(check, time.monotonic() - start_s, time.monotonic())
 
     def _wait_for_solve_end(self) -> None:
         """On the maintenance thread."""
