@@ -172,3 +172,23 @@ def test_first_vote_waits_for_a_peer_that_runs_but_has_not_dialled_yet(create_cl
 
     with mock.patch.object(probe, "_try_connect", return_value=False):
         asyncio.run(check())
+
+
+def test_one_lost_disk_is_no_possible_loss_after_the_others_have_rejoined(create_cluster):
+    """The others' voting floors are then above the view in which an empty disk begins."""
+    cluster = create_cluster()
+    check_progress(cluster)
+    for host in cluster.hosts[:3]:
+        lose_disks(cluster, [host])
+        wait_until(cluster, "the rejoin", 30_000, lambda host=host: host.node and host.node.simplex.is_voting)
+        check_progress(cluster)
+    lose_disks(cluster, [last := cluster.hosts[3]])
+    codes = set()
+
+    def record_codes():
+        codes.update(list_causes(last) if last.node else ())
+        return last.node and last.node.simplex.is_voting
+
+    wait_until(cluster, "the rejoin", 30_000, record_codes)
+    assert "rejoining" in codes
+    assert codes.isdisjoint({"loss_possible", "all_validators_needed"})

@@ -71,15 +71,15 @@ class JointRecovery:
             simplex.nullify_below_floor()
         return True
 
-    def _is_non_voting(self, voting_floor: int | None) -> bool:
-        return voting_floor is None or voting_floor > self._simplex.view
+    def _is_non_voting(self, voting_floor: int | None, view: int = 0) -> bool:
+        return voting_floor is None or voting_floor > max(view, self._simplex.view)
 
     def _list_voting_peers(self) -> list[int]:
-        """A peer that has not been heard counts as voting."""
+        """A peer that has not been heard counts as voting, and so does one that is ahead and votes there."""
         return [
             index
             for index, peer in self._peers.by_index.items()
-            if peer.status is None or not self._is_non_voting(peer.status.voting_floor)
+            if peer.status is None or not self._is_non_voting(peer.status.voting_floor, peer.status.view)
         ]
 
     def _is_behind(self) -> bool:
