@@ -8,6 +8,8 @@
 
 Closing a period early was rejected on paper, since the sum of the periods would overflow instead. Saturating a sum would break the rule that payments add up to zero.
 
-**What remains.** A district that an earlier release founded beyond this limit keeps its terms. Arrears are a sum over many periods, and have no such bound.
+Arrears are a sum over many periods, so they stop at 2^61 micros for all sites together. A default beyond that is borne as any other, and payments still add up to zero, but it cannot be recovered.
 
-**Tests.** `tests/market/test_amount_limits.py`.
+**What remains.** A district that an earlier release founded beyond this limit keeps its terms.
+
+**Tests.** `tests/market/test_amount_limits.py` and `tests/market/test_arrears.py`.

@@ -22,6 +22,7 @@ from gridquorum.market.settlement.waterfall import (
     Exposure,
     allocate_default,
     compute_charges,
+    limit_allocation,
     merge_exposures,
     record_allocation,
     reverse_allocations,
@@ -37,6 +38,8 @@ from gridquorum.protocol.units import DAY_MS, HORIZON, INTERVAL_MS, Int64Array
 MAX_CLOSED_PERIOD_COUNT: Final = 8
 # Keeps a deposit, and sums with it, within int64.
 MAX_DEPOSIT_MICROS: Final = 1 << 60
+# Of all sites together. A default beyond that is borne as any other, but can no longer be recovered.
+MAX_ARREARS_MICROS: Final = 1 << 61
 
 
 class Period(Record, frozen=True):
@@ -179,13 +182,16 @@ def clear_period(
     debits_micros, claims_micros = owed_micros.clip(0, deposits_micros), (-owed_micros).clip(0)
     reserve_micros = clearing.reserve_micros + sum_amounts(debits_micros)
     credits_micros = scale_amounts(claims_micros, reserve_micros, sum_amounts(claims_micros))
+    recoverable = limit_allocation(
+        allocation, max(MAX_ARREARS_MICROS - sum_amounts(clearing.arrears_micros), 0)
+    )
     # What could not be collected or credited moves to the next invoice.
     clearing = _add_amounts(clearing, period.amounts_micros - debits_micros + credits_micros)
     return replace(
         clearing,
         deposits_micros=deposits_micros - debits_micros + credits_micros,
-        arrears_micros=clearing.arrears_micros + allocation.write_offs_micros,
-        allocations=record_allocation(clearing.allocations, allocation),
+        arrears_micros=clearing.arrears_micros + recoverable.write_offs_micros,
+        allocations=record_allocation(clearing.allocations, recoverable),
         closed_periods=clearing.closed_periods[1:],
         reserve_micros=reserve_micros - sum_amounts(credits_micros),
     ), lines_micros

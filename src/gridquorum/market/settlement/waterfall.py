@@ -110,6 +110,15 @@ def allocate_default(
     )
 
 
+def limit_allocation(allocation: Allocation, max_micros: int) -> Allocation:
+    """Scale `allocation` down until its write-offs sum to at most `max_micros`."""
+    total_micros = sum_amounts(allocation.write_offs_micros)
+    return Allocation(
+        scale_amounts(allocation.write_offs_micros, max_micros, total_micros),
+        scale_amounts(allocation.charges_micros, max_micros, total_micros),
+    )
+
+
 def record_allocation(allocations: tuple[Allocation, ...], new: Allocation) -> tuple[Allocation, ...]:
     """Charges without a write-off cover the fund's deficit, which an earlier default has left."""
     if new.write_offs_micros.any() and len(allocations) < MAX_ALLOCATION_COUNT:
